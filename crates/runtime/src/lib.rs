@@ -1,0 +1,11 @@
+//! What coreguard takes from its host besides sockets and files: wall-clock time, threads and memory.
+//!
+//! Timeouts use `tokio::time`. Only slot arithmetic reads the [`Clock`].
+
+mod budget;
+mod clock;
+mod workers;
+
+pub use budget::{ByteBudget, BytePermit};
+pub use clock::{Clock, SystemClock, TokioClock};
+pub use workers::{Pool, enable_inline_execution, run_blocking};

@@ -1,0 +1,100 @@
+//! Thread pools for work that must stay off the async executor.
+
+use std::{cell::Cell, num::NonZero, panic, sync::LazyLock, thread};
+
+use tokio::runtime::{Builder, Runtime};
+
+/// Each pool has its own threads, so a long job never queues ahead of a short one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Disk access, proofs, signatures and decoding: milliseconds each, on a package's critical path.
+    Short,
+    /// Refine and erasure encoding: up to seconds each.
+    Long,
+    /// Tickets, repair and scrubbing, at a low scheduling priority.
+    Background,
+}
+
+/// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
+const SHORT_THREAD_COUNT: usize = 8;
+const BACKGROUND_THREAD_COUNT: usize = 2;
+const BACKGROUND_NICENESS: i32 = 10;
+
+static SHORT: LazyLock<Runtime> = LazyLock::new(|| build_pool("short", SHORT_THREAD_COUNT, || ()));
+static LONG: LazyLock<Runtime> = LazyLock::new(|| {
+    let cpu_count = thread::available_parallelism().map_or(1, NonZero::get);
+    build_pool("long", cpu_count.max(2), || ())
+});
+static BACKGROUND: LazyLock<Runtime> =
+    LazyLock::new(|| build_pool("background", BACKGROUND_THREAD_COUNT, lower_thread_priority));
+
+thread_local! {
+    static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `job` on `pool` and returns its result. A panic in `job` resumes in the caller.
+///
+/// The job runs to completion even if the returned future is dropped after its first poll.
+pub async fn run_blocking<T: Send + 'static>(
+    pool: Pool,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if RUNS_INLINE.get() {
+        return job();
+    }
+    let runtime = match pool {
+        Pool::Short => &SHORT,
+        Pool::Long => &LONG,
+        Pool::Background => &BACKGROUND,
+    };
+    runtime
+        .spawn_blocking(job)
+        .await
+        .unwrap_or_else(|error| panic::resume_unwind(error.into_panic()))
+}
+
+/// Makes [`run_blocking`] run jobs on the calling thread, which deterministic simulation requires.
+pub fn enable_inline_execution() {
+    RUNS_INLINE.set(true);
+}
+
+/// Only the runtime's blocking pool is used: it starts threads on demand and ends idle ones.
+fn build_pool(name: &str, thread_count: usize, on_thread_start: fn()) -> Runtime {
+    Builder::new_current_thread()
+        .thread_name(name)
+        .max_blocking_threads(thread_count)
+        .on_thread_start(on_thread_start)
+        .build()
+        .expect("a runtime without drivers needs no operating system resources")
+}
+
+/// Niceness is per thread on Linux only; elsewhere it would slow the whole process.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux") {
+        // A failure costs latency only.
+        let _ = rustix::process::nice(BACKGROUND_NICENESS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn short_job_runs_while_long_job_blocks() {
+        let (sender, receiver) = mpsc::channel();
+        let long_job = run_blocking(Pool::Long, move || receiver.recv().unwrap());
+        let short_job = run_blocking(Pool::Short, move || sender.send(7).unwrap());
+        assert_eq!(tokio::join!(long_job, short_job).0, 7);
+    }
+
+    #[tokio::test]
+    async fn inline_execution_stays_on_the_calling_thread() {
+        let get_thread_id = || thread::current().id();
+        assert_ne!(run_blocking(Pool::Short, get_thread_id).await, get_thread_id());
+        enable_inline_execution();
+        assert_eq!(run_blocking(Pool::Short, get_thread_id).await, get_thread_id());
+    }
+}
