@@ -1,0 +1,122 @@
+//! Code parameters, and the mapping between segments and shards.
+
+use crate::error::{check_len, count_items};
+use crate::reed_solomon::{self, WORD_LEN};
+use crate::{Error, SEGMENT_LEN};
+
+const MAX_SHARD_COUNT: usize = 1023;
+
+/// A systematic Reed-Solomon code: any `recovery_threshold` of `shard_count` shards give the data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Code {
+    shard_count: usize,
+    recovery_threshold: usize,
+}
+
+impl Code {
+    /// Checks that the threshold splits a segment into shards of whole 16-bit words.
+    pub fn new(shard_count: usize, recovery_threshold: usize) -> Result<Self, Error> {
+        let is_valid = shard_count <= MAX_SHARD_COUNT
+            && (2..shard_count).contains(&recovery_threshold)
+            && SEGMENT_LEN.is_multiple_of(WORD_LEN * recovery_threshold);
+        if !is_valid {
+            return Err(Error::InvalidCode { shard_count, recovery_threshold });
+        }
+        Ok(Self { shard_count, recovery_threshold })
+    }
+
+    /// The number of shards, one per validator.
+    pub fn shard_count(&self) -> usize {
+        self.shard_count
+    }
+
+    /// The number of shards that decoding needs. Shards below this index are the original data.
+    pub fn recovery_threshold(&self) -> usize {
+        self.recovery_threshold
+    }
+
+    /// The length in bytes of one shard of one segment.
+    pub fn segment_shard_len(&self) -> usize {
+        SEGMENT_LEN / self.recovery_threshold
+    }
+
+    /// The length in bytes of one shard of a `bundle_len`-byte bundle.
+    pub fn bundle_shard_len(&self, bundle_len: usize) -> usize {
+        bundle_len.div_ceil(WORD_LEN * self.recovery_threshold) * WORD_LEN
+    }
+
+    /// Returns the concatenated original shards: the data followed by its zero padding.
+    ///
+    /// `shards` holds `recovery_threshold` or more `(index, shard)` pairs with distinct indices
+    /// and equal lengths. The lowest indices are used. Corrupt shards are not detected.
+    pub fn decode(&self, shards: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
+        let shards = self.select_shards(shards, WORD_LEN)?;
+        Ok(reed_solomon::decode_originals(*self, &shards))
+    }
+
+    /// Decodes many segments with one erasure pattern, and returns them concatenated.
+    ///
+    /// Each element of `shards` concatenates one validator's shards of the same segments, in the
+    /// same order. Otherwise as [`Code::decode`].
+    pub fn decode_segments(&self, shards: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
+        let shard_len = self.segment_shard_len();
+        let rows = reed_solomon::decode_originals(*self, &self.select_shards(shards, shard_len)?);
+        let mut segments = vec![0; rows.len()];
+        if !rows.is_empty() {
+            let rows: Vec<_> = rows.chunks_exact(rows.len() / self.recovery_threshold).collect();
+            transpose_cells(&rows, shard_len, &mut segments);
+        }
+        Ok(segments)
+    }
+
+    pub(crate) fn check_index(&self, index: u16) -> Result<usize, Error> {
+        if usize::from(index) >= self.shard_count {
+            return Err(Error::ShardIndexOutOfRange { index, shard_count: self.shard_count });
+        }
+        Ok(index.into())
+    }
+
+    /// Validates `shards` and returns the `recovery_threshold` lowest, in ascending index order.
+    fn select_shards<'a>(
+        &self,
+        shards: &[(u16, &'a [u8])],
+        unit_len: usize,
+    ) -> Result<Vec<(usize, &'a [u8])>, Error> {
+        let recovery_threshold = self.recovery_threshold;
+        if shards.len() < recovery_threshold {
+            return Err(Error::TooFewShards { actual: shards.len(), recovery_threshold });
+        }
+        let shard_len = count_items("shard", shards[0].1, unit_len)? * unit_len;
+        let mut by_index = vec![None; self.shard_count];
+        for &(index, shard) in shards {
+            check_len("shard", shard, shard_len)?;
+            if by_index[self.check_index(index)?].replace(shard).is_some() {
+                return Err(Error::DuplicateShard { index });
+            }
+        }
+        let present = by_index.into_iter().enumerate().filter_map(|(i, shard)| Some((i, shard?)));
+        Ok(present.take(recovery_threshold).collect())
+    }
+}
+
+/// Transposes a matrix of `cell_len`-byte cells: row `i` of `output` is cell `i` of every row.
+pub(crate) fn transpose_cells(rows: &[&[u8]], cell_len: usize, output: &mut [u8]) {
+    #[inline(always)]
+    fn transpose(rows: &[&[u8]], cell_len: usize, output: &mut [u8]) {
+        // The source cache lines of one tile stay in L1 from one output row to the next.
+        const TILE_ROW_COUNT: usize = 64;
+        for (tile_index, tile) in rows.chunks(TILE_ROW_COUNT).enumerate() {
+            for (column, output_row) in output.chunks_exact_mut(rows.len() * cell_len).enumerate() {
+                let cells = &mut output_row[tile_index * TILE_ROW_COUNT * cell_len..];
+                for (cell, row) in cells.chunks_exact_mut(cell_len).zip(tile) {
+                    cell.copy_from_slice(&row[column * cell_len..][..cell_len]);
+                }
+            }
+        }
+    }
+    // A constant length replaces a million `memcpy` calls with moves for the smallest cells.
+    match cell_len {
+        12 => transpose(rows, 12, output),
+        _ => transpose(rows, cell_len, output),
+    }
+}

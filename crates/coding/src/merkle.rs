@@ -1,0 +1,159 @@
+//! The Gray Paper's binary Merkle tree `N` and its trace `T`, hashed level by level.
+//!
+//! A node over `n > 1` leaves is `hash("node" ++ left ++ right)`, where `left` covers the first
+//! `ceil(n / 2)`. A node over one leaf is that leaf, unhashed. Every level is therefore complete
+//! down to the *bottom* level, whose nodes cover one or two leaves each.
+
+use std::ops::Range;
+
+use crate::blake2b::{Prefix, hash_into};
+use crate::{HASH_LEN, Hash, ZERO_HASH};
+
+pub(crate) const NODE_PREFIX: Prefix = Some(*b"node");
+
+/// One edge of the path from the root to a leaf.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    /// The sibling's index in a binary heap whose root has index 1.
+    sibling_node: usize,
+    /// The sibling's leaf index, if the sibling is a leaf.
+    pub sibling_leaf: Option<usize>,
+}
+
+impl Step {
+    pub fn is_sibling_left(&self) -> bool {
+        self.sibling_node.is_multiple_of(2)
+    }
+}
+
+/// Returns the edges from the root to leaf `index`, which must be below `leaf_count`.
+pub(crate) fn walk_path(leaf_count: usize, index: usize) -> impl Iterator<Item = Step> {
+    let (mut leaves, mut node) = (0..leaf_count, 1);
+    std::iter::from_fn(move || {
+        if leaves.len() < 2 {
+            return None;
+        }
+        let [left, right] = split_leaves(&leaves);
+        let is_right = index >= right.start;
+        let sibling;
+        (leaves, sibling) = if is_right { (right, left) } else { (left, right) };
+        node = 2 * node + usize::from(is_right);
+        let sibling_leaf = (sibling.len() == 1).then_some(sibling.start);
+        Some(Step { sibling_node: node ^ 1, sibling_leaf })
+    })
+}
+
+fn split_leaves(leaves: &Range<usize>) -> [Range<usize>; 2] {
+    let middle = leaves.start + leaves.len().div_ceil(2);
+    [leaves.start..middle, middle..leaves.end]
+}
+
+/// A tree over equal-length leaves that keeps its nodes, to produce co-paths.
+pub(crate) struct Tree<Leaves> {
+    leaves: Leaves,
+    leaf_len: usize,
+    /// Digests in heap order. The entries of leaves, and entry 0, are unused.
+    nodes: Vec<Hash>,
+}
+
+impl<Leaves: AsRef<[u8]>> Tree<Leaves> {
+    /// Builds the tree over one or more concatenated leaves.
+    pub fn new(leaves: Leaves, leaf_len: usize) -> Self {
+        let leaf_count = leaves.as_ref().len() / leaf_len;
+        let nodes = match leaf_count {
+            1 => Vec::new(),
+            _ => hash_levels(leaves.as_ref(), leaf_len, leaf_count),
+        };
+        Self { leaves, leaf_len, nodes }
+    }
+
+    /// # Panics
+    /// If the tree's only node is a leaf that is not a hash.
+    pub fn root(&self) -> Hash {
+        let root = self.nodes.get(1).map_or(self.leaves.as_ref(), |root| root);
+        root.try_into().expect("only trees over hashes can have a single leaf")
+    }
+
+    pub fn leaves(&self) -> &[u8] {
+        self.leaves.as_ref()
+    }
+
+    /// Returns the siblings on the path from the root to leaf `index`.
+    pub fn get_co_path(&self, index: usize) -> impl Iterator<Item = &[u8]> {
+        walk_path(self.leaves().len() / self.leaf_len, index).map(|step| match step.sibling_leaf {
+            Some(leaf) => &self.leaves()[leaf * self.leaf_len..][..self.leaf_len],
+            None => &self.nodes[step.sibling_node],
+        })
+    }
+}
+
+/// Returns the root of each of the concatenated trees, which have `leaf_count >= 2` leaves each.
+pub(crate) fn compute_roots(trees: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
+    // Enough trees to fill the lanes on nearly every level, few enough to stay in the cache.
+    const BATCH_LEAF_COUNT: usize = 4096;
+    let tree_len = leaf_len * leaf_count;
+    let mut roots = Vec::with_capacity(trees.len() / tree_len);
+    for batch in trees.chunks(BATCH_LEAF_COUNT.div_ceil(leaf_count) * tree_len) {
+        let tree_count = batch.len() / tree_len;
+        roots.extend(&hash_levels(batch, leaf_len, leaf_count)[tree_count..2 * tree_count]);
+    }
+    roots
+}
+
+/// Hashes `k` concatenated trees of `leaf_count >= 2` leaves. In the result, the roots are at
+/// `k..2 * k` and the children of node `i` are `2 * i` and `2 * i + 1`.
+fn hash_levels(trees: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
+    let tree_count = trees.len() / (leaf_len * leaf_count);
+    let mut bottom = Vec::from_iter(std::iter::once(0..leaf_count));
+    while bottom[0].len() > 2 {
+        bottom = bottom.iter().flat_map(split_leaves).collect();
+    }
+    let bottom_leaves: Vec<&[u8]> = trees
+        .chunks_exact(leaf_len * leaf_count)
+        .flat_map(|tree| {
+            bottom.iter().map(|node| &tree[node.start * leaf_len..node.end * leaf_len])
+        })
+        .collect();
+    let mut width = bottom_leaves.len();
+    let mut nodes = vec![ZERO_HASH; 2 * width];
+
+    if leaf_count.is_power_of_two() {
+        hash_into(NODE_PREFIX, bottom_leaves, &mut nodes[width..]);
+    } else {
+        hash_uneven_levels(&bottom_leaves, leaf_len, &mut nodes);
+        width /= 2;
+    }
+    while width > tree_count {
+        let (parents, children) = nodes[width / 2..2 * width].split_at_mut(width / 2);
+        hash_into(NODE_PREFIX, children.as_flattened().chunks_exact(2 * HASH_LEN), parents);
+        width /= 2;
+    }
+    nodes
+}
+
+/// Hashes a bottom level that contains single leaves, and the level above it.
+fn hash_uneven_levels(bottom_leaves: &[&[u8]], leaf_len: usize, nodes: &mut [Hash]) {
+    let width = bottom_leaves.len();
+    let (parents, bottom) = nodes[width / 2..].split_at_mut(width / 2);
+    let pairs: Vec<_> =
+        bottom_leaves.iter().copied().filter(|node| node.len() > leaf_len).collect();
+    let mut pair_digests = vec![ZERO_HASH; pairs.len()];
+    hash_into(NODE_PREFIX, pairs, &mut pair_digests);
+
+    let single_count = width - pair_digests.len();
+    let mut messages = Vec::with_capacity(single_count * leaf_len + pair_digests.len() * HASH_LEN);
+    let mut offsets = Vec::with_capacity(width + 1);
+    let mut pair_digests = pair_digests.iter();
+    for (leaves, node) in bottom_leaves.iter().zip(bottom) {
+        offsets.push(messages.len());
+        if leaves.len() == leaf_len {
+            messages.extend_from_slice(leaves);
+        } else {
+            *node = *pair_digests.next().expect("every pair was hashed");
+            messages.extend_from_slice(node);
+        }
+    }
+    offsets.push(messages.len());
+    let siblings = offsets.windows(3).step_by(2).map(|bounds| &messages[bounds[0]..bounds[2]]);
+    hash_into(NODE_PREFIX, siblings, parents);
+}

@@ -1,0 +1,175 @@
+//! One validator's shard, and the proofs of CE 137, 138 and 140 against the erasure root.
+
+use bytes::Bytes;
+
+use crate::blake2b::hash_one;
+use crate::error::{check_len, count_items};
+use crate::justification::{CoPath, Reader, append_entry};
+use crate::merkle::Tree;
+use crate::{Code, Error, HASH_LEN, Hash, ZERO_HASH, count_proof_pages};
+
+/// The length of an erasure-tree leaf: the two hashes of a [`ShardDigest`].
+pub(crate) const ERASURE_LEAF_LEN: usize = 2 * HASH_LEN;
+
+/// What a work report states about its shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commitment {
+    /// The network's code.
+    pub code: Code,
+    /// The root of the tree over all [`ShardDigest`]s.
+    pub erasure_root: Hash,
+    /// The bundle's length in bytes, without padding.
+    pub bundle_len: usize,
+    /// The number of exported segments, without proof pages.
+    pub export_count: usize,
+}
+
+impl Commitment {
+    /// Returns the number of coded segments: exports and proof pages.
+    fn count_segments(&self) -> usize {
+        self.export_count.saturating_add(count_proof_pages(self.export_count))
+    }
+
+    /// Reads the co-path in the erasure tree, with which every justification starts.
+    fn read_erasure_path<'a>(
+        &self,
+        index: u16,
+        justification: &'a [u8],
+    ) -> Result<(CoPath<'a>, Reader<'a>), Error> {
+        let mut reader = Reader::new(justification, index);
+        let leaf = self.code.check_index(index)?;
+        Ok((reader.read_co_path(ERASURE_LEAF_LEN, self.code.shard_count(), leaf)?, reader))
+    }
+
+    fn hash_bundle_shard(&self, bundle_shard: &[u8]) -> Result<Hash, Error> {
+        check_len("bundle shard", bundle_shard, self.code.bundle_shard_len(self.bundle_len))?;
+        Ok(hash_one(None, bundle_shard))
+    }
+
+    fn check_root(
+        &self,
+        index: u16,
+        path: &CoPath,
+        digest: ShardDigest,
+    ) -> Result<ShardDigest, Error> {
+        let leaf = [digest.bundle_shard_hash, digest.segment_shards_root];
+        if path.compute_root(leaf.as_flattened()) != self.erasure_root {
+            return Err(Error::RootMismatch { index });
+        }
+        Ok(digest)
+    }
+}
+
+/// One leaf of the erasure tree. An assurer keeps it to justify a shard's parts separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardDigest {
+    /// The hash of the bundle shard.
+    pub bundle_shard_hash: Hash,
+    /// The root of the tree over the segment shards, which is zero without exports.
+    pub segment_shards_root: Hash,
+}
+
+/// One validator's part of a package: the three messages of a CE 137 response, in wire form.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shard {
+    /// The shard of the bundle.
+    pub bundle_shard: Bytes,
+    /// The concatenated shards of every export and then of every proof page.
+    pub segment_shards: Bytes,
+    /// The co-path from the erasure root to this shard's leaf.
+    pub justification: Bytes,
+}
+
+impl Shard {
+    /// Checks all lengths, and that this is shard `index` of `commitment`.
+    pub fn verify(&self, commitment: &Commitment, index: u16) -> Result<ShardDigest, Error> {
+        let (path, reader) = commitment.read_erasure_path(index, &self.justification)?;
+        reader.finish()?;
+        let shard_len = commitment.code.segment_shard_len();
+        let expected_len = commitment.count_segments().saturating_mul(shard_len);
+        check_len("segment shards", &self.segment_shards, expected_len)?;
+        let bundle_shard_hash = commitment.hash_bundle_shard(&self.bundle_shard)?;
+        let segment_shards_root = match commitment.export_count {
+            0 => ZERO_HASH,
+            _ => Tree::new(&self.segment_shards[..], shard_len).root(),
+        };
+        commitment.check_root(index, &path, ShardDigest { bundle_shard_hash, segment_shards_root })
+    }
+}
+
+/// Extends a CE 137 `justification` to that of a CE 138 response.
+pub fn justify_bundle_shard(justification: &[u8], digest: &ShardDigest) -> Bytes {
+    let mut extended = Vec::with_capacity(justification.len() + 1 + HASH_LEN);
+    extended.extend_from_slice(justification);
+    append_entry(&mut extended, &digest.segment_shards_root);
+    extended.into()
+}
+
+/// Checks a CE 138 response for shard `index`.
+pub fn verify_bundle_shard(
+    commitment: &Commitment,
+    index: u16,
+    bundle_shard: &[u8],
+    justification: &[u8],
+) -> Result<ShardDigest, Error> {
+    let (path, mut reader) = commitment.read_erasure_path(index, justification)?;
+    let segment_shards_root = reader.read_hash()?;
+    reader.finish()?;
+    let bundle_shard_hash = commitment.hash_bundle_shard(bundle_shard)?;
+    commitment.check_root(index, &path, ShardDigest { bundle_shard_hash, segment_shards_root })
+}
+
+/// Extends a CE 137 `justification` to one CE 140 justification for each of `segment_indices`.
+/// Every call hashes all of `segment_shards`, so pass a request's indices together.
+pub fn justify_segment_shards(
+    code: Code,
+    justification: &[u8],
+    digest: &ShardDigest,
+    segment_shards: &[u8],
+    segment_indices: &[u16],
+) -> Result<Vec<Bytes>, Error> {
+    let segment_count = count_items("segment shards", segment_shards, code.segment_shard_len())?;
+    segment_indices.iter().try_for_each(|&index| check_segment_index(index, segment_count))?;
+    if segment_indices.is_empty() {
+        return Ok(Vec::new());
+    }
+    let tree = Tree::new(segment_shards, code.segment_shard_len());
+    let justify_segment = |&segment_index: &u16| {
+        let mut extended = justification.to_vec();
+        append_entry(&mut extended, &digest.bundle_shard_hash);
+        for sibling in tree.get_co_path(segment_index.into()) {
+            append_entry(&mut extended, sibling);
+        }
+        Bytes::from(extended)
+    };
+    Ok(segment_indices.iter().map(justify_segment).collect())
+}
+
+/// Checks one segment shard of a CE 140 response for shard `index`. Proof pages have the segment
+/// indices that follow the exports.
+pub fn verify_segment_shard(
+    commitment: &Commitment,
+    index: u16,
+    segment_index: u16,
+    segment_shard: &[u8],
+    justification: &[u8],
+) -> Result<(), Error> {
+    let (shard_len, segment_count) =
+        (commitment.code.segment_shard_len(), commitment.count_segments());
+    check_segment_index(segment_index, segment_count)?;
+    check_len("segment shard", segment_shard, shard_len)?;
+    let (path, mut reader) = commitment.read_erasure_path(index, justification)?;
+    let bundle_shard_hash = reader.read_hash()?;
+    let segment_path = reader.read_co_path(shard_len, segment_count, segment_index.into())?;
+    reader.finish()?;
+    let segment_shards_root = segment_path.compute_root(segment_shard);
+    commitment.check_root(index, &path, ShardDigest { bundle_shard_hash, segment_shards_root })?;
+    Ok(())
+}
+
+fn check_segment_index(index: u16, segment_count: usize) -> Result<(), Error> {
+    if usize::from(index) >= segment_count {
+        return Err(Error::SegmentIndexOutOfRange { index, segment_count });
+    }
+    Ok(())
+}
