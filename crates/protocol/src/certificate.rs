@@ -1,0 +1,117 @@
+//! Assurances, and the availability certificate that a quorum of them makes.
+
+use crate::{
+    ChainView, EpochIndex, Network, Signature, SignedMessage, SigningKey, ValIndex,
+    VerifiedGuarantee,
+    codec::{Decode, Encode},
+    verify_signatures,
+};
+
+/// A validator's statement that its shard of one report is on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Assurance {
+    /// The index whose shard is held.
+    pub validator: ValIndex,
+    /// Covers the network ID, the report hash and the shard index.
+    pub signature: Signature,
+}
+
+impl Assurance {
+    /// Signs as the holder of index `validator`. The shard must already be durable.
+    pub fn sign(
+        network: &Network,
+        guarantee: &VerifiedGuarantee,
+        validator: ValIndex,
+        key: &SigningKey,
+    ) -> Self {
+        Self { validator, signature: key.sign(&get_message(network, guarantee, validator)) }
+    }
+
+    /// Returns whether each assurance is signed by its index's holder in `epoch` or the next one.
+    pub fn verify_all(
+        chain: &dyn ChainView,
+        guarantee: &VerifiedGuarantee,
+        epoch: EpochIndex,
+        assurances: &[Self],
+    ) -> Vec<bool> {
+        let mut validity = vec![false; assurances.len()];
+        let epochs = [epoch, epoch.saturating_add(1)].map(|index| chain.get_epoch(index));
+        for epoch in epochs.into_iter().flatten() {
+            let (positions, claims): (Vec<usize>, Vec<SignedMessage>) =
+                (assurances.iter().enumerate())
+                    .filter(|&(position, _)| !validity[position])
+                    .filter_map(|(position, &Self { validator, signature })| {
+                        let signer = epoch.roster().validators.get(usize::from(validator))?.ed25519;
+                        let message = get_message(chain.network(), guarantee, validator);
+                        Some((position, SignedMessage { signer, message, signature }))
+                    })
+                    .unzip();
+            for (position, is_valid) in positions.into_iter().zip(verify_signatures(&claims)) {
+                validity[position] = is_valid;
+            }
+        }
+        validity
+    }
+}
+
+fn get_message(network: &Network, guarantee: &VerifiedGuarantee, validator: ValIndex) -> Vec<u8> {
+    let shard_index = network.parameters().get_shard_index(guarantee.core(), validator);
+    (b"coreguard_assurance", network.id(), guarantee.report_hash(), shard_index).encode()
+}
+
+/// Proof that a quorum of validators holds the shards of one report.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Certificate {
+    /// The signers hold their indices in this epoch or the next. It is the guarantee's epoch,
+    /// unless the certificate was collected later.
+    pub epoch: EpochIndex,
+    /// At least a quorum, in ascending order of validator index.
+    pub assurances: Vec<Assurance>,
+}
+
+/// Why a certificate is invalid.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CertificateError {
+    #[error("the certificate has {actual} assurances, but the quorum is {quorum}")]
+    BelowQuorum { quorum: usize, actual: usize },
+    #[error("validator {0} is repeated or out of order in the certificate")]
+    RepeatedSigner(ValIndex),
+    #[error("the certificate's epoch {0} is before the guarantee or after the end of retention")]
+    EpochOutOfRange(EpochIndex),
+    #[error("no schedule record covers epoch {0}")]
+    UnknownEpoch(EpochIndex),
+    #[error("the assurance of validator {0} is invalid")]
+    Signature(ValIndex),
+}
+
+impl Certificate {
+    /// Checks that this certifies `guarantee`.
+    pub fn verify(
+        &self,
+        chain: &dyn ChainView,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<(), CertificateError> {
+        let (parameters, assurances) = (chain.parameters(), &self.assurances);
+        let (quorum, actual) = (parameters.quorum(), assurances.len());
+        if actual < quorum {
+            return Err(CertificateError::BelowQuorum { quorum, actual });
+        }
+        if let Some(pair) =
+            assurances.windows(2).find(|pair| pair[0].validator >= pair[1].validator)
+        {
+            return Err(CertificateError::RepeatedSigner(pair[1].validator));
+        }
+        if self.epoch < parameters.get_epoch_index(guarantee.slot())
+            || guarantee.is_expired(parameters, parameters.get_epoch_start(self.epoch))
+        {
+            return Err(CertificateError::EpochOutOfRange(self.epoch));
+        }
+        chain.get_epoch(self.epoch).ok_or(CertificateError::UnknownEpoch(self.epoch))?;
+        let validity = Assurance::verify_all(chain, guarantee, self.epoch, assurances);
+        match validity.iter().position(|is_valid| !is_valid) {
+            Some(position) => Err(CertificateError::Signature(assurances[position].validator)),
+            None => Ok(()),
+        }
+    }
+}

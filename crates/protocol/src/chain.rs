@@ -1,0 +1,87 @@
+//! What the system needs from a chain, without the chain.
+
+use std::sync::Arc;
+
+use crate::{
+    CoreIndex, EpochIndex, Group, Hash, Network, Parameters, Public, Roster, Slot, ValIndex,
+    Validator, assignment::Assignment,
+};
+
+/// Supplies what JAM reads from its chain. An answer, once given, never changes.
+pub trait ChainView: Send + Sync + 'static {
+    /// Returns the network's specification.
+    fn network(&self) -> &Network;
+
+    /// Returns epoch `index`, or `None` while it is unknown. Nothing is signed for an unknown epoch.
+    fn get_epoch(&self, index: EpochIndex) -> Option<Arc<Epoch>>;
+
+    /// Returns the network's fixed parameters.
+    fn parameters(&self) -> &Parameters {
+        self.network().parameters()
+    }
+
+    /// Returns the epoch that contains `slot`.
+    fn get_epoch_at(&self, slot: Slot) -> Option<Arc<Epoch>> {
+        self.get_epoch(self.parameters().get_epoch_index(slot))
+    }
+}
+
+/// One epoch's validators, entropy, authorizers and programs.
+#[derive(Debug)]
+pub struct Epoch {
+    index: EpochIndex,
+    entropy: Hash,
+    roster: Arc<Roster>,
+    assignment: Assignment,
+    indices_by_key: Vec<ValIndex>,
+}
+
+impl Epoch {
+    /// Creates epoch `index`. `roster` must be valid for `parameters`.
+    pub fn new(
+        parameters: &Parameters,
+        index: EpochIndex,
+        entropy: Hash,
+        roster: Arc<Roster>,
+    ) -> Self {
+        let mut indices_by_key: Vec<ValIndex> = (0..parameters.validator_count).collect();
+        indices_by_key.sort_unstable_by_key(|&index| roster.validators[usize::from(index)].ed25519);
+        let assignment = Assignment::new(parameters, &entropy);
+        Self { index, entropy, roster, assignment, indices_by_key }
+    }
+
+    /// Returns the epoch index.
+    pub fn index(&self) -> EpochIndex {
+        self.index
+    }
+
+    /// Returns the entropy behind this epoch's assignment and tickets.
+    pub fn entropy(&self) -> Hash {
+        self.entropy
+    }
+
+    /// Returns the validators, authorizers and programs.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// Returns the validator at `index`.
+    ///
+    /// # Panics
+    /// If `index` is not below the validator count.
+    pub fn get_validator(&self, index: ValIndex) -> &Validator {
+        &self.roster.validators[usize::from(index)]
+    }
+
+    /// Returns the index of the validator that has `key`.
+    pub fn find_validator(&self, key: &Public) -> Option<ValIndex> {
+        let get_key = |&index: &ValIndex| self.get_validator(index).ed25519;
+        let position = self.indices_by_key.binary_search_by_key(key, get_key).ok()?;
+        Some(self.indices_by_key[position])
+    }
+
+    /// Returns the guarantors of `core` in `slot` of this epoch, or `None` if there is no such core.
+    pub fn get_guarantors(&self, core: CoreIndex, slot: Slot) -> Option<Group> {
+        self.assignment.get_group(core, slot)
+    }
+}

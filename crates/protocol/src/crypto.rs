@@ -1,0 +1,141 @@
+//! Keys and Ed25519 signatures.
+//!
+//! Verification follows ZIP 215, under which single and batch verification accept the same
+//! signatures, so all verifiers agree.
+
+use std::{fmt, str::FromStr};
+
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use jam_std_common::{SecretKeyset, hash_raw_concat};
+
+use crate::{
+    Public, Signature,
+    hex::{HexError, parse_hex, to_hex},
+};
+
+/// The secret from which JIP-5 derives all keys of a validator, builder or authority.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Seed([u8; 32]);
+
+impl Seed {
+    /// Draws a seed from a cryptographic generator that the operating system seeds.
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    /// Derives the Ed25519 and Bandersnatch secrets.
+    pub fn derive_keyset(&self) -> SecretKeyset {
+        SecretKeyset::from_seed(&self.0)
+    }
+
+    /// Derives the Ed25519 key.
+    pub fn derive_signing_key(&self) -> SigningKey {
+        SigningKey::new(self.derive_keyset().ed25519.to_bytes())
+    }
+
+    /// Derives a seed for randomness that peers must not predict, distinct for each `purpose`.
+    pub fn derive_random_seed(&self, purpose: &[u8]) -> [u8; 32] {
+        hash_raw_concat([b"coreguard_random".as_slice(), &self.0, purpose])
+    }
+
+    /// Returns the contents of a key file, which [`FromStr`] parses.
+    pub fn to_key_file(&self) -> String {
+        format!("{}\n", to_hex(&self.0))
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
+impl From<[u8; 32]> for Seed {
+    fn from(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+}
+
+impl FromStr for Seed {
+    type Err = HexError;
+
+    fn from_str(text: &str) -> Result<Self, HexError> {
+        parse_hex(crate::network::strip_byte_order_mark(text)).map(Self)
+    }
+}
+
+impl fmt::Debug for Seed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Seed(..)")
+    }
+}
+
+/// An Ed25519 secret key.
+#[derive(Clone)]
+pub struct SigningKey {
+    key: ed25519_zebra::SigningKey,
+    public: Public,
+}
+
+impl SigningKey {
+    /// Creates the key whose RFC 8032 private key is `secret`.
+    pub fn new(secret: [u8; 32]) -> Self {
+        let key = ed25519_zebra::SigningKey::from(secret);
+        let public = <[u8; 32]>::from(VerificationKeyBytes::from(&key)).into();
+        Self { key, public }
+    }
+
+    /// Returns the public key.
+    pub fn public(&self) -> Public {
+        self.public
+    }
+
+    /// Returns the RFC 8032 private key, which TLS needs.
+    pub fn to_secret_bytes(&self) -> [u8; 32] {
+        self.key.to_bytes()
+    }
+
+    /// Signs `message`, which must start with a context string unique to its purpose.
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.key.sign(message).to_bytes().into())
+    }
+}
+
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SigningKey(public: {})", to_hex(&self.public))
+    }
+}
+
+/// A claim that `signer` signed `message`.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct SignedMessage {
+    pub signer: Public,
+    pub message: Vec<u8>,
+    pub signature: Signature,
+}
+
+impl SignedMessage {
+    /// Checks the signature.
+    pub fn is_valid(&self) -> bool {
+        let signature = self.signature.to_bytes().into();
+        VerificationKey::try_from(self.signer.to_bytes())
+            .is_ok_and(|key| key.verify(&signature, &self.message).is_ok())
+    }
+}
+
+/// Returns whether each claim is valid. A batch costs less than half as much per signature.
+pub fn verify_signatures(claims: &[SignedMessage]) -> Vec<bool> {
+    if claims.len() > 1 && is_valid_batch(claims) {
+        return vec![true; claims.len()];
+    }
+    claims.iter().map(SignedMessage::is_valid).collect()
+}
+
+fn is_valid_batch(claims: &[SignedMessage]) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for claim in claims {
+        let key = VerificationKeyBytes::from(claim.signer.to_bytes());
+        verifier.queue((key, claim.signature.to_bytes().into(), &claim.message));
+    }
+    verifier.verify(rand::rng()).is_ok()
+}

@@ -1,0 +1,51 @@
+//! Well-known keys and networks made from them, for development and tests only.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use jam_std_common::SecretKeyset;
+
+use crate::{
+    AuthorizerHash, CodeHash, Network, NetworkError, Parameters, Record, Roster, Seed, Validator,
+};
+
+const AUTHORITY_KEY_ID: u32 = u32::MAX;
+
+/// Returns JIP-5's trivial seed `id`. Validator `i` of a development network has seed `i`.
+pub fn get_seed(id: u32) -> Seed {
+    SecretKeyset::trivial_seed(id).into()
+}
+
+/// Returns the seed of a development network's authority.
+pub fn get_authority_seed() -> Seed {
+    get_seed(AUTHORITY_KEY_ID)
+}
+
+/// Returns whether anyone can derive `seed` with [`get_seed`].
+pub fn is_well_known(seed: &Seed) -> bool {
+    let words = seed.as_bytes().as_chunks::<4>().0;
+    words.iter().all(|word| *word == words[0])
+}
+
+/// Returns a roster in which validator `i` has seed `i` and listens on the `i`-th of `addresses`.
+pub fn build_roster(
+    addresses: impl IntoIterator<Item = SocketAddr>,
+    authorizers: Vec<Vec<AuthorizerHash>>,
+    code_hashes: Vec<CodeHash>,
+) -> Roster {
+    let validators =
+        (0..).zip(addresses).map(|(id, address)| Validator::new(&get_seed(id), address));
+    Roster { validators: validators.collect(), authorizers, code_hashes }
+}
+
+/// Returns a development network whose first record gives `roster` for `epoch_count` epochs.
+pub fn build_network(
+    parameters: Parameters,
+    roster: Roster,
+    epoch_count: u32,
+) -> Result<Network, NetworkError> {
+    let roster = Arc::new(roster);
+    let record =
+        Record { first_epoch: 0, epoch_count, seed: [0; 32], next_authority: None, roster };
+    let authority = get_authority_seed().derive_signing_key().public();
+    Network::new(Parameters { is_development: true, ..parameters }, authority, record)
+}

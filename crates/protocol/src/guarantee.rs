@@ -1,0 +1,220 @@
+//! Guarantees: a work report with the signatures of two or three of its core's guarantors.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coreguard_coding::Commitment;
+use jam_std_common::{GUARANTEE_MIN_SIGNATURES, ed25519::Message, max_bundle_size};
+
+use crate::{
+    ChainView, CoreIndex, EpochIndex, ErasureRoot, Parameters, Reason, Refusal, ReportGuarantee,
+    SegmentTreeRoot, SignedMessage, Slot, ValIndex, WorkPackageHash, WorkReport, WorkReportHash,
+    codec::{self, DecodeError},
+    verify_signatures,
+};
+
+/// Why a guarantee is invalid.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum GuaranteeError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the report is anchored to another network")]
+    WrongNetwork,
+    #[error("the report's shard count, export count or size is out of range")]
+    Limits,
+    #[error("slot {slot} is outside the signing window that starts at slot {anchor_slot}")]
+    OutsideWindow { slot: Slot, anchor_slot: Slot },
+    #[error("no schedule record covers epoch {0}")]
+    UnknownEpoch(EpochIndex),
+    #[error("a guarantee needs two or three distinct signers in ascending order")]
+    Signers,
+    #[error("validator {validator} is not a guarantor of core {core} in slot {slot}")]
+    NotAssigned { validator: ValIndex, core: CoreIndex, slot: Slot },
+    #[error("a guarantor's signature is invalid")]
+    Signature,
+}
+
+impl From<GuaranteeError> for Refusal {
+    fn from(error: GuaranteeError) -> Self {
+        match error {
+            GuaranteeError::UnknownEpoch(_) => Reason::UnknownEpoch.into(),
+            _ => Reason::BadGuarantee.into(),
+        }
+    }
+}
+
+/// Returns the bytes that a guarantor signs.
+pub fn get_guarantee_message(report_hash: WorkReportHash) -> Vec<u8> {
+    Message::Guarantee(report_hash).using_encoded(<[u8]>::to_vec)
+}
+
+/// A guarantee whose signers were current and whose signatures are valid. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct VerifiedGuarantee {
+    guarantee: Arc<ReportGuarantee>,
+    report_hash: WorkReportHash,
+}
+
+impl VerifiedGuarantee {
+    /// Verifies `guarantee`.
+    pub fn verify(
+        chain: &dyn ChainView,
+        guarantee: ReportGuarantee,
+    ) -> Result<Self, GuaranteeError> {
+        Self::verify_all(chain, [guarantee]).pop().expect("there is one result per guarantee")
+    }
+
+    /// Verifies each of `guarantees`, with all signatures in one batch.
+    pub fn verify_all(
+        chain: &dyn ChainView,
+        guarantees: impl IntoIterator<Item = ReportGuarantee>,
+    ) -> Vec<Result<Self, GuaranteeError>> {
+        let mut claims = Vec::new();
+        let candidates: Vec<Result<_, GuaranteeError>> = (guarantees.into_iter())
+            .map(|guarantee| {
+                let candidate = Self::assume_verified(guarantee);
+                let start = claims.len();
+                claims.extend(candidate.get_claims(chain)?);
+                Ok((candidate, start..claims.len()))
+            })
+            .collect();
+        let validity = verify_signatures(&claims);
+        (candidates.into_iter())
+            .map(|result| match result? {
+                (_, range) if validity[range.clone()].contains(&false) => {
+                    Err(GuaranteeError::Signature)
+                }
+                (candidate, _) => Ok(candidate),
+            })
+            .collect()
+    }
+
+    /// Decodes a guarantee that was verified before it was written to checksummed local storage.
+    pub fn decode_trusted(bytes: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(bytes).map(Self::assume_verified)
+    }
+
+    fn assume_verified(guarantee: ReportGuarantee) -> Self {
+        Self { report_hash: guarantee.report.hash(), guarantee: Arc::new(guarantee) }
+    }
+
+    /// Checks everything except the signatures, and returns those.
+    fn get_claims(&self, chain: &dyn ChainView) -> Result<Vec<SignedMessage>, GuaranteeError> {
+        let ReportGuarantee { report, slot, signatures } = &*self.guarantee;
+        let (parameters, spec, slot) = (chain.parameters(), &report.package_spec, *slot);
+        let (core, anchor_slot) = (self.core(), self.anchor_slot());
+        if report.context.anchor.0 != chain.network().id() {
+            return Err(GuaranteeError::WrongNetwork);
+        }
+        if spec.erasure_shards != parameters.validator_count
+            || u32::from(spec.exports_count) > jam_types::max_exports()
+            || !(1..=max_bundle_size()).contains(&(spec.len as usize))
+            || report.dep_count() > jam_types::max_dependencies()
+            || !report.check_size()
+        {
+            return Err(GuaranteeError::Limits);
+        }
+        // JAM does not sign the slot, so only the window ties it to the report.
+        if !parameters.get_signing_window(anchor_slot).contains(&slot) {
+            return Err(GuaranteeError::OutsideWindow { slot, anchor_slot });
+        }
+        if signatures.len() < GUARANTEE_MIN_SIGNATURES
+            || !signatures.is_sorted_by(|left, right| left.val_index < right.val_index)
+        {
+            return Err(GuaranteeError::Signers);
+        }
+        let epoch_index = parameters.get_epoch_index(slot);
+        let epoch =
+            chain.get_epoch(epoch_index).ok_or(GuaranteeError::UnknownEpoch(epoch_index))?;
+        let group = epoch.get_guarantors(core, slot);
+        (signatures.iter())
+            .map(|entry| {
+                let validator = entry.val_index;
+                if !group.is_some_and(|group| group.contains(&validator)) {
+                    return Err(GuaranteeError::NotAssigned { validator, core, slot });
+                }
+                Ok(SignedMessage {
+                    signer: epoch.get_validator(validator).ed25519,
+                    message: get_guarantee_message(self.report_hash),
+                    signature: entry.signature,
+                })
+            })
+            .collect()
+    }
+
+    /// Returns the guarantee as JAM defines it.
+    pub fn guarantee(&self) -> &ReportGuarantee {
+        &self.guarantee
+    }
+
+    /// Returns the report.
+    pub fn report(&self) -> &WorkReport {
+        &self.guarantee.report
+    }
+
+    /// Returns the guarantee's wire encoding.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self.guarantee())
+    }
+
+    /// Returns the hash that the guarantors signed.
+    pub fn report_hash(&self) -> WorkReportHash {
+        self.report_hash
+    }
+
+    /// Returns the package's hash.
+    pub fn package_hash(&self) -> WorkPackageHash {
+        self.report().package_spec.hash
+    }
+
+    /// Returns the root that commits to every shard.
+    pub fn erasure_root(&self) -> ErasureRoot {
+        self.report().package_spec.erasure_root
+    }
+
+    /// Returns the root that commits to the exported segments.
+    pub fn segments_root(&self) -> SegmentTreeRoot {
+        self.report().package_spec.exports_root
+    }
+
+    /// Returns the number of exported segments.
+    pub fn export_count(&self) -> u16 {
+        self.report().package_spec.exports_count
+    }
+
+    /// Returns the package's core.
+    pub fn core(&self) -> CoreIndex {
+        self.report().core_index
+    }
+
+    /// Returns a slot in which the signers were the core's guarantors.
+    pub fn slot(&self) -> Slot {
+        self.guarantee.slot
+    }
+
+    /// Returns the slot from which the signing window and retention are counted.
+    pub fn anchor_slot(&self) -> Slot {
+        self.report().context.anchor_slot
+    }
+
+    /// Iterates over the signers' validator indices.
+    pub fn signers(&self) -> impl Iterator<Item = ValIndex> {
+        self.guarantee.signatures.iter().map(|entry| entry.val_index)
+    }
+
+    /// Returns whether retention has ended by `slot`.
+    pub fn is_expired(&self, parameters: &Parameters, slot: Slot) -> bool {
+        slot >= parameters.get_expiry_slot(self.anchor_slot())
+    }
+
+    /// Returns what each shard is verified against.
+    pub fn get_commitment(&self, parameters: &Parameters) -> Commitment {
+        Commitment {
+            code: parameters.code(),
+            erasure_root: self.erasure_root().0,
+            bundle_len: self.report().package_spec.len as usize,
+            export_count: self.export_count().into(),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The rules of a coreguard network, without I/O.
+//!
+//! - [`Network`], [`Parameters`] and [`Schedule`] say who validates and when; [`ChainView`] is how
+//!   the rest of the system reads that.
+//! - Each verification step returns its own type: [`Package`], [`VerifiedBundle`],
+//!   [`VerifiedGuarantee`] and [`VerifiedReceipt`].
+//! - [`messages`] has the wire format. Untrusted bytes are parsed by [`codec`] only.
+
+mod assignment;
+mod bundle;
+mod certificate;
+mod chain;
+pub mod codec;
+mod crypto;
+pub mod development;
+mod guarantee;
+pub mod hex;
+pub mod messages;
+mod network;
+mod package;
+mod parameters;
+mod receipt;
+mod record;
+mod refusal;
+mod schedule;
+
+pub use assignment::{Group, shuffle};
+pub use bundle::{Mappings, VerifiedBundle};
+pub use certificate::{Assurance, Certificate, CertificateError};
+pub use chain::{ChainView, Epoch};
+pub use crypto::{Seed, SignedMessage, SigningKey, verify_signatures};
+pub use guarantee::{GuaranteeError, VerifiedGuarantee, get_guarantee_message};
+pub use jam_std_common::{
+    EpochIndex, ErasureRoot, PeerDetails, PeerId, ReportGuarantee, ValSignature, WorkReport,
+    ed25519::{Public, Signature},
+};
+pub use jam_types::{
+    AuthorizerHash, CodeHash, CoreIndex, Hash, ImportSpec, RootIdentifier, SEGMENT_LEN,
+    SegmentTreeRoot, Slot, ValIndex, WorkPackage, WorkPackageHash, WorkReportHash,
+};
+pub use network::{Network, NetworkError, NetworkId, NetworkSpec};
+pub use package::{MAX_PACKAGE_LEN, Package, PackageError};
+pub use parameters::{MAX_CLOCK_SKEW, Parameters};
+pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
+pub use record::{Record, RecordList, Roster, RosterError, SignedRecord, Validator};
+pub use refusal::{Reason, Refusal};
+pub use schedule::{Schedule, ScheduleError};

@@ -1,0 +1,53 @@
+//! Stream kinds: JAMNP-S's below 200, and coreguard's additions from 200.
+//!
+//! In each description, `->` is a message from the stream's initiator and `<-` one from its acceptor.
+
+/// `-> Core Index ++ Work-Package`, `-> [Extrinsic]`.
+pub const SUBMIT_PACKAGE: u8 = 133;
+/// `-> ShareHeader`, `-> Bundle`, `<- ReportSignature`.
+pub const SHARE_BUNDLE: u8 = 134;
+/// `-> ReportGuarantee`.
+pub const ANNOUNCE_GUARANTEE: u8 = 135;
+/// `-> Work-Report Hash`, `<- WorkReport`.
+pub const GET_REPORT: u8 = 136;
+/// `-> ShardRequest`, `<- Bundle Shard`, `<- [Segment Shard]`, `<- Justification`.
+pub const GET_SHARD: u8 = 137;
+/// `-> ShardRequest`, `<- Bundle Shard`, `<- Justification`.
+pub const GET_BUNDLE_SHARD: u8 = 138;
+/// `-> [SegmentShardsRequest]`, `<- [Segment Shard]`.
+pub const GET_SEGMENT_SHARDS: u8 = 139;
+/// As [`GET_SEGMENT_SHARDS`], then `<- Justification` for each segment shard.
+pub const GET_JUSTIFIED_SEGMENT_SHARDS: u8 = 140;
+/// `-> Core Index ++ Mappings`, `-> Work-Package`, `-> [Extrinsic]`, `-> [Segment]`, `-> [Proof]`.
+pub const SUBMIT_BUNDLE: u8 = 146;
+/// `-> Erasure-Root`, `<- Bundle`.
+pub const GET_BUNDLE: u8 = 147;
+/// `-> [SegmentsRequest]`, `<- [Segment]`, `<- [Proof]`.
+pub const GET_SEGMENTS: u8 = 148;
+
+/// As [`SUBMIT_PACKAGE`], with `<- Status` from admission until `Available` or `Refused`.
+/// A guarantor that already has the bundle stops the upload and still sends statuses.
+pub const SUBMIT_AND_WATCH: u8 = 200;
+/// `-> Work-Package Hash`, then `<- Status` until `Available` or `Refused`.
+pub const WATCH_PACKAGE: u8 = 201;
+/// As [`SHARE_BUNDLE`]; the acceptor also forwards the bundle to the third guarantor.
+pub const RELAY_BUNDLE: u8 = 202;
+/// `-> Work-Package Hash`, then any number of `-> GroupUpdate`, between co-guarantors.
+pub const UPDATE_GROUP: u8 = 203;
+/// `-> ReportGuarantee`, `-> Bundle Shard`, `-> [Segment Shard]`, `-> Justification`, `<- Assurance`.
+pub const PUSH_SHARD: u8 = 204;
+/// `-> [GuaranteeKey]`, then `<- GuaranteeLookup` for each key.
+pub const FIND_GUARANTEES: u8 = 205;
+/// `-> Work-Report Hash`, `<- Assurance`.
+pub const GET_ASSURANCE: u8 = 206;
+/// `-> [SegmentShardsRequest]`, then one message that has, for each request, `0` if the shard is
+/// not held or `1 ++ [Segment Shard]`. CE 139 would fail as a whole.
+pub const GET_HELD_SEGMENT_SHARDS: u8 = 207;
+/// `-> ListRequest`, `<- ListResponse`.
+pub const LIST_GUARANTEES: u8 = 208;
+/// `-> FIN`, `<- NodeStatus`.
+pub const GET_NODE_STATUS: u8 = 209;
+/// `-> Epoch Index`, `<- RecordList` that starts at that epoch and may stop before the end.
+pub const GET_SCHEDULE: u8 = 210;
+/// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
+pub const OFFER_SCHEDULE: u8 = 211;

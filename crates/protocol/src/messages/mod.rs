@@ -1,0 +1,19 @@
+//! Stream kinds and message types. `docs/protocol.md` has the byte layouts.
+
+pub mod kind;
+mod package;
+mod read;
+mod sync;
+
+pub use package::*;
+pub use read::*;
+pub use sync::*;
+
+/// A bound on an encoded guarantee: 48 KiB of outputs, plus fixed fields.
+pub const MAX_GUARANTEE_LEN: usize = 56 << 10;
+
+/// A bound on a justification: 23 tree levels of at most 65 bytes, and one segment shard.
+pub const MAX_JUSTIFICATION_LEN: usize = 4 << 10;
+
+/// A bound on the messages that hold a few fixed-size fields.
+pub const MAX_SMALL_MESSAGE_LEN: usize = 1 << 10;

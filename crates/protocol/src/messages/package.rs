@@ -1,0 +1,75 @@
+//! Messages on a package's path from its builder to its receipt.
+
+use crate::{
+    Assurance, Certificate, CoreIndex, Mappings, Refusal, ReportGuarantee, Signature, ValIndex,
+    WorkReportHash,
+    codec::{Decode, Encode},
+};
+
+/// A bound on an encoded [`Status`] or [`GroupUpdate`]: 1,023 assurances, or a guarantee.
+pub const MAX_STATUS_LEN: usize = 72 << 10;
+
+/// The first message of CE 134. The acceptor derives all of it again and refuses a difference.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct ShareHeader {
+    pub core: CoreIndex,
+    pub shard_count: ValIndex,
+    pub mappings: Mappings,
+}
+
+/// A guarantor's signature, with the hash that it signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct ReportSignature {
+    pub report_hash: WorkReportHash,
+    pub signature: Signature,
+}
+
+/// What a guarantor tells its co-guarantors about one package.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum GroupUpdate {
+    /// The sender signed a report and will scatter its third of the shards.
+    Signed(ReportSignature),
+    /// The guarantee, for a co-guarantor that has not signed that report.
+    Guaranteed(Box<ReportGuarantee>),
+    /// Assurances that the sender collected since its last update.
+    Assured(Vec<Assurance>),
+}
+
+/// How far a package has come at one guarantor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub enum Stage {
+    /// Extrinsics or a shared bundle are arriving.
+    Receiving,
+    /// The extrinsics have arrived, and imports are being fetched.
+    Importing,
+    /// Refine and erasure coding are running.
+    Refining,
+    /// The guarantor has signed and waits for a second signature.
+    Signed,
+    /// Shards are being pushed to assurers.
+    Scattering,
+}
+
+/// Sent at admission and then periodically, so that a builder can leave a slow lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Progress {
+    /// The current stage.
+    pub stage: Stage,
+    /// Bytes of the bundle received in `Receiving` and `Importing`; assurances in `Scattering`.
+    pub count: u32,
+}
+
+/// What a guarantor tells a builder. The builder trusts none of it before verifying it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Status {
+    /// The package is admitted and not yet available.
+    Progress(Progress),
+    /// Two guarantors signed. This does not yet promise durability.
+    Guaranteed(Box<ReportGuarantee>),
+    /// A quorum holds the shards of the guarantee sent before. This ends the stream.
+    Available(Certificate),
+    /// This guarantor has stopped working on the package. This ends the stream.
+    Refused(Refusal),
+}

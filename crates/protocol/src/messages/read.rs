@@ -1,0 +1,74 @@
+//! Requests for guarantees, shards and segments.
+
+use crate::{
+    ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, WorkPackageHash, WorkReportHash,
+    codec::{Decode, Encode},
+};
+
+/// The most segment shards in one request: each of 3,072 imports and its proof page.
+pub const MAX_REQUESTED_SEGMENT_SHARDS: usize = 6_144;
+
+/// The most whole segments in one request.
+pub const MAX_REQUESTED_SEGMENTS: usize = 3_072;
+
+/// The most keys in one lookup.
+pub const MAX_GUARANTEE_KEYS: usize = 1_024;
+
+/// The most guarantees in one [`GuaranteeLookup`].
+pub const MAX_GUARANTEES_PER_KEY: usize = 4;
+
+/// A bound on any encoded request of this module.
+pub const MAX_READ_REQUEST_LEN: usize = MAX_REQUESTED_SEGMENT_SHARDS * 37;
+
+/// Names one shard of one package.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct ShardRequest {
+    pub erasure_root: ErasureRoot,
+    pub shard_index: u16,
+}
+
+/// Names segment shards within one shard. Proof pages follow the exports in index order.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct SegmentShardsRequest {
+    pub shard: ShardRequest,
+    pub segment_indices: Vec<u16>,
+}
+
+/// Names whole exported segments.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct SegmentsRequest {
+    pub segments_root: SegmentTreeRoot,
+    pub segment_indices: Vec<u16>,
+}
+
+/// What a guarantee is looked up by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[allow(missing_docs)]
+pub enum GuaranteeKey {
+    Report(WorkReportHash),
+    Package(WorkPackageHash),
+    SegmentsRoot(SegmentTreeRoot),
+}
+
+impl From<RootIdentifier> for GuaranteeKey {
+    fn from(root: RootIdentifier) -> Self {
+        match root {
+            RootIdentifier::Direct(segments_root) => Self::SegmentsRoot(segments_root),
+            RootIdentifier::Indirect(package_hash) => Self::Package(package_hash),
+        }
+    }
+}
+
+/// A validator's answer for one [`GuaranteeKey`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum GuaranteeLookup {
+    /// Matching guarantees of distinct reports, newest first.
+    Found(Vec<ReportGuarantee>),
+    /// No retained guarantee matches.
+    Unknown,
+    /// None matches, but the validator has not synced the whole retention window.
+    NotSynced,
+}

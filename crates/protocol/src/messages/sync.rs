@@ -1,0 +1,60 @@
+//! Messages with which validators and clients catch up.
+
+use crate::{
+    CoreIndex, EpochIndex, Slot, WorkReportHash,
+    codec::{Decode, Encode},
+};
+
+/// The most entries in one [`ListResponse`].
+pub const MAX_LISTED_GUARANTEES: usize = 4_096;
+
+/// A bound on an encoded [`ListResponse`].
+pub const MAX_LIST_RESPONSE_LEN: usize = MAX_LISTED_GUARANTEES * 40;
+
+/// A bound on an encoded `RecordList` on the wire.
+pub const MAX_RECORD_LIST_LEN: usize = 8 << 20;
+
+/// The most records in one `RecordList` on the wire.
+pub const MAX_LISTED_RECORDS: usize = 32;
+
+/// What a validator says about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct NodeStatus {
+    /// Its clock, in milliseconds since the Unix epoch.
+    pub time_ms: u64,
+    /// The first epoch that its schedule does not cover.
+    pub schedule_end_epoch: EpochIndex,
+    /// The oldest anchor slot that it signs, or `None` while it is syncing and signs nothing.
+    pub first_signable_anchor: Option<Slot>,
+    /// It has fetched the guarantees that its peers hold for all anchor slots from this one on.
+    pub first_synced_anchor: Slot,
+}
+
+/// One guarantee's position in the order of listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct ListPosition {
+    pub anchor_slot: Slot,
+    pub report_hash: WorkReportHash,
+}
+
+/// Asks for the guarantees anchored from `first_slot` up to, and excluding, `end_slot`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct ListRequest {
+    pub first_slot: Slot,
+    pub end_slot: Slot,
+    /// Lists one core only.
+    pub core: Option<CoreIndex>,
+    /// Continues after the last entry of the previous response.
+    pub after: Option<ListPosition>,
+}
+
+/// A page of a listing. It is the last if it has fewer than [`MAX_LISTED_GUARANTEES`] entries.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ListResponse {
+    /// Whether the validator has synced the whole requested range.
+    pub is_synced: bool,
+    /// Entries in ascending order.
+    pub entries: Vec<ListPosition>,
+}

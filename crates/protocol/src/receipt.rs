@@ -1,0 +1,131 @@
+//! Receipts: a guarantee and its certificate, verifiable offline with `network.json` alone.
+
+use jam_std_common::hash_raw;
+
+use crate::{
+    Certificate, CertificateError, ChainView, GuaranteeError, Hash, Network, NetworkId, RecordList,
+    ReportGuarantee, Schedule, ScheduleError, VerifiedGuarantee,
+    codec::{self, Decode, DecodeError, Encode},
+    hex::to_hex,
+};
+
+const MAGIC: &[u8] = b"coreguard-receipt";
+const FORMAT_VERSION: u8 = 1;
+
+/// A receipt that has not been verified.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Receipt {
+    /// The network that issued it.
+    pub network_id: NetworkId,
+    /// The report and its guarantors' signatures.
+    pub guarantee: ReportGuarantee,
+    /// A quorum of assurances.
+    pub certificate: Certificate,
+    /// The schedule records that name the signers, unless `network.json` does.
+    pub records: RecordList,
+}
+
+/// Why a receipt is invalid.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReceiptError {
+    #[error("the file is not a coreguard receipt")]
+    Magic,
+    #[error("the receipt has format version {0}, but this release reads version {FORMAT_VERSION}")]
+    Version(u8),
+    #[error("the receipt's checksum does not match: the file is truncated or altered")]
+    Checksum,
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the receipt is for network {}, not {}", to_hex(.actual), to_hex(.expected))]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error(transparent)]
+    Schedule(#[from] ScheduleError),
+    #[error(transparent)]
+    Guarantee(#[from] GuaranteeError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+}
+
+impl Receipt {
+    /// Returns the contents of a receipt file.
+    ///
+    /// The checksum exists because no signature covers the guarantee's slot or the certificate's
+    /// epoch, so a damaged byte there could otherwise go unnoticed.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = [MAGIC, &[FORMAT_VERSION], &self.encode()].concat();
+        bytes.extend(hash_raw(&bytes));
+        bytes
+    }
+
+    /// Parses a receipt file.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, ReceiptError> {
+        match bytes.strip_prefix(MAGIC) {
+            Some([FORMAT_VERSION, ..]) => {}
+            Some(&[version, ..]) => return Err(ReceiptError::Version(version)),
+            _ => return Err(ReceiptError::Magic),
+        }
+        let (contents, _) = (bytes.split_last_chunk())
+            .filter(|(contents, checksum): &(_, &Hash)| hash_raw(contents) == **checksum)
+            .ok_or(ReceiptError::Checksum)?;
+        Ok(codec::decode(contents.get(MAGIC.len() + 1..).unwrap_or_default())?)
+    }
+
+    /// Verifies the receipt against `network` and the records that it embeds.
+    pub fn verify(self, network: &Network) -> Result<VerifiedReceipt, ReceiptError> {
+        if self.network_id != network.id() {
+            return Err(ReceiptError::WrongNetwork {
+                expected: network.id(),
+                actual: self.network_id,
+            });
+        }
+        let schedule = Schedule::from_excerpt(network.clone(), &self.records)?;
+        let guarantee = VerifiedGuarantee::verify(&schedule, self.guarantee)?;
+        Ok(VerifiedReceipt::new(&schedule, guarantee, self.certificate)?)
+    }
+}
+
+/// Proof that a package is guaranteed and can be rebuilt until its retention ends.
+#[derive(Clone, Debug)]
+pub struct VerifiedReceipt {
+    guarantee: VerifiedGuarantee,
+    certificate: Certificate,
+    records: RecordList,
+}
+
+impl VerifiedReceipt {
+    /// Verifies `certificate` and takes from `schedule` the records that an offline verifier needs.
+    pub fn new(
+        schedule: &Schedule,
+        guarantee: VerifiedGuarantee,
+        certificate: Certificate,
+    ) -> Result<Self, CertificateError> {
+        certificate.verify(schedule, &guarantee)?;
+        let records = schedule.get_excerpt(&[
+            schedule.parameters().get_epoch_index(guarantee.slot()),
+            certificate.epoch,
+            certificate.epoch.saturating_add(1),
+        ]);
+        Ok(Self { guarantee, certificate, records })
+    }
+
+    /// Returns the guarantee.
+    pub fn guarantee(&self) -> &VerifiedGuarantee {
+        &self.guarantee
+    }
+
+    /// Returns the certificate.
+    pub fn certificate(&self) -> &Certificate {
+        &self.certificate
+    }
+
+    /// Returns the form that is stored and sent.
+    pub fn to_receipt(&self) -> Receipt {
+        Receipt {
+            network_id: self.guarantee.report().context.anchor.0,
+            guarantee: self.guarantee.guarantee().clone(),
+            certificate: self.certificate.clone(),
+            records: self.records.clone(),
+        }
+    }
+}

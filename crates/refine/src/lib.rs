@@ -1,0 +1,14 @@
+//! From a verified bundle to its work report.
+//!
+//! [`compute_report`] is a pure function of the bundle, which is why independent guarantors, and
+//! later auditors, reach the same report hash.
+
+mod authorizer;
+mod programs;
+mod refiner;
+mod report;
+
+pub use authorizer::BuilderAuthorizer;
+pub use programs::{BuiltinRefiner, Program};
+pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
+pub use report::{ComputedReport, RefinedBundle, ReportError, compute_report, refine_bundle};

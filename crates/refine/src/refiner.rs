@@ -1,0 +1,51 @@
+//! The interface between a validator and the programs that it runs.
+
+use coreguard_protocol::{CodeHash, SEGMENT_LEN};
+pub use jam_types::WorkError;
+use jam_types::WorkItem;
+
+/// Runs refine programs. Every guarantor and auditor must get the same output from the same input.
+pub trait Refiner: Send + Sync + 'static {
+    /// Returns whether this build has the program `code_hash`.
+    fn has_program(&self, code_hash: &CodeHash) -> bool;
+
+    /// Runs one work item. It may block its thread.
+    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure>;
+}
+
+/// One work item and its data. It is only ever built from a `VerifiedBundle`.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct ItemInput<'a> {
+    /// The package that contains the item.
+    pub package: &'a coreguard_protocol::Package,
+    /// The item: program, payload, gas limit and export count.
+    pub item: &'a WorkItem,
+    /// The item's extrinsics, in order.
+    pub extrinsics: Vec<&'a [u8]>,
+    /// The item's imported segments, in order.
+    pub imports: &'a [[u8; SEGMENT_LEN]],
+}
+
+/// What a program did. It goes into the report, even if it is an error.
+#[derive(Debug)]
+pub struct ItemOutput {
+    /// The program's output, or the error that the package caused.
+    pub result: Result<Vec<u8>, WorkError>,
+    /// Exactly `export_count` segments, concatenated. Ignored after an error.
+    pub exports: Vec<u8>,
+    /// At most the item's gas limit.
+    pub gas_used: u64,
+}
+
+impl ItemOutput {
+    /// Returns the output of a program that failed with `error`.
+    pub fn from_error(error: WorkError, gas_used: u64) -> Self {
+        Self { result: Err(error), exports: Vec::new(), gas_used }
+    }
+}
+
+/// A failure of this machine or build, not of the package. The guarantor refuses and signs nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("refine failed locally: {0}")]
+pub struct RefineFailure(pub String);
