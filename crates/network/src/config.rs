@@ -1,0 +1,77 @@
+//! Settings of an endpoint.
+
+use std::sync::Arc;
+
+use crate::Interceptor;
+
+/// The part that an endpoint plays in the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Accepts connections and streams.
+    Validator,
+    /// A client: dials with the `/builder` ALPN suffix and accepts neither connections nor streams.
+    Builder,
+}
+
+/// Limits on peers that are not in the validator set.
+#[derive(Clone, Copy, Debug)]
+pub struct OutsiderLimits {
+    /// Connections in total. Past the limit, the least recently used one is closed.
+    pub max_connections: usize,
+    /// Concurrent streams on one connection.
+    pub max_streams: u32,
+    /// Received but unread bytes in total. Past the limit, the connection with the most is closed.
+    pub max_unread_bytes: usize,
+}
+
+impl Default for OutsiderLimits {
+    fn default() -> Self {
+        Self { max_connections: 1_024, max_streams: 64, max_unread_bytes: 128 << 20 }
+    }
+}
+
+/// Settings of an [`Endpoint`](crate::Endpoint).
+#[derive(Clone)]
+pub struct EndpointConfig {
+    /// The Ed25519 seed of this peer's identity.
+    pub secret_key: [u8; 32],
+    /// Its first four bytes go into the ALPN, so peers of other networks fail the handshake.
+    pub network_id: [u8; 32],
+    /// Whether the endpoint accepts connections.
+    pub role: Role,
+    /// Initial UDP payload size, 1,200 to 16,000. Path MTU discovery raises it to at most 1,452.
+    pub mtu: u16,
+    /// UDP payload size for loopback addresses, 1,200 to 16,000.
+    pub loopback_mtu: u16,
+    /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
+    pub link_mbit: u32,
+    /// Seeds the dial order and QUIC's non-cryptographic choices.
+    pub seed: u64,
+    /// Limits on peers that are not validators.
+    pub outsider_limits: OutsiderLimits,
+    /// Observes or alters outgoing messages, for tests.
+    pub interceptor: Option<Arc<dyn Interceptor>>,
+}
+
+impl EndpointConfig {
+    /// Returns the default settings for the given identity.
+    pub fn new(secret_key: [u8; 32], network_id: [u8; 32], role: Role) -> Self {
+        Self {
+            secret_key,
+            network_id,
+            role,
+            // Every IPv6 path carries 1,280 bytes, of which the IP and UDP headers take 48.
+            mtu: 1_232,
+            loopback_mtu: 16_000,
+            link_mbit: 500,
+            seed: 0,
+            outsider_limits: OutsiderLimits::default(),
+            interceptor: None,
+        }
+    }
+
+    /// Returns `link_mbit` in bytes per second.
+    pub(crate) fn get_link_rate(&self) -> f64 {
+        f64::from(self.link_mbit) * 125_000.0
+    }
+}

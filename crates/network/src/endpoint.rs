@@ -1,0 +1,161 @@
+//! The public face of the transport.
+
+use std::{future::poll_fn, net::SocketAddr, sync::Arc, time::Duration};
+
+use quinn::AsyncUdpSocket;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    EndpointConfig, Error, Interceptor, MessageContext, PeerDetails, PeerId, Result, Stream,
+    TrafficClass,
+    engine::{Engine, EngineHandle, run_driver},
+    quic::QuicSettings,
+};
+
+/// How long [`Endpoint::close`] waits for finished streams to be acknowledged.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A peer's socket and connections. Dropping the last clone and the last stream closes them.
+#[derive(Clone)]
+pub struct Endpoint {
+    engine: Arc<EngineHandle>,
+    interceptor: Option<Arc<dyn Interceptor>>,
+    local_id: PeerId,
+    local_address: SocketAddr,
+    /// Cancelled once the driver has released the socket.
+    driver_ended: CancellationToken,
+}
+
+/// A stream that a peer opened.
+pub struct Incoming {
+    /// The authenticated initiator.
+    pub peer: PeerId,
+    /// Whether `peer` is in the set given to [`Endpoint::set_validators`].
+    pub is_validator: bool,
+    /// The stream kind.
+    pub kind: u8,
+    /// The stream, after its kind byte. Its class is [`TrafficClass::Reads`] until changed.
+    pub stream: Stream,
+}
+
+/// What an endpoint knows about a validator or a peer that it dialed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerState {
+    /// A connection is established and the peer is not unreachable.
+    pub is_connected: bool,
+    /// Traffic to the peer went unanswered, so [`Endpoint::open`] fails at once.
+    pub is_unreachable: bool,
+    /// The smoothed round-trip time of the established connection.
+    pub rtt: Option<Duration>,
+}
+
+/// Counters and gauges of an endpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EndpointStats {
+    /// Other validators that are connected.
+    pub connected_validators: usize,
+    /// Other validators that are unreachable.
+    pub unreachable_validators: usize,
+    /// Connections accepted from peers that are not validators.
+    pub outsider_connections: usize,
+    /// Connections in any state.
+    pub connection_count: usize,
+    /// Streams that are in use or still delivering.
+    pub stream_count: usize,
+    /// Handshakes started by this endpoint.
+    pub dial_count: u64,
+    /// UDP payload bytes sent.
+    pub sent_bytes: u64,
+    /// UDP payload bytes received.
+    pub received_bytes: u64,
+    /// Datagrams sent.
+    pub sent_datagrams: u64,
+    /// Bytes that were sent and declared lost.
+    pub lost_bytes: u64,
+    /// The current node-wide send rate in Mbit/s.
+    pub send_rate_mbit: u64,
+    /// The receive buffer size that the kernel granted to [`bind_socket`](crate::bind_socket).
+    pub receive_buffer_bytes: Option<usize>,
+}
+
+impl Endpoint {
+    /// Creates an endpoint on `socket` and spawns its task on the current Tokio runtime.
+    pub fn new(config: EndpointConfig, socket: Arc<dyn AsyncUdpSocket>) -> Result<Self> {
+        let interceptor = config.interceptor.clone();
+        let local_address = socket.local_addr().map_err(Error::from_setup)?;
+        let settings = QuicSettings::new(config)?;
+        let local_id = settings.get_local_id();
+        let engine = EngineHandle::new(Engine::new(settings, local_address, &*socket));
+        let driver_ended = CancellationToken::new();
+        tokio::spawn(run_driver(&engine, socket, driver_ended.clone().drop_guard()));
+        Ok(Self { engine, interceptor, local_id, local_address, driver_ended })
+    }
+
+    /// Returns this endpoint's identity.
+    pub fn local_id(&self) -> PeerId {
+        self.local_id
+    }
+
+    /// Returns the socket's address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Gives finished streams a second to deliver, closes all connections and releases the socket.
+    pub async fn close(&self) {
+        let delivery = poll_fn(|context| self.engine.lock().poll_delivered(context));
+        // On timeout, the undelivered data is discarded.
+        let _ = timeout(CLOSE_TIMEOUT, delivery).await;
+        self.engine.lock().close();
+        self.driver_ended.cancelled().await;
+    }
+
+    /// Sets the peers to keep connected, which may include this one. All others are outsiders.
+    pub fn set_validators(&self, validators: Vec<PeerDetails>) {
+        self.engine.lock().set_validators(validators);
+    }
+
+    /// Waits until `peer` is connected, dialing it if necessary.
+    pub async fn connect(&self, peer: &PeerDetails) -> Result<()> {
+        let mut is_first_poll = true;
+        poll_fn(|context| {
+            let is_new = std::mem::take(&mut is_first_poll);
+            self.engine.lock().poll_connect(context, peer, is_new).map_ok(drop)
+        })
+        .await
+    }
+
+    /// Opens a stream of `kind`, dialing `peer` if necessary. Fails at once if `peer` is known to be
+    /// unreachable. Nothing is transmitted before the stream's first use.
+    pub async fn open(&self, peer: &PeerDetails, kind: u8, class: TrafficClass) -> Result<Stream> {
+        let mut is_first_poll = true;
+        let key = poll_fn(|context| {
+            let is_new = std::mem::take(&mut is_first_poll);
+            self.engine.lock().poll_open(context, peer, is_new, kind, class)
+        })
+        .await?;
+        let context = MessageContext { peer: peer.id, kind, is_initiator: true, message_index: 0 };
+        Ok(Stream::new(self.engine.clone(), key, context, self.interceptor.clone()))
+    }
+
+    /// Returns the next stream that a peer opened, or `None` once the endpoint is closed.
+    pub async fn accept(&self) -> Option<Incoming> {
+        let accepted = poll_fn(|context| self.engine.lock().poll_accept(context)).await?;
+        let (peer, kind) = (accepted.peer, accepted.kind);
+        let context = MessageContext { peer, kind, is_initiator: false, message_index: 0 };
+        let stream =
+            Stream::new(self.engine.clone(), accepted.key, context, self.interceptor.clone());
+        Some(Incoming { peer, is_validator: accepted.is_validator, kind, stream })
+    }
+
+    /// Returns the state of the connection that [`Endpoint::open`] would use for `peer`.
+    pub fn get_peer_state(&self, peer: &PeerId) -> PeerState {
+        self.engine.lock().get_peer_state(peer)
+    }
+
+    /// Returns the current counters.
+    pub fn get_stats(&self) -> EndpointStats {
+        self.engine.lock().get_stats()
+    }
+}

@@ -1,0 +1,150 @@
+//! One QUIC connection, and its creation and removal.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn_proto::{ConnectionError, ConnectionHandle, StreamId, VarInt};
+
+use super::{ConnectionKey, Engine, StreamKey, liveness::Liveness};
+use crate::{Error, PeerId, congestion::Path, scheduler::NextTurn};
+
+/// Why this endpoint closed a connection. The value is the QUIC application error code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum CloseReason {
+    #[error("the endpoint is shutting down")]
+    Shutdown = 1,
+    #[error("another connection replaced it")]
+    Replaced = 2,
+    #[error("it was idle")]
+    Idle = 3,
+    #[error("the peer did not answer")]
+    Unanswered = 4,
+    #[error("a limit on outsiders was exceeded")]
+    OverLimit = 5,
+}
+
+pub(super) struct Connection {
+    pub quic: quinn_proto::Connection,
+    pub handle: ConnectionHandle,
+    pub path: Path,
+    /// Known from the start for a dial, and after the handshake otherwise.
+    pub peer: Option<PeerId>,
+    pub is_established: bool,
+    /// Set once the connection has ended. It stays until its streams are released.
+    pub error: Option<Error>,
+    pub streams: Vec<(StreamId, StreamKey)>,
+    /// Streams that left the scheduler until the backlog is transmitted.
+    pub parked_streams: Vec<StreamKey>,
+    /// An estimate of the bytes that quinn has accepted but not transmitted.
+    pub backlog_bytes: usize,
+    pub next_turn: NextTurn,
+    pub liveness: Liveness,
+    pub is_dirty: bool,
+    /// This connection's entry in the engine's deadlines.
+    pub deadline: Option<Instant>,
+}
+
+impl Connection {
+    pub fn find_stream(&self, id: StreamId) -> Option<StreamKey> {
+        self.streams.iter().find(|(stream_id, _)| *stream_id == id).map(|(_, key)| *key)
+    }
+
+    pub fn is_dialed(&self) -> bool {
+        self.quic.side().is_client()
+    }
+}
+
+impl Engine {
+    pub(super) fn insert_connection(
+        &mut self,
+        (handle, quic): (ConnectionHandle, quinn_proto::Connection),
+        path: Path,
+        peer: Option<PeerId>,
+        now: Instant,
+    ) -> ConnectionKey {
+        let key = self.connections.insert(Box::new(Connection {
+            liveness: Liveness::new(now),
+            quic,
+            handle,
+            path,
+            peer,
+            is_established: false,
+            error: None,
+            streams: Vec::new(),
+            parked_streams: Vec::new(),
+            backlog_bytes: 0,
+            next_turn: NextTurn::default(),
+            is_dirty: false,
+            deadline: None,
+        }));
+        self.connection_keys.insert(handle, key);
+        self.mark_dirty(key);
+        key
+    }
+
+    pub(super) fn close_connection(&mut self, key: ConnectionKey, why: CloseReason, now: Instant) {
+        let code = VarInt::from_u32(why as u32);
+        self.connections[key].quic.close(now, code, Bytes::from(why.to_string()));
+        let error = match why {
+            CloseReason::Shutdown => Error::Closed,
+            _ => Error::ConnectionLost(why.to_string()),
+        };
+        self.end_connection(key, error, why == CloseReason::Unanswered, now);
+    }
+
+    pub(super) fn handle_connection_lost(
+        &mut self,
+        key: ConnectionKey,
+        cause: &ConnectionError,
+        now: Instant,
+    ) {
+        // After these, dialing again at once would fail in the same way.
+        let is_peer_unusable = match cause {
+            ConnectionError::ApplicationClosed(close) => {
+                close.error_code == VarInt::from_u32(CloseReason::Shutdown as u32)
+            }
+            _ => !self.connections[key].is_established,
+        };
+        self.end_connection(key, Error::ConnectionLost(cause.to_string()), is_peer_unusable, now);
+    }
+
+    fn end_connection(
+        &mut self,
+        key: ConnectionKey,
+        error: Error,
+        is_peer_unusable: bool,
+        now: Instant,
+    ) {
+        let connection = &mut self.connections[key];
+        if connection.error.is_some() {
+            return;
+        }
+        tracing::debug!(peer = ?connection.peer, %error, "connection ended");
+        connection.error = Some(error.clone());
+        if !connection.is_established && !connection.is_dialed() {
+            self.incoming_handshake_count -= 1;
+        }
+        self.outsiders.remove(key);
+        self.fail_streams(key, &error);
+        self.detach_from_peer(key, is_peer_unusable, now);
+        self.mark_dirty(key);
+    }
+
+    /// Files the connection under its next deadline, or removes it if nothing refers to it.
+    pub(super) fn update_deadline(&mut self, key: ConnectionKey) {
+        let is_expendable = self.is_expendable(key);
+        let connection = &mut self.connections[key];
+        let is_drained = connection.quic.is_drained();
+        let deadline = if is_drained { None } else { connection.get_deadline(is_expendable) };
+        let previous = std::mem::replace(&mut connection.deadline, deadline);
+        if previous != deadline {
+            if let Some(previous) = previous {
+                self.deadlines.remove(&(previous, key));
+            }
+            self.deadlines.extend(deadline.map(|deadline| (deadline, key)));
+        }
+        if is_drained && connection.streams.is_empty() && !connection.is_dirty {
+            self.connections.remove(key);
+        }
+    }
+}

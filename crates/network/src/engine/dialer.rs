@@ -1,0 +1,123 @@
+//! Paced dialing.
+//!
+//! Few handshakes run at once, so that a whole network can start together. A dial gives up its
+//! slot after a short time whether or not it was answered, so dead peers delay no other dial.
+
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{ConnectionKey, Engine};
+use crate::{PeerId, congestion::Path};
+
+const MESH_SLOT_COUNT: usize = 4;
+/// Dials that a caller waits for may use more slots.
+const DEMAND_SLOT_COUNT: usize = 64;
+const SLOT_TIMEOUT: Duration = Duration::from_millis(25);
+/// How long a validator leaves the dial to the preferred initiator. It is short because the peers
+/// of a restarted validator do not know that their connections are stale.
+const FALLBACK_DELAY: Duration = Duration::from_millis(300);
+
+pub(super) struct Dialer {
+    demand_queue: VecDeque<PeerId>,
+    preferred_queue: VecDeque<PeerId>,
+    fallback_queue: VecDeque<(Instant, PeerId)>,
+    /// Recent dials and when each gives up its slot, in that order.
+    slots: VecDeque<(Instant, ConnectionKey)>,
+    rng: ChaCha8Rng,
+}
+
+impl Dialer {
+    pub fn new(seed: [u8; 32]) -> Self {
+        let (demand_queue, preferred_queue, fallback_queue, slots) = Default::default();
+        let rng = ChaCha8Rng::from_seed(seed);
+        Self { demand_queue, preferred_queue, fallback_queue, slots, rng }
+    }
+
+    pub fn queue_demand(&mut self, id: PeerId) {
+        self.demand_queue.push_back(id);
+    }
+
+    fn pop_due(&mut self, now: Instant) -> Option<PeerId> {
+        while self.slots.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        if self.slots.len() < DEMAND_SLOT_COUNT && !self.demand_queue.is_empty() {
+            return self.demand_queue.pop_front();
+        }
+        if self.slots.len() >= MESH_SLOT_COUNT {
+            return None;
+        }
+        let preferred = self.preferred_queue.pop_front();
+        preferred.or_else(|| Some(self.fallback_queue.pop_front_if(|(due, _)| *due <= now)?.1))
+    }
+
+    /// Returns when `pop_due` may next return a peer, given that it has just returned none.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let slot_expiry = self.slots.front().map(|(expiry, _)| *expiry);
+        if !self.demand_queue.is_empty() || !self.preferred_queue.is_empty() {
+            return slot_expiry;
+        }
+        let (due, _) = self.fallback_queue.front()?;
+        Some(*due).max(slot_expiry)
+    }
+}
+
+impl Engine {
+    /// Queues dials in an order of this endpoint's own, so that no peer is dialed by all at once.
+    pub(super) fn queue_mesh_dials(&mut self, mut ids: Vec<PeerId>, now: Instant) {
+        ids.retain(|id| *id != self.settings.get_local_id());
+        ids.shuffle(&mut self.dialer.rng);
+        for id in ids {
+            if self.should_dial_first(&id) {
+                self.dialer.preferred_queue.push_back(id);
+            } else {
+                self.dialer.fallback_queue.push_back((now + FALLBACK_DELAY, id));
+            }
+        }
+    }
+
+    pub(super) fn start_due_dials(&mut self, now: Instant) {
+        while let Some(id) = self.dialer.pop_due(now) {
+            let Some(peer) = self.peers.get_mut(&id.0) else { continue };
+            let is_needed = std::mem::take(&mut peer.is_in_demand_queue) || peer.is_validator;
+            if is_needed && peer.connection.is_none() {
+                self.dial(id, now);
+            }
+        }
+    }
+
+    pub(super) fn dial(&mut self, id: PeerId, now: Instant) {
+        let Some(peer) = self.peers.get_mut(&id.0) else { return };
+        peer.dialed_at = Some(now);
+        let address = match peer.address {
+            SocketAddr::V4(v4) if self.is_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+            address => address,
+        };
+        let path = Path::new(self.settings.get_config().get_link_rate(), now);
+        let config = self.settings.build_client(address, &path);
+        match self.quic.connect(now, config, address, id.to_text().as_str()) {
+            Ok(connecting) => {
+                let key = self.insert_connection(connecting, path, Some(id), now);
+                self.connections[key].liveness.expect_acknowledgement(now);
+                self.peers.entry(id.0).and_modify(|peer| peer.connection = Some(key));
+                self.dialer.slots.push_back((now + SLOT_TIMEOUT, key));
+                self.stats.dial_count += 1;
+            }
+            Err(error) => {
+                tracing::debug!(peer = %id, %error, "cannot dial");
+                peer.waiters.wake_all();
+                self.mark_unreachable(id, now);
+            }
+        }
+    }
+
+    pub(super) fn handle_dial_complete(&mut self, key: ConnectionKey, now: Instant) {
+        self.dialer.slots.retain(|(_, slot_key)| *slot_key != key);
+        self.handle_peer_answered(key, now);
+        self.wake_peer_waiters(key);
+    }
+}

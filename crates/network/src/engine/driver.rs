@@ -1,0 +1,246 @@
+//! The endpoint's only task: moves datagrams between the socket and the engine, and runs timers.
+
+use std::{
+    future::poll_fn,
+    io::{self, IoSliceMut},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Instant,
+};
+
+use bytes::BytesMut;
+use parking_lot::Mutex;
+use quinn::{
+    AsyncUdpSocket, UdpPoller,
+    udp::{self, RecvMeta},
+};
+use quinn_proto::Transmit;
+use tokio::time::{Sleep, sleep_until};
+use tokio_util::sync::DropGuard;
+
+use super::{ConnectionKey, Engine, EngineHandle, get_now};
+
+/// The most that one system call carries with segmentation offload, less IP and UDP headers.
+const MAX_BATCH_BYTES: usize = 65_000;
+const RECEIVE_BUFFER_LEN: usize = 1 << 16;
+const RECEIVE_BUFFER_COUNT: usize = 16;
+/// Bytes to receive, and bytes to send, before other tasks get the executor.
+const WORK_LIMIT_BYTES: usize = 512 << 10;
+
+struct Driver {
+    socket: Arc<dyn AsyncUdpSocket>,
+    poller: Pin<Box<dyn UdpPoller>>,
+    timer: Pin<Box<Sleep>>,
+    receive_buffers: Vec<u8>,
+    send_buffer: Vec<u8>,
+    /// A batch in `send_buffer` that the socket has not accepted yet.
+    unsent: Option<Transmit>,
+}
+
+/// Fails all callers if the driver ends for any reason, including the shutdown of its runtime.
+struct CloseOnDrop(Arc<Mutex<Engine>>);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.lock().close();
+    }
+}
+
+/// Returns the task that drives `handle` until it is closed. `guard` is dropped after the socket.
+pub(crate) fn run_driver(
+    handle: &EngineHandle,
+    socket: Arc<dyn AsyncUdpSocket>,
+    guard: DropGuard,
+) -> impl Future<Output = ()> + use<> {
+    let engine = CloseOnDrop(handle.0.clone());
+    async move {
+        let (_guard, engine) = (guard, engine);
+        let mut driver = Driver {
+            poller: socket.clone().create_io_poller(),
+            socket,
+            timer: Box::pin(sleep_until(get_now().into())),
+            receive_buffers: vec![0; RECEIVE_BUFFER_LEN * RECEIVE_BUFFER_COUNT],
+            send_buffer: Vec::new(),
+            unsent: None,
+        };
+        if let Err(error) = poll_fn(|context| driver.poll(context, &mut engine.0.lock())).await {
+            tracing::error!(%error, "the UDP socket failed; closing the endpoint");
+        }
+    }
+}
+
+impl Driver {
+    fn poll(&mut self, context: &mut Context, engine: &mut Engine) -> Poll<io::Result<()>> {
+        engine.driver_waker = None;
+        // Receiving comes first, so that a stall of this process is not blamed on its peers.
+        let is_socket_drained = self.receive(context, engine)?;
+        let now = get_now();
+        engine.handle_deadlines(now);
+        if !engine.is_closed {
+            engine.send_due_probes(now);
+            engine.start_due_dials(now);
+        }
+        engine.admit_written_streams(now);
+        let resume_at = match self.transmit(context, engine, now)? {
+            Poll::Ready(_) if engine.is_closed && engine.dirty_connections.is_empty() => {
+                return Poll::Ready(Ok(()));
+            }
+            Poll::Ready(resume_at) => resume_at,
+            Poll::Pending => {
+                // Received data must reach its readers while the socket refuses to send.
+                for key in engine.dirty_connections.clone() {
+                    engine.handle_events(key, now);
+                }
+                None
+            }
+        };
+        if !engine.is_closed {
+            // Handshakes that just completed have freed their slots.
+            engine.start_due_dials(now);
+        }
+        let has_work = self.unsent.is_none() && !engine.dirty_connections.is_empty();
+        let deadlines = [
+            resume_at,
+            engine.deadlines.first().map(|(deadline, _)| *deadline),
+            engine.dialer.get_deadline(),
+            engine.prober.get_deadline().filter(|_| !engine.is_closed),
+        ];
+        let deadline = deadlines.into_iter().flatten().min();
+        if has_work
+            || !is_socket_drained
+            || deadline.is_some_and(|at| self.is_due(context, at, now))
+        {
+            context.waker().wake_by_ref();
+        } else {
+            engine.driver_waker = Some(context.waker().clone());
+        }
+        Poll::Pending
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise arranges a wake-up for it.
+    fn is_due(&mut self, context: &mut Context, deadline: Instant, now: Instant) -> bool {
+        if deadline <= now {
+            return true;
+        }
+        if self.timer.deadline() != deadline.into() {
+            self.timer.as_mut().reset(deadline.into());
+        }
+        self.timer.as_mut().poll(context).is_ready()
+    }
+
+    /// Passes waiting datagrams to the engine and returns whether none is left.
+    fn receive(&mut self, context: &mut Context, engine: &mut Engine) -> io::Result<bool> {
+        let mut metas = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
+        let mut chunks = self.receive_buffers.chunks_mut(RECEIVE_BUFFER_LEN);
+        let mut buffers: [_; RECEIVE_BUFFER_COUNT] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut received_bytes = 0;
+        while received_bytes < WORK_LIMIT_BYTES {
+            let count = match self.socket.poll_recv(context, &mut buffers, &mut metas) {
+                Poll::Pending => return Ok(true),
+                // Some platforms report an ICMP error for an earlier datagram this way.
+                Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => 0,
+                Poll::Ready(result) => result?,
+            };
+            let now = get_now();
+            for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
+                // Empty datagrams count too, so that a flood of them cannot hold the executor.
+                received_bytes += meta.len + 64;
+                let mut batch = BytesMut::from(&buffer[..meta.len]);
+                while !batch.is_empty() {
+                    let datagram = batch.split_to(meta.stride.clamp(1, batch.len()));
+                    let mut reply = Vec::new();
+                    if let Some(transmit) = engine.handle_datagram(meta, datagram, &mut reply, now)
+                    {
+                        // The peer repeats its datagram if this stateless reply is dropped.
+                        let _ = self.socket.try_send(&describe_transmit(&transmit, &reply));
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Sends what connections and the scheduler have ready. Returns when to continue, if data is
+    /// held back, or `Pending` if the socket is full.
+    fn transmit(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        now: Instant,
+    ) -> Poll<io::Result<Option<Instant>>> {
+        ready!(self.flush(context))?;
+        let work_limit = engine.stats.sent_bytes + WORK_LIMIT_BYTES as u64;
+        while engine.stats.sent_bytes < work_limit {
+            if let Some(&key) = engine.dirty_connections.front() {
+                // The packets' timestamps feed the RTT estimate, so they must be current.
+                ready!(self.drive_connection(context, engine, key, get_now()))?;
+            } else if engine.scheduler.is_empty() {
+                return Poll::Ready(Ok(None));
+            } else if let Some(resume_at) = engine.pacer.poll_delay(get_now()) {
+                return Poll::Ready(Ok(Some(resume_at)));
+            } else {
+                engine.feed_next_batch(|mtu| self.get_batch_packets(mtu), now);
+            }
+        }
+        Poll::Ready(Ok(Some(now)))
+    }
+
+    /// Handles the events of the first dirty connection and sends all that it can send.
+    fn drive_connection(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        key: ConnectionKey,
+        now: Instant,
+    ) -> Poll<io::Result<()>> {
+        engine.handle_events(key, now);
+        loop {
+            let quic = &mut engine.connections[key].quic;
+            let batch_packets = self.get_batch_packets(quic.current_mtu());
+            self.send_buffer.clear();
+            let Some(transmit) = quic.poll_transmit(now, batch_packets, &mut self.send_buffer)
+            else {
+                break;
+            };
+            let segment_size = transmit.segment_size.unwrap_or(transmit.size);
+            engine.stats.sent_datagrams += transmit.size.div_ceil(segment_size) as u64;
+            engine.record_transmission(key, transmit.size, now);
+            self.unsent = Some(transmit);
+            ready!(self.flush(context))?;
+        }
+        engine.dirty_connections.pop_front();
+        engine.connections[key].is_dirty = false;
+        engine.update_deadline(key);
+        Poll::Ready(Ok(()))
+    }
+
+    fn flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while let Some(transmit) = &self.unsent {
+            match self.socket.try_send(&describe_transmit(transmit, &self.send_buffer)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    ready!(self.poller.as_mut().poll_writable(context))?;
+                }
+                // Any other error concerns one destination, and QUIC treats it as packet loss.
+                _ => self.unsent = None,
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn get_batch_packets(&self, mtu: u16) -> usize {
+        (MAX_BATCH_BYTES / usize::from(mtu)).min(self.socket.max_transmit_segments())
+    }
+}
+
+fn describe_transmit<'a>(transmit: &Transmit, buffer: &'a [u8]) -> udp::Transmit<'a> {
+    udp::Transmit {
+        destination: transmit.destination,
+        // The congestion controller does not react to ECN marks, so packets must not ask for them.
+        ecn: None,
+        contents: &buffer[..transmit.size],
+        segment_size: transmit.segment_size,
+        src_ip: transmit.src_ip,
+    }
+}

@@ -1,0 +1,135 @@
+//! Incoming datagrams and timeouts, and the events that they cause.
+
+use std::time::Instant;
+
+use bytes::BytesMut;
+use quinn::udp::RecvMeta;
+use quinn_proto::{DatagramEvent, EcnCodepoint, Event, Incoming, StreamEvent, Transmit};
+
+use super::{ConnectionKey, Engine, connection::CloseReason};
+use crate::{congestion::Path, tls};
+
+/// Past this many pending handshakes, initiators must first prove that they own their address.
+const RETRY_THRESHOLD: usize = 256;
+/// Past this many, Initial packets are ignored and their senders retransmit later.
+const MAX_INCOMING_HANDSHAKES: usize = 1_024;
+
+impl Engine {
+    /// Processes one datagram. Returns a reply that belongs to no connection, written to `buffer`.
+    pub(super) fn handle_datagram(
+        &mut self,
+        meta: &RecvMeta,
+        datagram: BytesMut,
+        buffer: &mut Vec<u8>,
+        now: Instant,
+    ) -> Option<Transmit> {
+        let len = datagram.len();
+        self.stats.received_bytes += len as u64;
+        let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
+        match self.quic.handle(now, meta.addr, meta.dst_ip, ecn, datagram, buffer)? {
+            DatagramEvent::Response(transmit) => Some(transmit),
+            DatagramEvent::NewConnection(incoming) => self.handle_initial(incoming, buffer, now),
+            DatagramEvent::ConnectionEvent(handle, event) => {
+                let key = *self.connection_keys.get(&handle)?;
+                let connection = &mut self.connections[key];
+                connection.quic.handle_event(event);
+                let feedback = connection.path.take_feedback();
+                if let Some(feedback) = &feedback {
+                    self.stats.lost_bytes += feedback.lost_bytes;
+                    self.pacer.record_feedback(key, feedback, now);
+                }
+                self.record_reception(key, feedback.as_ref(), now);
+                self.charge_outsider(key, len, now);
+                self.mark_dirty(key);
+                None
+            }
+        }
+    }
+
+    fn handle_initial(
+        &mut self,
+        incoming: Incoming,
+        buffer: &mut Vec<u8>,
+        now: Instant,
+    ) -> Option<Transmit> {
+        if self.is_closed || self.incoming_handshake_count >= MAX_INCOMING_HANDSHAKES {
+            self.quic.ignore(incoming);
+            return None;
+        }
+        if self.incoming_handshake_count >= RETRY_THRESHOLD && incoming.may_retry() {
+            return self.quic.retry(incoming, buffer).ok();
+        }
+        let path = Path::new(self.settings.get_config().get_link_rate(), now);
+        let config = self.settings.build_server(incoming.remote_address(), &path);
+        match self.quic.accept(incoming, now, buffer, Some(config)) {
+            Ok(accepted) => {
+                self.incoming_handshake_count += 1;
+                self.insert_connection(accepted, path, None, now);
+                None
+            }
+            Err(error) => error.response,
+        }
+    }
+
+    /// Runs the timers of every connection whose deadline has passed.
+    pub(super) fn handle_deadlines(&mut self, now: Instant) {
+        while let Some(&(deadline, key)) = self.deadlines.first()
+            && deadline <= now
+        {
+            self.deadlines.pop_first();
+            let connection = &mut self.connections[key];
+            connection.deadline = None;
+            if connection.get_quic_deadline().is_some_and(|deadline| deadline <= now) {
+                connection.quic.handle_timeout(now);
+            }
+            self.check_liveness(key, now);
+            self.mark_dirty(key);
+        }
+    }
+
+    /// Handles everything that the connection has to report.
+    pub(super) fn handle_events(&mut self, key: ConnectionKey, now: Instant) {
+        while let Some(event) = self.connections[key].quic.poll() {
+            match event {
+                Event::Connected => self.handle_connected(key, now),
+                Event::ConnectionLost { reason } => self.handle_connection_lost(key, &reason, now),
+                Event::Stream(StreamEvent::Available { .. }) => self.wake_peer_waiters(key),
+                Event::Stream(event) => self.handle_stream_event(key, event, now),
+                Event::HandshakeDataReady | Event::DatagramReceived | Event::DatagramsUnblocked => {
+                }
+            }
+        }
+        let connection = &mut self.connections[key];
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            // quinn reuses the handle of a drained connection, so it must be released only once.
+            if self.connection_keys.get(&connection.handle) != Some(&key) {
+                continue;
+            }
+            if event.is_drained() {
+                self.connection_keys.remove(&connection.handle);
+            }
+            if let Some(reply) = self.quic.handle_event(connection.handle, event) {
+                connection.quic.handle_event(reply);
+            }
+        }
+    }
+
+    fn handle_connected(&mut self, key: ConnectionKey, now: Instant) {
+        let connection = &mut self.connections[key];
+        if connection.error.is_some() {
+            return;
+        }
+        connection.peer =
+            connection.peer.or_else(|| tls::get_peer_id(connection.quic.crypto_session()));
+        if connection.peer.is_none() {
+            return self.close_connection(key, CloseReason::Unanswered, now);
+        }
+        connection.is_established = true;
+        if connection.is_dialed() {
+            self.handle_dial_complete(key, now);
+        } else {
+            self.incoming_handshake_count -= 1;
+            self.classify_accepted(key, now);
+        }
+    }
+}

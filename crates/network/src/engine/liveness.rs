@@ -1,0 +1,276 @@
+//! Failure detection without keep-alives.
+//!
+//! An idle connection sends nothing and has no timer. A peer is unreachable while traffic to it
+//! stays unacknowledged. Its connection is kept and probed, not replaced: a slow, paused or
+//! partitioned peer then returns without a handshake, and a restarted one answers with a reset.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use super::{
+    ConnectionKey, Engine,
+    connection::{CloseReason, Connection},
+};
+use crate::{Error, PeerId, congestion::Feedback};
+
+/// Silence on a connection with open streams after which it is pinged.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Time without acknowledgement, beyond two round trips, after which the peer is unreachable.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1_200);
+/// The same, after which callers that wait for a handshake fail.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same, after which open streams fail.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same, after which the connection is closed. Also the lifetime of an unused connection
+/// outside the mesh.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
+/// Limit on a handshake from its first answer. A peer that restarts during one sends no reset.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Round trips that a pause inflated must not postpone the next detection without bound.
+const MAX_RTT_ALLOWANCE: Duration = Duration::from_secs(8);
+/// Floor on the retransmission of a last packet. On a busy host, QUIC's own timeout of about 30 ms
+/// mostly retransmits packets that were merely waiting for the peer's CPU.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Time between probes of one peer.
+const PROBE_INTERVAL: Duration = Duration::from_millis(750);
+/// Time between probes of any peers, which bounds the cost of many dead ones.
+const PROBE_SPACING: Duration = Duration::from_millis(40);
+/// Extra probes granted per answered one, so that a healed partition is found exponentially fast.
+const PROBES_PER_RECOVERY: usize = 8;
+
+/// What has been done about the current silence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Waiting,
+    Unreachable,
+    CallersFailed,
+}
+
+pub(super) struct Liveness {
+    /// Since when an acknowledgement is outstanding.
+    unanswered_since: Option<Instant>,
+    stage: Stage,
+    first_received_at: Option<Instant>,
+    received_at: Instant,
+    pinged_at: Instant,
+    /// When a stream was last opened or released.
+    pub used_at: Instant,
+    /// When the connection ran out of data to send, if nothing was received since.
+    pub flushed_at: Option<Instant>,
+}
+
+impl Liveness {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            unanswered_since: None,
+            stage: Stage::Waiting,
+            first_received_at: None,
+            received_at: now,
+            pinged_at: now,
+            used_at: now,
+            flushed_at: None,
+        }
+    }
+
+    pub fn expect_acknowledgement(&mut self, now: Instant) {
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    pub fn has_failed_callers(&self) -> bool {
+        self.stage == Stage::CallersFailed
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Action {
+    Ping,
+    MarkUnreachable,
+    FailCallers,
+    Close(CloseReason),
+}
+
+impl Connection {
+    pub fn send_ping(&mut self, now: Instant) {
+        self.path.allow_probe();
+        self.quic.ping();
+        self.liveness.pinged_at = now;
+        self.liveness.expect_acknowledgement(now);
+    }
+
+    /// Returns when the connection next needs attention.
+    pub fn get_deadline(&mut self, is_expendable: bool) -> Option<Instant> {
+        let action_deadline = self.get_next_action(is_expendable).map(|(deadline, _)| deadline);
+        [self.get_quic_deadline(), action_deadline].into_iter().flatten().min()
+    }
+
+    pub fn get_quic_deadline(&mut self) -> Option<Instant> {
+        let floor = self.liveness.flushed_at.map(|flushed_at| flushed_at + MIN_PROBE_TIMEOUT);
+        Some(self.quic.poll_timeout()?).max(floor)
+    }
+
+    fn get_next_action(&self, is_expendable: bool) -> Option<(Instant, Action)> {
+        let liveness = &self.liveness;
+        if self.error.is_some() {
+            return None;
+        }
+        let give_up = Action::Close(CloseReason::Unanswered);
+        if !self.is_established && !self.is_dialed() {
+            return Some((liveness.used_at + HANDSHAKE_TIMEOUT, give_up));
+        }
+        let handshake_start = liveness.first_received_at.filter(|_| !self.is_established);
+        let handshake_expiry = handshake_start.map(|start| (start + HANDSHAKE_TIMEOUT, give_up));
+        let next_action = if let Some(unanswered_since) = liveness.unanswered_since {
+            let (timeout, action) = match liveness.stage {
+                Stage::Waiting => (UNREACHABLE_TIMEOUT, Action::MarkUnreachable),
+                Stage::Unreachable if self.is_established => (STREAM_TIMEOUT, Action::FailCallers),
+                Stage::Unreachable => (DIAL_TIMEOUT, Action::FailCallers),
+                Stage::CallersFailed => (CONNECTION_TIMEOUT, give_up),
+            };
+            let allowance = (2 * self.path.get_latest_rtt()).min(MAX_RTT_ALLOWANCE);
+            Some((unanswered_since + allowance + timeout, action))
+        } else if !self.streams.is_empty() || !self.is_established {
+            Some((liveness.received_at.max(liveness.used_at) + PING_INTERVAL, Action::Ping))
+        } else {
+            let idle_expiry = liveness.used_at + CONNECTION_TIMEOUT;
+            is_expendable.then_some((idle_expiry, Action::Close(CloseReason::Idle)))
+        };
+        [next_action, handshake_expiry].into_iter().flatten().min_by_key(|(deadline, _)| *deadline)
+    }
+}
+
+/// The queue of peers to probe, oldest first.
+pub(super) struct Prober {
+    queue: VecDeque<(Instant, PeerId)>,
+    next_probe_at: Instant,
+    extra_probe_count: usize,
+}
+
+impl Prober {
+    pub fn new(now: Instant) -> Self {
+        Self { queue: VecDeque::new(), next_probe_at: now, extra_probe_count: 0 }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let (due, _) = *self.queue.front()?;
+        Some(if self.extra_probe_count > 0 { due } else { due.max(self.next_probe_at) })
+    }
+}
+
+impl Engine {
+    /// Notes a datagram for the connection. Only an acknowledgement proves that both directions work.
+    pub(super) fn record_reception(
+        &mut self,
+        key: ConnectionKey,
+        feedback: Option<&Feedback>,
+        now: Instant,
+    ) {
+        let connection = &mut self.connections[key];
+        let liveness = &mut connection.liveness;
+        liveness.first_received_at.get_or_insert(now);
+        liveness.received_at = now;
+        liveness.flushed_at = None;
+        let was_unreachable = liveness.stage > Stage::Waiting;
+        if let Some(feedback) = feedback {
+            liveness.unanswered_since = (feedback.in_flight_bytes > 0).then_some(now);
+            liveness.stage = Stage::Waiting;
+            if was_unreachable && connection.is_established {
+                self.handle_peer_answered(key, now);
+            }
+            self.prefer_connection(key);
+        } else if was_unreachable && now >= liveness.pinged_at + MIN_PROBE_TIMEOUT {
+            connection.send_ping(now);
+        }
+    }
+
+    pub(super) fn handle_peer_answered(&mut self, key: ConnectionKey, now: Instant) {
+        if let Some(id) = self.get_primary_peer(key)
+            && self.mark_reachable(id)
+        {
+            let prober = &mut self.prober;
+            prober.extra_probe_count =
+                (prober.extra_probe_count + PROBES_PER_RECOVERY).min(prober.queue.len());
+            prober.next_probe_at = now;
+        }
+    }
+
+    /// Takes the connection's next action if it is due.
+    pub(super) fn check_liveness(&mut self, key: ConnectionKey, now: Instant) {
+        let is_expendable = self.is_expendable(key);
+        let connection = &mut self.connections[key];
+        let next_action = connection.get_next_action(is_expendable);
+        let Some((_, action)) = next_action.filter(|(deadline, _)| *deadline <= now) else {
+            return;
+        };
+        match action {
+            Action::Ping => connection.send_ping(now),
+            Action::MarkUnreachable => {
+                connection.liveness.stage = Stage::Unreachable;
+                connection.send_ping(now);
+                if let Some(id) = self.get_primary_peer(key) {
+                    self.mark_unreachable(id, now);
+                }
+            }
+            Action::FailCallers => {
+                connection.liveness.stage = Stage::CallersFailed;
+                match self.get_primary_peer(key) {
+                    Some(id) => {
+                        self.fail_streams(key, &Error::Unreachable(id));
+                        self.wake_peer_waiters(key);
+                    }
+                    None => self.close_connection(key, CloseReason::Unanswered, now),
+                }
+            }
+            Action::Close(reason) => self.close_connection(key, reason, now),
+        }
+    }
+
+    /// Returns whether the peer was unreachable.
+    pub(super) fn mark_reachable(&mut self, id: PeerId) -> bool {
+        let Some(peer) = self.peers.get_mut(&id.0) else { return false };
+        peer.waiters.wake_all();
+        std::mem::take(&mut peer.is_unreachable)
+    }
+
+    pub(super) fn mark_unreachable(&mut self, id: PeerId, now: Instant) {
+        self.peers.entry(id.0).and_modify(|peer| peer.is_unreachable = true);
+        self.queue_probe(id, now);
+    }
+
+    pub(super) fn queue_probe(&mut self, id: PeerId, now: Instant) {
+        if let Some(peer) = self.peers.get_mut(&id.0)
+            && !std::mem::replace(&mut peer.is_in_probe_queue, true)
+        {
+            self.prober.queue.push_back((now + PROBE_INTERVAL, id));
+        }
+    }
+
+    pub(super) fn send_due_probes(&mut self, now: Instant) {
+        while self.prober.get_deadline().is_some_and(|deadline| deadline <= now)
+            && let Some((_, id)) = self.prober.queue.pop_front()
+        {
+            let Some(peer) = self.peers.get_mut(&id.0) else { continue };
+            peer.is_in_probe_queue = false;
+            match peer.connection {
+                Some(_) if !peer.is_unreachable => continue,
+                // A ping also revives an unanswered handshake, at no cost in cryptography.
+                Some(key) => {
+                    self.connections[key].send_ping(now);
+                    self.mark_dirty(key);
+                }
+                None if peer.is_validator || now < peer.needed_at + CONNECTION_TIMEOUT => {
+                    self.dial(id, now);
+                }
+                None => {
+                    self.peers.remove(&id.0);
+                    continue;
+                }
+            }
+            self.prober.extra_probe_count = self.prober.extra_probe_count.saturating_sub(1);
+            self.prober.next_probe_at = now + PROBE_SPACING;
+            self.queue_probe(id, now);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The state of an endpoint: all connections, peers and streams behind one lock.
+//!
+//! The engine performs no I/O. Callers' tasks change it through streams and wake the driver, which
+//! moves datagrams and timeouts in and out. Compared with one task per connection, this needs one
+//! send buffer and one timer in total, and lets the scheduler choose every packet that leaves.
+
+mod connection;
+mod dialer;
+mod driver;
+mod events;
+mod liveness;
+mod outsiders;
+mod peers;
+mod receiving;
+mod sending;
+mod streams;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+    task::Waker,
+    time::Instant,
+};
+
+use jam_std_common::ed25519;
+use parking_lot::{Mutex, MutexGuard};
+use quinn::AsyncUdpSocket;
+use quinn_proto::ConnectionHandle;
+use slotmap::SlotMap;
+
+pub(crate) use self::driver::run_driver;
+use self::{
+    connection::{CloseReason, Connection},
+    dialer::Dialer,
+    liveness::Prober,
+    outsiders::Outsiders,
+    peers::Peer,
+    streams::{Accepted, StreamState},
+};
+use crate::{EndpointStats, pacer::Pacer, quic::QuicSettings, scheduler::Scheduler, socket};
+
+slotmap::new_key_type! {
+    pub(crate) struct ConnectionKey;
+    pub(crate) struct StreamKey;
+}
+
+pub(crate) struct Engine {
+    settings: QuicSettings,
+    quic: quinn_proto::Endpoint,
+    is_ipv6: bool,
+    connections: SlotMap<ConnectionKey, Box<Connection>>,
+    connection_keys: HashMap<ConnectionHandle, ConnectionKey>,
+    /// Accepted connections that are still handshaking.
+    incoming_handshake_count: usize,
+    /// Connections that may have events, packets or a new deadline.
+    dirty_connections: VecDeque<ConnectionKey>,
+    deadlines: BTreeSet<(Instant, ConnectionKey)>,
+    /// Validators and dialed peers.
+    peers: BTreeMap<ed25519::Public, Peer>,
+    dialer: Dialer,
+    prober: Prober,
+    outsiders: Outsiders,
+    streams: SlotMap<StreamKey, StreamState>,
+    /// Streams with new data that the driver has not classified as small or scheduled yet.
+    written_streams: Vec<StreamKey>,
+    /// Bounded by the stream limits: the peer regains a stream's credit only after it is handled.
+    accepted_streams: VecDeque<Accepted>,
+    scheduler: Scheduler<StreamKey>,
+    pacer: Pacer,
+    stats: EndpointStats,
+    driver_waker: Option<Waker>,
+    accept_wakers: Wakers,
+    delivery_wakers: Wakers,
+    is_closed: bool,
+}
+
+impl Engine {
+    pub fn new(settings: QuicSettings, address: SocketAddr, socket: &dyn AsyncUdpSocket) -> Self {
+        let now = get_now();
+        Self {
+            quic: settings.build_endpoint(!socket.may_fragment()),
+            is_ipv6: address.is_ipv6(),
+            connections: SlotMap::default(),
+            connection_keys: HashMap::new(),
+            incoming_handshake_count: 0,
+            dirty_connections: VecDeque::new(),
+            deadlines: BTreeSet::new(),
+            peers: BTreeMap::new(),
+            dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
+            prober: Prober::new(now),
+            outsiders: Outsiders::default(),
+            streams: SlotMap::default(),
+            written_streams: Vec::new(),
+            accepted_streams: VecDeque::new(),
+            scheduler: Scheduler::new(),
+            pacer: Pacer::new(settings.get_config().get_link_rate(), now),
+            stats: EndpointStats::default(),
+            driver_waker: None,
+            accept_wakers: Wakers::default(),
+            delivery_wakers: Wakers::default(),
+            is_closed: false,
+            settings,
+        }
+    }
+
+    /// Closes every connection and fails every waiter. The driver ends once it has told the peers.
+    pub fn close(&mut self) {
+        if std::mem::replace(&mut self.is_closed, true) {
+            return;
+        }
+        let now = get_now();
+        for key in self.connections.keys().collect::<Vec<_>>() {
+            self.close_connection(key, CloseReason::Shutdown, now);
+        }
+        self.peers.values_mut().for_each(|peer| peer.waiters.wake_all());
+        self.accept_wakers.wake_all();
+        self.wake_driver();
+    }
+
+    pub fn get_stats(&self) -> EndpointStats {
+        let local_id = self.settings.get_local_id();
+        let validators = self.peers.iter().filter(|(id, p)| p.is_validator && **id != local_id.0);
+        let states = validators.map(|(_, peer)| self.describe_peer(peer));
+        EndpointStats {
+            connected_validators: states.clone().filter(|state| state.is_connected).count(),
+            unreachable_validators: states.filter(|state| state.is_unreachable).count(),
+            outsider_connections: self.outsiders.get_connection_count(),
+            connection_count: self.connections.len(),
+            stream_count: self.streams.len(),
+            send_rate_mbit: (self.pacer.get_rate() / 125_000.0) as u64,
+            receive_buffer_bytes: socket::get_receive_buffer_bytes(),
+            ..self.stats
+        }
+    }
+
+    fn mark_dirty(&mut self, key: ConnectionKey) {
+        if !std::mem::replace(&mut self.connections[key].is_dirty, true) {
+            self.dirty_connections.push_back(key);
+            self.wake_driver();
+        }
+    }
+
+    fn wake_driver(&mut self) {
+        wake(&mut self.driver_waker);
+    }
+}
+
+/// The callers' reference to the engine, which closes it when the last of them is gone.
+pub(crate) struct EngineHandle(Arc<Mutex<Engine>>);
+
+impl EngineHandle {
+    pub fn new(engine: Engine) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Mutex::new(engine))))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Engine> {
+        self.0.lock()
+    }
+}
+
+impl Drop for EngineHandle {
+    fn drop(&mut self) {
+        self.lock().close();
+    }
+}
+
+/// Tasks that wait for the same condition.
+#[derive(Default)]
+struct Wakers(Vec<Waker>);
+
+impl Wakers {
+    fn register(&mut self, waker: &Waker) {
+        if !self.0.iter().any(|registered| registered.will_wake(waker)) {
+            self.0.push(waker.clone());
+        }
+    }
+
+    fn wake_all(&mut self) {
+        self.0.drain(..).for_each(Waker::wake);
+    }
+}
+
+fn wake(waker: &mut Option<Waker>) {
+    if let Some(waker) = waker.take() {
+        waker.wake();
+    }
+}
+
+/// Returns Tokio's time, which a simulation controls.
+fn get_now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}

@@ -1,0 +1,287 @@
+//! The validator set, and the choice of one connection per peer.
+
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use super::{ConnectionKey, Engine, Wakers, connection::CloseReason, get_now};
+use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role, tls};
+
+/// A connection that ends sooner than this after its dial is redialed at the pace of probes.
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A validator, or another peer that was dialed.
+pub(super) struct Peer {
+    pub address: SocketAddr,
+    pub is_validator: bool,
+    /// The connection for new streams, possibly still handshaking.
+    pub connection: Option<ConnectionKey>,
+    /// An established connection in the other direction, which is closed once it is idle.
+    pub spare_connection: Option<ConnectionKey>,
+    pub is_unreachable: bool,
+    pub is_in_probe_queue: bool,
+    pub is_in_demand_queue: bool,
+    pub dialed_at: Option<Instant>,
+    /// When a caller last asked for this peer while it was not connected.
+    pub needed_at: Instant,
+    /// Callers that wait for a connection or for stream credit.
+    pub waiters: Wakers,
+}
+
+impl Peer {
+    fn new(address: SocketAddr, now: Instant) -> Self {
+        Self {
+            address,
+            is_validator: false,
+            connection: None,
+            spare_connection: None,
+            is_unreachable: false,
+            is_in_probe_queue: false,
+            is_in_demand_queue: false,
+            dialed_at: None,
+            needed_at: now,
+            waiters: Wakers::default(),
+        }
+    }
+}
+
+/// Returns whether JAMNP-S prefers `a` over `b` as the initiator of their connection.
+pub(super) fn is_preferred_initiator(a: &PeerId, b: &PeerId) -> bool {
+    let (a, b) = (a.0.as_bytes(), b.0.as_bytes());
+    (a[31] > 127) ^ (b[31] > 127) ^ (a < b)
+}
+
+impl Engine {
+    pub fn set_validators(&mut self, validators: Vec<PeerDetails>) {
+        if self.is_closed {
+            return;
+        }
+        let now = get_now();
+        let ids: BTreeSet<_> = validators.iter().map(|validator| validator.id.0).collect();
+        self.peers.iter_mut().for_each(|(id, peer)| peer.is_validator &= ids.contains(id));
+        let mut added = Vec::new();
+        for validator in validators {
+            let address = validator.addr.into();
+            let peer = self.peers.entry(validator.id.0).or_insert_with(|| Peer::new(address, now));
+            let was_validator = std::mem::replace(&mut peer.is_validator, true);
+            if self.update_address(validator.id, address, now) || !was_validator {
+                added.push(validator.id);
+            }
+        }
+        for key in self.connections.keys().collect::<Vec<_>>() {
+            let connection = &self.connections[key];
+            if connection.is_established && connection.error.is_none() {
+                if !connection.is_dialed() {
+                    self.classify_accepted(key, now);
+                }
+                self.update_deadline(key);
+            }
+        }
+        self.queue_mesh_dials(added, now);
+        self.wake_driver();
+    }
+
+    /// Stores the peer's address and returns whether it changed. A working connection is kept.
+    fn update_address(&mut self, id: PeerId, address: SocketAddr, now: Instant) -> bool {
+        let Some(peer) = self.peers.get_mut(&id.0) else { return false };
+        if std::mem::replace(&mut peer.address, address) == address {
+            return false;
+        }
+        let was_unreachable = std::mem::take(&mut peer.is_unreachable);
+        peer.dialed_at = None;
+        if let Some(key) = peer.connection
+            && (was_unreachable || !self.connections[key].is_established)
+        {
+            self.close_connection(key, CloseReason::Replaced, now);
+        }
+        true
+    }
+
+    /// Returns the established connection to `details`, or starts a dial and waits for it.
+    ///
+    /// A new request fails at once for an unreachable peer. One that was already waiting gives a
+    /// slow handshake more time.
+    pub fn poll_connect(
+        &mut self,
+        context: &Context,
+        details: &PeerDetails,
+        is_new_request: bool,
+    ) -> Poll<Result<ConnectionKey>> {
+        if self.is_closed {
+            return Poll::Ready(Err(Error::Closed));
+        }
+        if let Some(peer) = self.peers.get(&details.id.0)
+            && let Some(key) = peer.connection
+            && self.connections[key].is_established
+            && !peer.is_unreachable
+        {
+            return Poll::Ready(Ok(key));
+        }
+        let (now, address) = (get_now(), details.addr.into());
+        if is_new_request && !self.is_validator(&details.id) {
+            self.update_address(details.id, address, now);
+        }
+        let peer = self.peers.entry(details.id.0).or_insert_with(|| Peer::new(address, now));
+        peer.needed_at = now;
+        if peer.is_unreachable {
+            let connection = peer.connection.map(|key| &self.connections[key]);
+            if is_new_request || connection.is_none_or(|c| c.liveness.has_failed_callers()) {
+                return Poll::Ready(Err(Error::Unreachable(details.id)));
+            }
+        }
+        peer.waiters.register(context.waker());
+        if peer.connection.is_none() && !std::mem::replace(&mut peer.is_in_demand_queue, true) {
+            self.dialer.queue_demand(details.id);
+            self.wake_driver();
+        }
+        Poll::Pending
+    }
+
+    pub fn get_peer_state(&self, id: &PeerId) -> PeerState {
+        self.peers.get(&id.0).map(|peer| self.describe_peer(peer)).unwrap_or_default()
+    }
+
+    pub(super) fn describe_peer(&self, peer: &Peer) -> PeerState {
+        let connection = peer.connection.map(|key| &self.connections[key]);
+        let rtt = connection.filter(|c| c.is_established).map(|connection| connection.quic.rtt());
+        let is_unreachable = peer.is_unreachable;
+        PeerState { is_connected: rtt.is_some() && !is_unreachable, is_unreachable, rtt }
+    }
+
+    pub(super) fn is_validator(&self, id: &PeerId) -> bool {
+        self.peers.get(&id.0).is_some_and(|peer| peer.is_validator)
+    }
+
+    /// Returns the peer for whose new streams the connection is used.
+    pub(super) fn get_primary_peer(&self, key: ConnectionKey) -> Option<PeerId> {
+        let id = self.connections[key].peer?;
+        (self.peers.get(&id.0)?.connection == Some(key)).then_some(id)
+    }
+
+    /// Returns whether the connection is closed once idle: all are but the one to each validator.
+    pub(super) fn is_expendable(&self, key: ConnectionKey) -> bool {
+        let peer = self.connections[key].peer.and_then(|id| self.peers.get(&id.0));
+        !peer.is_some_and(|peer| peer.is_validator && peer.connection == Some(key))
+    }
+
+    pub(super) fn wake_peer_waiters(&mut self, key: ConnectionKey) {
+        if let Some(peer) = self.connections[key].peer.and_then(|id| self.peers.get_mut(&id.0)) {
+            peer.waiters.wake_all();
+        }
+    }
+
+    /// Makes an accepted connection part of the mesh, or subjects it to the limits on outsiders.
+    pub(super) fn classify_accepted(&mut self, key: ConnectionKey, now: Instant) {
+        let connection = &self.connections[key];
+        let Some(id) = connection.peer else { return };
+        // Builders accept no streams, and several of them may share a key.
+        let is_mesh_connection = self.is_validator(&id)
+            && id != self.settings.get_local_id()
+            && !tls::has_builder_protocol(connection.quic.crypto_session());
+        if is_mesh_connection {
+            self.outsiders.remove(key);
+            self.attach_accepted(id, key, now);
+        } else {
+            self.admit_outsider(key, now);
+        }
+    }
+
+    /// Uses the accepted connection for new streams at once, since the peer may have restarted.
+    fn attach_accepted(&mut self, id: PeerId, key: ConnectionKey, now: Instant) {
+        let Some(peer) = self.peers.get_mut(&id.0) else { return };
+        if [peer.connection, peer.spare_connection].contains(&Some(key)) {
+            return;
+        }
+        let previous_keys = [peer.connection.replace(key), peer.spare_connection.take()];
+        for previous_key in previous_keys.into_iter().flatten() {
+            let previous = &mut self.connections[previous_key];
+            if previous.is_dialed() && previous.is_established {
+                // After a restart the ping draws a stateless reset. After simultaneous dials it is
+                // acknowledged, and `prefer_connection` makes both sides agree.
+                previous.send_ping(now);
+                self.mark_dirty(previous_key);
+                self.peers.entry(id.0).and_modify(|p| p.spare_connection = Some(previous_key));
+            } else {
+                // Either the peer has given it up, or it is a dial that carries no streams yet.
+                self.close_connection(previous_key, CloseReason::Replaced, now);
+            }
+        }
+        self.mark_reachable(id);
+    }
+
+    /// Switches to a spare connection that proved alive, if the preferred initiator dialed it.
+    pub(super) fn prefer_connection(&mut self, key: ConnectionKey) {
+        let connection = &self.connections[key];
+        let Some(id) = connection.peer else { return };
+        let Some(peer) = self.peers.get_mut(&id.0) else { return };
+        if peer.spare_connection == Some(key)
+            && connection.is_dialed() == is_preferred_initiator(&self.settings.get_local_id(), &id)
+        {
+            std::mem::swap(&mut peer.connection, &mut peer.spare_connection);
+            if let Some(demoted_key) = peer.spare_connection {
+                self.mark_dirty(demoted_key);
+            }
+        }
+    }
+
+    /// Finds a successor for a connection that has ended.
+    pub(super) fn detach_from_peer(&mut self, key: ConnectionKey, is_unusable: bool, now: Instant) {
+        let Some(id) = self.connections[key].peer else { return };
+        let Some(peer) = self.peers.get_mut(&id.0) else { return };
+        peer.spare_connection.take_if(|spare| *spare == key);
+        if peer.connection != Some(key) {
+            return;
+        }
+        peer.connection = peer.spare_connection.take();
+        peer.waiters.wake_all();
+        if self.is_closed {
+            return;
+        }
+        if let Some(successor_key) = peer.connection {
+            self.connections[successor_key].send_ping(now);
+            self.mark_dirty(successor_key);
+        } else if is_unusable {
+            self.mark_unreachable(id, now);
+        } else if !peer.is_validator {
+            self.peers.remove(&id.0);
+        } else {
+            // A stateless reset proves that the peer is back.
+            peer.is_unreachable = false;
+            if peer.dialed_at.is_some_and(|dialed_at| now < dialed_at + MIN_REDIAL_INTERVAL) {
+                self.queue_probe(id, now);
+            } else {
+                self.queue_mesh_dials(vec![id], now);
+            }
+        }
+    }
+
+    /// Returns whether this endpoint dials `id` without first waiting to be dialed.
+    pub(super) fn should_dial_first(&self, id: &PeerId) -> bool {
+        self.settings.get_config().role == Role::Builder
+            || is_preferred_initiator(&self.settings.get_local_id(), id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn preferred_initiator_follows_the_specification() {
+        let create_id = |first: u8, last: u8| {
+            let mut key = [first; 32];
+            key[31] = last;
+            PeerId(key.into())
+        };
+        for (last_a, last_b, expected) in
+            [(0, 127, true), (128, 255, true), (128, 0, false), (0, 128, false)]
+        {
+            let (a, b) = (create_id(1, last_a), create_id(2, last_b));
+            assert_eq!(is_preferred_initiator(&a, &b), expected);
+            assert_eq!(is_preferred_initiator(&b, &a), !expected);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! The sending direction of streams.
+//!
+//! Data waits in a queue of its stream. The driver hands it to quinn one batch at a time, in the
+//! scheduler's order, and only while the connection transmits what it is given. A dead or slow
+//! peer therefore holds nothing that other peers need.
+
+use std::{
+    collections::VecDeque,
+    task::{Context, Poll, Waker},
+    time::Instant,
+};
+
+use bytes::Bytes;
+use quinn_proto::WriteError;
+
+use super::{ConnectionKey, Engine, StreamKey, streams::encode_code, wake};
+use crate::{Error, Result, TrafficClass, scheduler::Position};
+
+/// A queue of at most this many bytes bypasses the scheduler and the pacer.
+const MAX_BYPASS_BYTES: usize = 4 << 10;
+/// A writer resumes when its queue is this short. That is before the queue runs empty, so the next
+/// part keeps the stream's position and the end of the stream shares the last packet.
+const SHORT_QUEUE_BYTES: usize = 512 << 10;
+/// An upper estimate of the QUIC header, STREAM frame header and authentication tag.
+const PACKET_OVERHEAD: usize = 48;
+
+pub(super) struct SendState {
+    class: TrafficClass,
+    /// The kind byte, until there is something to send it with.
+    unsent_kind: Option<u8>,
+    queue: VecDeque<Bytes>,
+    queued_bytes: usize,
+    phase: Phase,
+    /// Set while the stream is in the scheduler or blocked.
+    position: Option<Position>,
+    /// Whether the stream is among the engine's written streams.
+    is_written: bool,
+    waker: Option<Waker>,
+}
+
+enum Phase {
+    Open,
+    /// The end of the stream follows the queue, and is not acknowledged yet.
+    Finished,
+    /// Nothing is left to do. Further writes fail with this error.
+    Ended(Error),
+}
+
+impl SendState {
+    pub fn new(class: TrafficClass, unsent_kind: Option<u8>) -> Self {
+        Self {
+            class,
+            unsent_kind,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            phase: Phase::Open,
+            position: None,
+            is_written: false,
+            waker: None,
+        }
+    }
+
+    pub fn is_delivering(&self) -> bool {
+        matches!(self.phase, Phase::Finished)
+    }
+
+    /// Returns whether the writer may continue without waiting.
+    fn is_queue_short(&self) -> Result<bool> {
+        match &self.phase {
+            Phase::Open => Ok(self.queued_bytes <= SHORT_QUEUE_BYTES),
+            Phase::Finished => Err(Error::StreamClosed),
+            Phase::Ended(error) => Err(error.clone()),
+        }
+    }
+}
+
+impl Engine {
+    pub fn set_class(&mut self, key: StreamKey, class: TrafficClass) {
+        let state = &mut self.streams[key].send;
+        if let Some(position) = state.position.filter(|_| state.class != class) {
+            self.scheduler.remove(state.class, position);
+            state.position = Some(self.scheduler.allocate_position(class));
+        }
+        state.class = class;
+        self.resume_sending(key);
+    }
+
+    /// Queues `chunks` and returns whether the writer may continue without waiting.
+    pub fn enqueue(
+        &mut self,
+        key: StreamKey,
+        chunks: impl IntoIterator<Item = Bytes>,
+    ) -> Result<bool> {
+        let state = &mut self.streams[key].send;
+        state.is_queue_short()?;
+        let kind = state.unsent_kind.take().map(|kind| Bytes::copy_from_slice(&[kind]));
+        for chunk in kind.into_iter().chain(chunks).filter(|chunk| !chunk.is_empty()) {
+            state.queued_bytes += chunk.len();
+            state.queue.push_back(chunk);
+        }
+        if state.position.is_none() && !std::mem::replace(&mut state.is_written, true) {
+            self.written_streams.push(key);
+            self.wake_driver();
+        }
+        self.streams[key].send.is_queue_short()
+    }
+
+    pub fn poll_queue_short(&mut self, context: &Context, key: StreamKey) -> Poll<Result<()>> {
+        let state = &mut self.streams[key].send;
+        if state.is_queue_short()? {
+            return Poll::Ready(Ok(()));
+        }
+        state.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    /// Sends the kind byte alone, for a caller that waits for the peer to speak first.
+    pub(super) fn announce_stream(&mut self, key: StreamKey) {
+        if self.streams[key].send.unsent_kind.is_some() {
+            // An error belongs to the sending direction, which reports it on its next use.
+            let _ = self.enqueue(key, []);
+        }
+    }
+
+    pub fn finish(&mut self, key: StreamKey) {
+        if self.enqueue(key, []).is_ok() {
+            self.streams[key].send.phase = Phase::Finished;
+        }
+    }
+
+    pub fn reset_sending(&mut self, key: StreamKey, code: u64) {
+        self.abort_sending(key, code, Error::StreamClosed);
+    }
+
+    /// Discards unsent data, tells the peer `code` and makes further writes fail with `error`.
+    pub(super) fn abort_sending(&mut self, key: StreamKey, code: u64, error: Error) {
+        let stream = &self.streams[key];
+        if matches!(stream.send.phase, Phase::Ended(_)) {
+            return;
+        }
+        let connection_key = stream.connection;
+        let quic = &mut self.connections[connection_key].quic;
+        if quic.send_stream(stream.id).reset(encode_code(code)).is_ok() {
+            // The backlog may have been this stream's, and then it will never be transmitted.
+            self.connections[connection_key].backlog_bytes = 0;
+            self.resume_parked_streams(connection_key);
+            self.mark_dirty(connection_key);
+        }
+        self.complete_sending(key, error);
+    }
+
+    pub(super) fn complete_sending(&mut self, key: StreamKey, error: Error) {
+        let stream = &mut self.streams[key];
+        let state = &mut stream.send;
+        if let Some(position) = state.position.take() {
+            self.scheduler.remove(state.class, position);
+            self.connections[stream.connection].parked_streams.retain(|parked| *parked != key);
+        }
+        (state.queue, state.queued_bytes) = Default::default();
+        state.phase = Phase::Ended(error);
+        wake(&mut state.waker);
+        self.delivery_wakers.wake_all();
+    }
+
+    /// Returns a blocked stream to its position in the scheduler.
+    pub(super) fn resume_sending(&mut self, key: StreamKey) {
+        let state = &self.streams[key].send;
+        if let Some(position) = state.position {
+            self.scheduler.insert(state.class, position, key);
+            self.wake_driver();
+        }
+    }
+
+    /// Hands small queues to quinn, and enters the others into the scheduler.
+    pub(super) fn admit_written_streams(&mut self, now: Instant) {
+        let mut keys = std::mem::take(&mut self.written_streams);
+        for key in keys.drain(..) {
+            let Some(stream) = self.streams.get_mut(key) else { continue };
+            let state = &mut stream.send;
+            state.is_written = false;
+            if matches!(state.phase, Phase::Ended(_)) {
+                continue;
+            }
+            state.position = Some(self.scheduler.allocate_position(state.class));
+            if state.queued_bytes <= MAX_BYPASS_BYTES {
+                self.feed_connection(key, MAX_BYPASS_BYTES, now);
+            } else {
+                self.resume_sending(key);
+            }
+        }
+        self.written_streams = keys;
+    }
+
+    /// Hands quinn the next batch of at most `get_batch_packets(mtu)` packets in the scheduler's order.
+    pub(super) fn feed_next_batch(
+        &mut self,
+        get_batch_packets: impl Fn(u16) -> usize,
+        now: Instant,
+    ) {
+        while let Some(key) = self.scheduler.pop() {
+            let stream = &mut self.streams[key];
+            let connection = &mut self.connections[stream.connection];
+            let (class, Some(position)) = (stream.send.class, &mut stream.send.position) else {
+                continue;
+            };
+            if connection.backlog_bytes > 0 {
+                connection.parked_streams.push(key);
+            } else if !self.scheduler.take_turn(class, position, &mut connection.next_turn) {
+                self.scheduler.insert(class, *position, key);
+            } else {
+                let mtu = connection.quic.current_mtu();
+                let max_len = get_batch_packets(mtu) * (usize::from(mtu) - PACKET_OVERHEAD);
+                let len = self.feed_connection(key, max_len, now);
+                return self.scheduler.record_sent(class, len);
+            }
+        }
+    }
+
+    /// Moves up to `max_len` bytes from the stream's queue to quinn and returns their count.
+    fn feed_connection(&mut self, key: StreamKey, max_len: usize, now: Instant) -> usize {
+        let stream = &mut self.streams[key];
+        let (state, connection_key) = (&mut stream.send, stream.connection);
+        let connection = &mut self.connections[connection_key];
+        let mut quic_stream = connection.quic.send_stream(stream.id);
+        // Errors here and below mean that the stream was stopped, which arrives as an event.
+        let _ = quic_stream.set_priority(-(state.class as i32));
+        let mut len = 0;
+        let mut result = Ok::<_, WriteError>(());
+        while let Some(chunk) = state.queue.front_mut().filter(|_| len < max_len && result.is_ok())
+        {
+            let mut part = [chunk.slice(..chunk.len().min(max_len - len))];
+            result = quic_stream.write_chunks(&mut part).map(|written| {
+                bytes::Buf::advance(chunk, written.bytes);
+                len += written.bytes;
+            });
+            state.queue.pop_front_if(|chunk| chunk.is_empty());
+        }
+        state.queued_bytes -= len;
+        let is_complete = state.queue.is_empty();
+        let has_sent_end = is_complete && state.is_delivering() && quic_stream.finish().is_ok();
+        if len > 0 || has_sent_end {
+            connection.backlog_bytes += len;
+            connection.liveness.expect_acknowledgement(now);
+        }
+        if state.queued_bytes <= SHORT_QUEUE_BYTES {
+            wake(&mut state.waker);
+        }
+        if is_complete {
+            state.position = None;
+        } else if result.is_ok() {
+            self.resume_sending(key);
+        }
+        self.mark_dirty(connection_key);
+        len
+    }
+
+    /// Accounts for `len` bytes that the connection transmitted.
+    pub(super) fn record_transmission(&mut self, key: ConnectionKey, len: usize, now: Instant) {
+        self.stats.sent_bytes += len as u64;
+        self.pacer.record_sent(len, now);
+        let connection = &mut self.connections[key];
+        connection.backlog_bytes = connection.backlog_bytes.saturating_sub(len);
+        let is_last_packet_short = !len.is_multiple_of(connection.quic.current_mtu().into());
+        let is_flushed = connection.backlog_bytes == 0 && is_last_packet_short;
+        connection.liveness.flushed_at = is_flushed.then_some(now);
+        self.resume_parked_streams(key);
+    }
+
+    fn resume_parked_streams(&mut self, key: ConnectionKey) {
+        if self.connections[key].backlog_bytes == 0 {
+            for stream_key in std::mem::take(&mut self.connections[key].parked_streams) {
+                self.resume_sending(stream_key);
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The life cycle of streams: opening, accepting, failing and releasing.
+
+use std::{
+    task::{Context, Poll, ready},
+    time::Instant,
+};
+
+use quinn_proto::{Dir, StreamEvent, StreamId, VarInt};
+
+use super::{
+    ConnectionKey, Engine, StreamKey, get_now, receiving::ReceiveState, sending::SendState, wake,
+};
+use crate::{CANCELLED, Error, PeerDetails, PeerId, Result, TrafficClass};
+
+/// Concurrent streams that a validator may open once it has used half of the initial limit.
+const MAX_VALIDATOR_STREAMS: u32 = 256;
+
+pub(super) struct StreamState {
+    pub connection: ConnectionKey,
+    pub id: StreamId,
+    pub send: SendState,
+    pub receive: ReceiveState,
+    /// Whether the peer opened the stream and its kind byte has not arrived yet.
+    pub is_awaiting_kind: bool,
+    /// The halves that callers have not dropped.
+    pub half_count: u8,
+}
+
+/// A stream that waits for [`Endpoint::accept`](crate::Endpoint::accept).
+pub(crate) struct Accepted {
+    pub key: StreamKey,
+    pub peer: PeerId,
+    pub is_validator: bool,
+    pub kind: u8,
+}
+
+pub(super) fn encode_code(code: u64) -> VarInt {
+    VarInt::from_u64(code).unwrap_or(VarInt::MAX)
+}
+
+impl Engine {
+    pub fn poll_open(
+        &mut self,
+        context: &Context,
+        peer: &PeerDetails,
+        is_new_request: bool,
+        kind: u8,
+        class: TrafficClass,
+    ) -> Poll<Result<StreamKey>> {
+        let key = ready!(self.poll_connect(context, peer, is_new_request))?;
+        let Some(id) = self.connections[key].quic.streams().open(Dir::Bi) else {
+            self.peers.entry(peer.id.0).and_modify(|peer| peer.waiters.register(context.waker()));
+            // No stream may be open to notice that the peer has died.
+            self.connections[key].send_ping(get_now());
+            self.mark_dirty(key);
+            return Poll::Pending;
+        };
+        Poll::Ready(Ok(self.insert_stream(key, id, SendState::new(class, Some(kind)), get_now())))
+    }
+
+    pub fn poll_accept(&mut self, context: &Context) -> Poll<Option<Accepted>> {
+        if self.is_closed {
+            return Poll::Ready(None);
+        }
+        let accepted = self.accepted_streams.pop_front();
+        if accepted.is_none() {
+            self.accept_wakers.register(context.waker());
+            return Poll::Pending;
+        }
+        Poll::Ready(accepted)
+    }
+
+    /// Waits until no finished stream has unacknowledged data.
+    pub fn poll_delivered(&mut self, context: &Context) -> Poll<()> {
+        if self.streams.values().any(|stream| stream.send.is_delivering()) {
+            self.delivery_wakers.register(context.waker());
+            return Poll::Pending;
+        }
+        Poll::Ready(())
+    }
+
+    pub fn reset(&mut self, key: StreamKey, code: u64) {
+        self.stop_receiving(key, code);
+        self.reset_sending(key, code);
+    }
+
+    pub fn release_send_half(&mut self, key: StreamKey) {
+        if !self.streams[key].send.is_delivering() {
+            self.reset_sending(key, CANCELLED);
+        }
+        self.streams[key].half_count -= 1;
+        self.remove_if_unused(key);
+    }
+
+    pub fn release_receive_half(&mut self, key: StreamKey) {
+        self.stop_receiving(key, CANCELLED);
+        self.streams[key].half_count -= 1;
+        self.remove_if_unused(key);
+    }
+
+    fn insert_stream(
+        &mut self,
+        connection_key: ConnectionKey,
+        id: StreamId,
+        send: SendState,
+        now: Instant,
+    ) -> StreamKey {
+        let connection = &mut self.connections[connection_key];
+        let key = self.streams.insert(StreamState {
+            connection: connection_key,
+            id,
+            send,
+            receive: ReceiveState::default(),
+            is_awaiting_kind: id.initiator() != connection.quic.side(),
+            half_count: 2,
+        });
+        connection.streams.push((id, key));
+        connection.liveness.used_at = now;
+        key
+    }
+
+    pub(super) fn remove_if_unused(&mut self, key: StreamKey) {
+        let stream = &self.streams[key];
+        if stream.half_count > 0 || stream.send.is_delivering() {
+            return;
+        }
+        let connection_key = stream.connection;
+        self.streams.remove(key);
+        let connection = &mut self.connections[connection_key];
+        connection.streams.retain(|(_, stream_key)| *stream_key != key);
+        if !connection.streams.is_empty() {
+            return;
+        }
+        connection.liveness.used_at = get_now();
+        self.outsiders.credit(connection_key, usize::MAX);
+        if connection.error.is_some() {
+            self.mark_dirty(connection_key);
+        } else if !connection.is_dirty {
+            // Cancels the ping timer, which can only move the deadline later.
+            self.update_deadline(connection_key);
+        }
+    }
+
+    /// Fails the connection's streams. Data that has already arrived can still be read.
+    pub(super) fn fail_streams(&mut self, connection_key: ConnectionKey, error: &Error) {
+        for (_, key) in self.connections[connection_key].streams.clone() {
+            let stream = &mut self.streams[key];
+            stream.receive.fail(error.clone());
+            if stream.is_awaiting_kind {
+                self.discard_stream(key);
+            } else {
+                self.abort_sending(key, CANCELLED, error.clone());
+                self.remove_if_unused(key);
+            }
+        }
+    }
+
+    /// Frees the received data of all the connection's streams.
+    pub(super) fn discard_unread(&mut self, connection_key: ConnectionKey) {
+        for (_, key) in self.connections[connection_key].streams.clone() {
+            let id = self.streams[key].id;
+            // Fails only for a stream that holds no data any more.
+            let _ = self.connections[connection_key].quic.recv_stream(id).stop(VarInt::default());
+        }
+    }
+
+    /// Releases a stream that no caller has seen.
+    fn discard_stream(&mut self, key: StreamKey) {
+        self.release_receive_half(key);
+        self.release_send_half(key);
+    }
+
+    pub(super) fn handle_stream_event(
+        &mut self,
+        connection_key: ConnectionKey,
+        event: StreamEvent,
+        now: Instant,
+    ) {
+        let id = match event {
+            StreamEvent::Opened { .. } | StreamEvent::Available { .. } => {
+                return self.accept_streams(connection_key, now);
+            }
+            StreamEvent::Readable { id }
+            | StreamEvent::Writable { id }
+            | StreamEvent::Finished { id }
+            | StreamEvent::Stopped { id, .. } => id,
+        };
+        let Some(key) = self.connections[connection_key].find_stream(id) else { return };
+        match event {
+            StreamEvent::Readable { .. } if self.streams[key].is_awaiting_kind => {
+                self.read_kind(key);
+            }
+            StreamEvent::Readable { .. } => wake(&mut self.streams[key].receive.waker),
+            StreamEvent::Writable { .. } => self.resume_sending(key),
+            StreamEvent::Stopped { error_code, .. } => {
+                self.abort_sending(key, error_code.into(), Error::Stopped(error_code.into()));
+                self.remove_if_unused(key);
+            }
+            _ => {
+                self.complete_sending(key, Error::StreamClosed);
+                self.remove_if_unused(key);
+            }
+        }
+    }
+
+    fn accept_streams(&mut self, connection_key: ConnectionKey, now: Instant) {
+        if self.connections[connection_key].error.is_some() {
+            return;
+        }
+        while let Some(id) = self.connections[connection_key].quic.streams().accept(Dir::Bi) {
+            let send = SendState::new(TrafficClass::Reads, None);
+            let key = self.insert_stream(connection_key, id, send, now);
+            self.read_kind(key);
+        }
+        let quic = &mut self.connections[connection_key].quic;
+        let limit = quic.max_concurrent_streams(Dir::Bi);
+        if quic.streams().remote_open_streams(Dir::Bi) > limit / 2 {
+            let max_streams = match self.outsiders.contains(connection_key) {
+                true => self.settings.get_config().outsider_limits.max_streams,
+                false => MAX_VALIDATOR_STREAMS,
+            };
+            quic.set_max_concurrent_streams(Dir::Bi, max_streams.into());
+        }
+    }
+
+    fn read_kind(&mut self, key: StreamKey) {
+        let peer = self.connections[self.streams[key].connection].peer;
+        match (self.try_read(key, 1, &mut Default::default()), peer) {
+            (Poll::Pending, _) => {}
+            (Poll::Ready(Ok(Some(kind))), Some(peer)) => {
+                self.streams[key].is_awaiting_kind = false;
+                let is_validator = self.is_validator(&peer);
+                self.accepted_streams.push_back(Accepted {
+                    key,
+                    peer,
+                    is_validator,
+                    kind: kind[0],
+                });
+                self.accept_wakers.wake_all();
+            }
+            (Poll::Ready(_), _) => self.discard_stream(key),
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! JAMNP-S transport: QUIC with mutual Ed25519 TLS, message framing, the validator mesh and a
+//! node-wide traffic scheduler.
+//!
+//! An [`Endpoint`] owns one socket and one task, which drives every connection's `quinn-proto`
+//! state machine. Callers see only peers and [`Stream`]s; connections are dialed, probed and
+//! replaced underneath.
+
+mod config;
+mod congestion;
+mod endpoint;
+mod engine;
+mod error;
+mod interceptor;
+mod pacer;
+mod quic;
+mod scheduler;
+mod socket;
+mod stream;
+mod tls;
+
+pub use config::{EndpointConfig, OutsiderLimits, Role};
+pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
+pub use error::{CANCELLED, Error, Result};
+pub use interceptor::{Interceptor, MessageContext};
+pub use jam_std_common::{PeerAddr, PeerDetails, PeerId};
+pub use quinn;
+pub use scheduler::TrafficClass;
+pub use socket::bind_socket;
+pub use stream::{ReceiveHalf, SendHalf, Stream};

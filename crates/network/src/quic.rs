@@ -1,0 +1,116 @@
+//! QUIC parameters. `journal/transport.md` has the measurements behind them.
+
+use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
+
+use quinn_proto::{
+    ClientConfig, MtuDiscoveryConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig,
+    TransportConfig,
+};
+use ring::hmac;
+
+use crate::{EndpointConfig, Error, PeerId, Result, Role, congestion::Path, tls::Tls};
+
+const MTU_RANGE: RangeInclusive<u16> = 1_200..=16_000;
+/// The UDP payload of a 1,500-byte IPv6 packet.
+const ETHERNET_MTU: u16 = 1_452;
+/// Exceeds the largest bundle, so that no transfer waits a round trip for credit.
+const STREAM_WINDOW_BYTES: u32 = 16 << 20;
+/// Leaves credit for other streams while the readers of two full streams are paused.
+const CONNECTION_WINDOW_BYTES: u32 = 3 * STREAM_WINDOW_BYTES;
+/// quinn allocates table entries for the whole limit, so it starts low and grows with use.
+pub(crate) const INITIAL_STREAM_LIMIT: u32 = 24;
+
+/// Builds the `quinn-proto` configuration of the endpoint and of each connection.
+pub(crate) struct QuicSettings {
+    config: EndpointConfig,
+    tls: Tls,
+    server: ServerConfig,
+}
+
+impl QuicSettings {
+    pub fn new(config: EndpointConfig) -> Result<Self> {
+        for (name, value) in [("mtu", config.mtu), ("loopback_mtu", config.loopback_mtu)] {
+            if !MTU_RANGE.contains(&value) {
+                return Err(Error::Setup(format!("{name} {value} is outside {MTU_RANGE:?}")));
+            }
+        }
+        if config.link_mbit == 0 {
+            return Err(Error::from_setup("link_mbit must be at least 1"));
+        }
+        let tls = Tls::new(&config).map_err(Error::from_setup)?;
+        let mut server = ServerConfig::with_crypto(tls.server.clone());
+        server.migration(false);
+        Ok(Self { config, tls, server })
+    }
+
+    pub fn get_config(&self) -> &EndpointConfig {
+        &self.config
+    }
+
+    pub fn get_local_id(&self) -> PeerId {
+        self.tls.local_id
+    }
+
+    /// Returns a seed that is specific to `purpose` and that other peers cannot predict.
+    pub fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+        let material = [&self.config.secret_key[..], &self.config.seed.to_le_bytes()].concat();
+        blake3::derive_key(purpose, &material)
+    }
+
+    pub fn build_endpoint(&self, allow_mtu_discovery: bool) -> quinn_proto::Endpoint {
+        // The reset key survives a restart, so the first packet on a stale connection ends it.
+        let reset_key = blake3::derive_key("coreguard stateless reset", &self.config.secret_key);
+        let reset_key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key));
+        let mut config = quinn_proto::EndpointConfig::new(reset_key);
+        config
+            // Not seeded: a restarted endpoint must not reissue the IDs of its stale connections.
+            .cid_generator(|| Box::new(RandomConnectionIdGenerator::default()))
+            // After a restart every peer needs a reset. Each is smaller than its trigger.
+            .min_reset_interval(Duration::ZERO)
+            .max_udp_payload_size(*MTU_RANGE.end())
+            .expect("MTU_RANGE is within QUIC's bounds");
+        let server = (self.config.role == Role::Validator).then(|| Arc::new(self.server.clone()));
+        let seed = self.derive_seed("coreguard quic");
+        quinn_proto::Endpoint::new(Arc::new(config), server, allow_mtu_discovery, Some(seed))
+    }
+
+    pub fn build_client(&self, remote: SocketAddr, path: &Path) -> ClientConfig {
+        let mut client = ClientConfig::new(self.tls.client.clone());
+        client.transport_config(self.build_transport(remote, path));
+        client.token_store(Arc::new(NoneTokenStore));
+        client
+    }
+
+    pub fn build_server(&self, remote: SocketAddr, path: &Path) -> Arc<ServerConfig> {
+        let mut server = self.server.clone();
+        server.transport_config(self.build_transport(remote, path));
+        Arc::new(server)
+    }
+
+    fn build_transport(&self, remote: SocketAddr, path: &Path) -> Arc<TransportConfig> {
+        let is_loopback = remote.ip().to_canonical().is_loopback();
+        let mtu = if is_loopback { self.config.loopback_mtu } else { self.config.mtu };
+        // Discovery also restores the MTU after burst loss was mistaken for a black hole.
+        let mut discovery = MtuDiscoveryConfig::default();
+        discovery.upper_bound(if is_loopback { mtu } else { mtu.max(ETHERNET_MTU) });
+        let stream_limit = match self.config.role {
+            Role::Validator => INITIAL_STREAM_LIMIT.min(self.config.outsider_limits.max_streams),
+            Role::Builder => 0,
+        };
+        let mut transport = TransportConfig::default();
+        transport
+            .max_concurrent_bidi_streams(stream_limit.into())
+            .max_concurrent_uni_streams(0u32.into())
+            .datagram_receive_buffer_size(None)
+            // Without an idle timeout there is no need for keep-alives; see `engine::liveness`.
+            .max_idle_timeout(None)
+            .stream_receive_window(STREAM_WINDOW_BYTES.into())
+            .receive_window(CONNECTION_WINDOW_BYTES.into())
+            .send_window(CONNECTION_WINDOW_BYTES.into())
+            .send_fairness(false)
+            .initial_mtu(mtu)
+            .mtu_discovery_config(Some(discovery))
+            .congestion_controller_factory(Arc::new(path.clone()));
+        Arc::new(transport)
+    }
+}
