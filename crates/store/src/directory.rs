@@ -1,0 +1,157 @@
+//! The layout of a data directory, and file operations whose errors name the path.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::error::WithPath;
+use crate::{Error, File, FileLock, FileSystem};
+
+pub const IDENTITY_FILE: &str = "identity";
+pub const SIGNING_FILE: &str = "signing";
+pub const SECTIONS: &str = "sections";
+pub const INDEX: &str = "index";
+pub const STATE: &str = "state";
+pub const LOGS: &str = "logs";
+const LOCK_FILE: &str = "lock";
+
+/// A data directory. Methods take names relative to its root.
+#[derive(Clone)]
+pub struct Directory {
+    pub file_system: Arc<dyn FileSystem>,
+    pub root: PathBuf,
+}
+
+/// An open file and its path.
+#[derive(Clone)]
+pub struct NamedFile {
+    pub file: Arc<dyn File>,
+    pub path: PathBuf,
+}
+
+/// Returns the name of the file `name` in `subdirectory`, after validating the caller's `name`.
+pub fn join_name(subdirectory: &str, name: &str) -> Result<String, Error> {
+    let is_portable = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if name.len() > 128 || matches!(name, "" | "." | "..") || !name.bytes().all(is_portable) {
+        return Err(Error::InvalidName { name: name.to_owned() });
+    }
+    Ok(format!("{subdirectory}/{name}"))
+}
+
+/// Maps the error for an absent file to `None`.
+pub fn allow_absent<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::Io { source, .. }) if source.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Directory {
+    /// Creates the subdirectories and takes the lock.
+    pub fn create_and_lock(&self) -> Result<FileLock, Error> {
+        for path in [SECTIONS, INDEX, STATE, LOGS].map(|name| self.get_path(name)) {
+            self.file_system.create_directory(&path).with_path(&path)?;
+        }
+        let path = self.get_path(LOCK_FILE);
+        match self.file_system.lock(&path) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                Err(Error::Locked { directory: self.root.clone() })
+            }
+            result => result.with_path(&path),
+        }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        if name.is_empty() { self.root.clone() } else { self.root.join(name) }
+    }
+
+    pub fn open(&self, name: &str) -> Result<NamedFile, Error> {
+        let path = self.get_path(name);
+        Ok(NamedFile { file: self.file_system.open(&path, false).with_path(&path)?, path })
+    }
+
+    /// Creates an empty file, or truncates an existing one.
+    pub fn create(&self, name: &str) -> Result<NamedFile, Error> {
+        let path = self.get_path(name);
+        let file = NamedFile { file: self.file_system.open(&path, true).with_path(&path)?, path };
+        file.set_len(0)?;
+        Ok(file)
+    }
+
+    pub fn read_file(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        let file = allow_absent(self.open(name))?;
+        file.map(|file| file.read(0, file.get_len()? as usize)).transpose()
+    }
+
+    /// Atomically and durably replaces the content of `name`.
+    pub fn replace_file(&self, name: &str, content: &[u8]) -> Result<NamedFile, Error> {
+        Ok(self.replace_file_with(name, |file| file.write(content, 0))?.0)
+    }
+
+    /// Atomically and durably replaces `name` with the file that `write` fills.
+    pub fn replace_file_with<T>(
+        &self,
+        name: &str,
+        write: impl FnOnce(&NamedFile) -> Result<T, Error>,
+    ) -> Result<(NamedFile, T), Error> {
+        // `join_name` rejects '~', so this cannot be a caller's file.
+        let temporary_name = format!("{name}~");
+        let temporary = self.create(&temporary_name)?;
+        let result = write(&temporary).and_then(|value| temporary.sync().map(|()| value));
+        // Frees space on a full disk. The caller needs the first error, not this one.
+        let value = result.inspect_err(|_| drop(self.remove(&temporary_name)))?;
+        self.file_system
+            .rename(&temporary.path, &self.get_path(name))
+            .with_path(&temporary.path)?;
+        self.sync(name.rsplit_once('/').map_or("", |(parent, _)| parent))?;
+        Ok((self.open(name)?, value))
+    }
+
+    /// Removes `name` if it exists.
+    pub fn remove(&self, name: &str) -> Result<(), Error> {
+        let path = self.get_path(name);
+        allow_absent(self.file_system.remove(&path).with_path(&path)).map(drop)
+    }
+
+    /// Returns the sorted entry names of `subdirectory`.
+    pub fn list(&self, subdirectory: &str) -> Result<Vec<String>, Error> {
+        let path = self.get_path(subdirectory);
+        let mut names = self.file_system.list(&path).with_path(&path)?;
+        names.sort();
+        Ok(names)
+    }
+
+    /// Makes the entries of `subdirectory` durable. The empty name is the root.
+    pub fn sync(&self, subdirectory: &str) -> Result<(), Error> {
+        let path = self.get_path(subdirectory);
+        self.file_system.sync_directory(&path).with_path(&path)
+    }
+}
+
+impl NamedFile {
+    /// Reads `len` bytes, or fewer at the end of the file.
+    pub fn read(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let mut buffer = vec![0; len];
+        let count = self.file.read_at(&mut buffer, offset).with_path(&self.path)?;
+        buffer.truncate(count);
+        Ok(buffer.into())
+    }
+
+    pub fn write(&self, data: &[u8], offset: u64) -> Result<(), Error> {
+        self.file.write_at(data, offset).with_path(&self.path)
+    }
+
+    pub fn get_len(&self) -> Result<u64, Error> {
+        self.file.get_len().with_path(&self.path)
+    }
+
+    pub fn set_len(&self, len: u64) -> Result<(), Error> {
+        self.file.set_len(len).with_path(&self.path)
+    }
+
+    pub fn sync(&self) -> Result<(), Error> {
+        self.file.sync().with_path(&self.path)
+    }
+}

@@ -1,0 +1,319 @@
+//! An in-memory file system that models power loss and I/O errors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{File, FileLock, FileSystem};
+
+/// The unit that a power loss keeps or drops atomically.
+const SECTOR_LEN: usize = 512;
+
+/// The operations that an injected [`Fault`] fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// Creating a file fails, and a write fails after storing half of its bytes.
+    NoSpace,
+    /// Syncs fail. As on Linux, the unwritten data stays readable and no later sync writes it.
+    SyncError,
+    /// Every mutating operation fails without effect, as if the process had been killed.
+    Halt,
+}
+
+/// An injected failure. It lasts until it is cleared or the file system crashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// The number of mutating operations that succeed before the fault starts.
+    pub after_operations: u64,
+}
+
+/// A deterministic [`FileSystem`] for tests and simulation. Clones share one disk.
+#[derive(Clone)]
+pub struct MemoryFileSystem(Arc<Mutex<Disk>>);
+
+type Namespace = BTreeMap<PathBuf, Arc<Mutex<Inode>>>;
+
+struct Disk {
+    files: Namespace,
+    /// For each directory with unsynced changes, its entries before each of those changes.
+    unsynced: BTreeMap<PathBuf, Vec<Namespace>>,
+    locks: BTreeMap<PathBuf, Weak<()>>,
+    fault: Option<Fault>,
+    operation_count: u64,
+    /// Handles that were opened before the latest crash fail.
+    crash_count: u64,
+    rng: ChaCha8Rng,
+}
+
+#[derive(Default)]
+struct Inode {
+    data: Vec<u8>,
+    durable: Vec<u8>,
+    dirty_sectors: BTreeSet<usize>,
+    /// The lowest length that the file was set to since the last successful sync.
+    truncated_len: Option<usize>,
+}
+
+struct MemoryFile {
+    disk: Arc<Mutex<Disk>>,
+    inode: Arc<Mutex<Inode>>,
+    crash_count: u64,
+}
+
+impl MemoryFileSystem {
+    /// Creates an empty disk. `seed` determines the outcome of every crash.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(Disk {
+            files: Namespace::new(),
+            unsynced: BTreeMap::new(),
+            locks: BTreeMap::new(),
+            fault: None,
+            operation_count: 0,
+            crash_count: 0,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        })))
+    }
+
+    /// Simulates a power loss. Each file keeps none, some or all of its unsynced sectors, and each
+    /// directory a prefix of its unsynced changes. Handles, locks and the fault are invalidated.
+    pub fn crash(&self) {
+        let disk = &mut *self.0.lock();
+        for (directory, mut states) in mem::take(&mut disk.unsynced) {
+            let index = disk.rng.random_range(0..=states.len());
+            if index < states.len() {
+                disk.files.retain(|path, _| get_parent(path) != directory);
+                disk.files.append(&mut states[index]);
+            }
+        }
+        for inode in disk.files.values() {
+            let mut inode = inode.lock();
+            let probability = [0.0, 0.5, 0.9, 1.0][disk.rng.random_range(0..4)];
+            inode.write_back(|| disk.rng.random_bool(probability));
+            inode.data = inode.durable.clone();
+        }
+        disk.locks.clear();
+        disk.fault = None;
+        disk.crash_count += 1;
+    }
+
+    /// Injects `fault`, or clears the current one.
+    pub fn set_fault(&self, fault: Option<Fault>) {
+        self.0.lock().fault = fault;
+    }
+
+    /// Returns an independent disk that durably holds the current content of this one.
+    pub fn snapshot(&self) -> Self {
+        let mut disk = self.0.lock();
+        let snapshot = Self::new(disk.rng.random());
+        for (path, inode) in &disk.files {
+            let data = inode.lock().data.clone();
+            let inode = Inode { durable: data.clone(), data, ..Inode::default() };
+            snapshot.0.lock().files.insert(path.clone(), Arc::new(Mutex::new(inode)));
+        }
+        snapshot
+    }
+
+    /// Returns the number of mutating operations attempted so far, syncs included.
+    pub fn get_operation_count(&self) -> u64 {
+        self.0.lock().operation_count
+    }
+
+    /// Returns the total length of all files.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.lock().files.values().map(|inode| inode.lock().data.len() as u64).sum()
+    }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+impl Disk {
+    /// Counts a mutating operation, and fails it under `Halt` or a fault of kind `failed_by`.
+    fn begin_operation(&mut self, failed_by: FaultKind) -> io::Result<()> {
+        self.operation_count += 1;
+        let Some(fault) = &mut self.fault else { return Ok(()) };
+        if fault.after_operations > 0 {
+            fault.after_operations -= 1;
+            return Ok(());
+        }
+        match fault.kind {
+            FaultKind::Halt => Err(ErrorKind::ReadOnlyFilesystem.into()),
+            kind if kind != failed_by => Ok(()),
+            FaultKind::NoSpace => Err(ErrorKind::StorageFull.into()),
+            FaultKind::SyncError => Err(io::Error::other("injected sync error")),
+        }
+    }
+
+    fn iterate_directory(
+        &self,
+        directory: &Path,
+    ) -> impl Iterator<Item = (&PathBuf, &Arc<Mutex<Inode>>)> {
+        self.files.iter().filter(move |(path, _)| get_parent(path) == directory)
+    }
+
+    /// Saves the state that a crash may restore. Call it before changing the entry `path`.
+    fn save_directory(&mut self, path: &Path) {
+        let directory = get_parent(path);
+        let entries = self.iterate_directory(directory);
+        let state = entries.map(|(path, inode)| (path.clone(), inode.clone())).collect();
+        self.unsynced.entry(directory.to_owned()).or_default().push(state);
+    }
+
+    fn unlink(&mut self, path: &Path) -> io::Result<Arc<Mutex<Inode>>> {
+        self.begin_operation(FaultKind::Halt)?;
+        self.save_directory(path);
+        self.files.remove(path).ok_or(ErrorKind::NotFound.into())
+    }
+}
+
+impl Inode {
+    fn write(&mut self, data: &[u8], offset: usize) {
+        let end = offset + data.len();
+        self.data.resize(end.max(self.data.len()), 0);
+        self.data[offset..end].copy_from_slice(data);
+        self.dirty_sectors.extend(offset / SECTOR_LEN..end.div_ceil(SECTOR_LEN));
+    }
+
+    /// Makes each pending change durable if `is_written` says so, and drops it otherwise.
+    fn write_back(&mut self, mut is_written: impl FnMut() -> bool) {
+        if let Some(len) = self.truncated_len.take().filter(|_| is_written()) {
+            self.durable.truncate(len);
+        }
+        if self.data.len() > self.durable.len() && is_written() {
+            self.durable.resize(self.data.len(), 0);
+        }
+        let len = self.data.len().min(self.durable.len());
+        for sector in mem::take(&mut self.dirty_sectors) {
+            let range = (sector * SECTOR_LEN).min(len)..((sector + 1) * SECTOR_LEN).min(len);
+            if is_written() {
+                self.durable[range.clone()].copy_from_slice(&self.data[range]);
+            }
+        }
+    }
+}
+
+impl FileSystem for MemoryFileSystem {
+    fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+        let mut disk = self.0.lock();
+        if create && !disk.files.contains_key(path) {
+            disk.begin_operation(FaultKind::NoSpace)?;
+            disk.save_directory(path);
+            disk.files.insert(path.to_owned(), Arc::default());
+        }
+        let inode = disk.files.get(path).ok_or(ErrorKind::NotFound)?.clone();
+        Ok(Arc::new(MemoryFile { disk: self.0.clone(), inode, crash_count: disk.crash_count }))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        let inode = disk.unlink(from)?;
+        disk.files.insert(to.to_owned(), inode);
+        Ok(())
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.0.lock().unlink(path).map(drop)
+    }
+
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let disk = self.0.lock();
+        let names = disk.iterate_directory(directory).filter_map(|(path, _)| path.file_name());
+        Ok(names.map(|name| name.to_string_lossy().into_owned()).collect())
+    }
+
+    /// Directories are implicit: every path exists and starts empty.
+    fn create_directory(&self, _directory: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        disk.begin_operation(FaultKind::SyncError)?;
+        disk.unsynced.remove(directory);
+        Ok(())
+    }
+
+    fn lock(&self, path: &Path) -> io::Result<FileLock> {
+        let mut disk = self.0.lock();
+        let holder = disk.locks.entry(path.to_owned()).or_default();
+        if holder.strong_count() > 0 {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let lock = Arc::new(());
+        *holder = Arc::downgrade(&lock);
+        Ok(Box::new(lock))
+    }
+
+    fn generate_salt(&self) -> u64 {
+        self.0.lock().rng.random()
+    }
+}
+
+impl MemoryFile {
+    fn access<T>(
+        &self,
+        operation: impl FnOnce(&mut Disk, &mut Inode) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut disk = self.disk.lock();
+        if disk.crash_count != self.crash_count {
+            return Err(ErrorKind::StaleNetworkFileHandle.into());
+        }
+        operation(&mut disk, &mut self.inode.lock())
+    }
+}
+
+impl File for MemoryFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.access(|_, inode| {
+            io::Read::read(&mut inode.data.get(offset as usize..).unwrap_or_default(), buffer)
+        })
+    }
+
+    fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.access(|disk, inode| {
+            let result = disk.begin_operation(FaultKind::NoSpace);
+            match result.as_ref().map_err(io::Error::kind) {
+                Ok(()) => inode.write(data, offset as usize),
+                Err(ErrorKind::StorageFull) => {
+                    inode.write(&data[..data.len() / 2], offset as usize)
+                }
+                Err(_) => {}
+            }
+            result
+        })
+    }
+
+    fn get_len(&self) -> io::Result<u64> {
+        self.access(|_, inode| Ok(inode.data.len() as u64))
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.access(|disk, inode| {
+            disk.begin_operation(FaultKind::Halt)?;
+            let len = len as usize;
+            inode.data.resize(len, 0);
+            inode.truncated_len = Some(inode.truncated_len.unwrap_or(len).min(len));
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.access(|disk, inode| {
+            let result = disk.begin_operation(FaultKind::SyncError);
+            match result.as_ref().map_err(io::Error::kind) {
+                Ok(()) => inode.write_back(|| true),
+                Err(ErrorKind::Other) => inode.dirty_sectors.clear(),
+                Err(_) => {}
+            }
+            result
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! The file system interface. Fault injection wraps it and simulation replaces it.
+
+mod memory;
+mod os;
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use memory::{Fault, FaultKind, MemoryFileSystem};
+pub use os::OsFileSystem;
+
+/// Holds a lock until it is dropped.
+pub type FileLock = Box<dyn Any + Send + Sync>;
+
+/// A namespace of files. Creating, renaming or removing a file is durable only after
+/// [`sync_directory`](Self::sync_directory) on its parent.
+pub trait FileSystem: Send + Sync {
+    /// Opens `path` for reading and writing. With `create`, an absent file is created empty.
+    fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>>;
+
+    /// Atomically replaces `to` with `from`, which is in the same directory.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Removes a file. Open handles stay readable.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the names of the entries of `directory`, in any order.
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
+
+    /// Durably creates `directory` and its ancestors, unless they exist.
+    fn create_directory(&self, directory: &Path) -> io::Result<()>;
+
+    /// Makes the entries of `directory` durable.
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+
+    /// Takes an exclusive lock on `path`, or fails with [`io::ErrorKind::WouldBlock`].
+    fn lock(&self, path: &Path) -> io::Result<FileLock>;
+
+    /// Returns the secret salt for a new data directory. Simulation derives it from its seed.
+    fn generate_salt(&self) -> u64 {
+        rand::random()
+    }
+}
+
+/// An open file. Writes and length changes are durable only after [`sync`](Self::sync).
+pub trait File: Send + Sync {
+    /// Fills `buffer` from `offset` and returns the byte count, which is short only at the end
+    /// of the file.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+
+    /// Writes all of `data` at `offset`, extending the file if necessary.
+    fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Returns the length in bytes.
+    fn get_len(&self) -> io::Result<u64>;
+
+    /// Truncates the file, or extends it with zeros.
+    fn set_len(&self, len: u64) -> io::Result<()>;
+
+    /// Makes the content and length durable (`fdatasync`).
+    fn sync(&self) -> io::Result<()>;
+}

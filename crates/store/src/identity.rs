@@ -1,0 +1,99 @@
+//! The header that binds a data directory to a format version, a network and a validator.
+//!
+//! It is the content of the `identity` file and the start of every section, so the loss of one
+//! copy loses nothing. Later format versions must keep this layout.
+
+use bytes::{Buf, BufMut};
+
+use crate::directory::{Directory, IDENTITY_FILE, SECTIONS};
+use crate::frame::{Salt, compute_checksum};
+use crate::{Error, Hash};
+
+const MAGIC: &[u8; 16] = b"coreguard-store\n";
+const FORMAT_VERSION: u32 = 1;
+pub const HEADER_LEN: usize = 100;
+
+/// The owner of a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub network_id: Hash,
+    /// The validator's Ed25519 public key.
+    pub validator_key: [u8; 32],
+}
+
+#[derive(Clone, Copy)]
+pub struct Header {
+    pub identity: Identity,
+    pub salt: Salt,
+}
+
+impl Header {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = MAGIC.to_vec();
+        output.put_u32(FORMAT_VERSION);
+        output.put_slice(&self.identity.network_id);
+        output.put_slice(&self.identity.validator_key);
+        output.put_u64(self.salt.0);
+        output.put_u64(compute_checksum(0, &output));
+        output
+    }
+
+    /// Returns `None` if `data` is damaged.
+    fn decode(data: &[u8]) -> Result<Option<Self>, Error> {
+        let Some((content, checksum)) = data.split_last_chunk() else { return Ok(None) };
+        let is_intact =
+            data.len() == HEADER_LEN && compute_checksum(0, content).to_be_bytes() == *checksum;
+        let Some(mut fields) = content.strip_prefix(MAGIC).filter(|_| is_intact) else {
+            return Ok(None);
+        };
+        let version = fields.get_u32();
+        if version != FORMAT_VERSION {
+            return Err(Error::UnsupportedVersion { found: version, supported: FORMAT_VERSION });
+        }
+        let mut identity = Identity { network_id: [0; 32], validator_key: [0; 32] };
+        fields.copy_to_slice(&mut identity.network_id);
+        fields.copy_to_slice(&mut identity.validator_key);
+        Ok(Some(Self { identity, salt: Salt(fields.get_u64()) }))
+    }
+
+    /// Returns the first intact copy of the header, or `None` if `directory` is new.
+    pub fn load(directory: &Directory) -> Result<Option<Self>, Error> {
+        let identity_file = directory.read_file(IDENTITY_FILE)?;
+        if let Some(header) = Self::decode(identity_file.as_deref().unwrap_or_default())? {
+            return Ok(Some(header));
+        }
+        let section_names = directory.list(SECTIONS)?;
+        for name in &section_names {
+            let file = directory.open(&format!("{SECTIONS}/{name}"))?;
+            if let Some(header) = Self::decode(&file.read(0, HEADER_LEN)?)? {
+                return Ok(Some(header));
+            }
+        }
+        if identity_file.is_some() || !section_names.is_empty() {
+            return Err(Error::DamagedFile { path: directory.get_path(IDENTITY_FILE) });
+        }
+        Ok(None)
+    }
+
+    /// Checks that `directory` belongs to `expected`, or claims it if it is new.
+    pub fn load_or_create(directory: &Directory, expected: Identity) -> Result<Self, Error> {
+        let header = Self::load(directory)?.unwrap_or_else(|| Self {
+            identity: expected,
+            salt: Salt(directory.file_system.generate_salt()),
+        });
+        let found = header.identity;
+        if found.network_id != expected.network_id {
+            let (found, expected) = (found.network_id, expected.network_id);
+            return Err(Error::WrongNetwork { found, expected });
+        }
+        if found.validator_key != expected.validator_key {
+            let (found, expected) = (found.validator_key, expected.validator_key);
+            return Err(Error::WrongValidator { found, expected });
+        }
+        let encoded = header.encode();
+        if directory.read_file(IDENTITY_FILE)?.as_deref() != Some(&encoded) {
+            directory.replace_file(IDENTITY_FILE, &encoded)?;
+        }
+        Ok(header)
+    }
+}

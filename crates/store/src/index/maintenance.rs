@@ -1,0 +1,202 @@
+//! Loading, flushing, merging, rebuilding and expiring runs.
+//!
+//! There is no manifest. A run's name is its range, a new run is durable before those that it
+//! replaces are removed, and any range that no run covers is scanned again.
+
+use std::cmp::Reverse;
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use parking_lot::{Mutex, RwLock};
+
+use super::memtable::Memtable;
+use super::run::{Run, get_run_name, parse_run_name};
+use super::{Index, State};
+use crate::directory::INDEX;
+use crate::sections::{Location, Sections};
+use crate::{Error, Tuning};
+
+/// A run is merged with the newer runs once together they are this many times its size.
+const MERGE_RATIO: u64 = 3;
+/// At this multiple of the flush threshold, an append flushes instead of waiting for `maintain`.
+const BACKLOG_FACTOR: usize = 4;
+
+/// Returns the indices of the oldest runs that are due for a merge.
+fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Range<usize>> {
+    let get_size = |run: &Run| run.footer.record_count.max(1);
+    (0..runs.len()).find_map(|start| {
+        let totals = runs[start..].iter().scan(0, |total, run| {
+            *total += get_size(run);
+            (*total <= max_run_records).then_some(*total)
+        });
+        let (last, total) = totals.enumerate().last()?;
+        (total >= (MERGE_RATIO + 1) * get_size(&runs[start])).then_some(start..start + last + 1)
+    })
+}
+
+impl Index {
+    /// Loads the runs and rebuilds those that are missing. [`Self::replay`] must follow.
+    pub fn open(sections: Arc<Sections>, mut tuning: Tuning) -> Result<Self, Error> {
+        // All validators store the same records. Varying the threshold by 25% either way keeps
+        // them from flushing and merging in the same slot.
+        let mean = tuning.flush_records.max(1);
+        tuning.flush_records = mean - mean / 4 + sections.salt.0 as usize % (mean / 2 + 1);
+        let (flush_lock, merge_lock) = (Mutex::new(()), Mutex::new(()));
+        let index = Self { sections, tuning, state: RwLock::default(), flush_lock, merge_lock };
+
+        let (mut runs, mut end) = (Vec::new(), Location(0));
+        for run in index.load_runs()? {
+            runs.extend(index.rebuild_range(end..run.range.start)?);
+            end = run.range.end;
+            runs.push(Arc::new(run));
+        }
+        let memtable = Memtable::new(end);
+        *index.state.write() = State { runs: Arc::new(runs), flushing: None, memtable };
+        Ok(index)
+    }
+
+    /// Opens the usable runs in order, and removes every other file of the index directory.
+    fn load_runs(&self) -> Result<Vec<Run>, Error> {
+        let directory = &self.sections.directory;
+        let files = directory.list(INDEX)?.into_iter().map(|name| (parse_run_name(&name), name));
+        let widest_first = files.sorted_by_key(|(range, _)| {
+            range.as_ref().map(|range| (range.start, Reverse(range.end)))
+        });
+        let mut runs: Vec<Run> = Vec::new();
+        for (range, name) in widest_first {
+            let name = format!("{INDEX}/{name}");
+            let end = runs.last().map_or(Location(0), |run| run.range.end);
+            let run = match range.filter(|range| range.start >= end) {
+                Some(range) => Run::open(directory.open(&name)?, self.sections.salt, range).ok(),
+                None => None,
+            };
+            // A section that was absent when the run was written has no rows in it.
+            let is_complete = |run: &Run| {
+                let sections = self.sections.list_range(&run.range);
+                sections.iter().all(|section| run.footer.sections.contains_key(section))
+            };
+            match run.filter(is_complete) {
+                Some(run) => runs.push(run),
+                None => directory.remove(&name)?,
+            }
+        }
+        Ok(runs)
+    }
+
+    /// Indexes the records from the last run up to `end`, and computes the section totals.
+    pub fn replay(&mut self, end: Location) -> Result<(), Error> {
+        let (runs, memtable) = self.index_range(self.get_end()..end)?;
+        let state = self.state.get_mut();
+        Arc::make_mut(&mut state.runs).extend(runs);
+        let tables = state.runs.iter().map(|run| &run.footer.sections).chain([&memtable.sections]);
+        for (&section, &totals) in tables.flatten() {
+            self.sections.add_totals(section, totals);
+        }
+        state.memtable = memtable;
+        Ok(())
+    }
+
+    /// Scans `range` in bounded memory, and returns the runs written and the remaining rows.
+    fn index_range(&self, range: Range<Location>) -> Result<(Vec<Arc<Run>>, Memtable), Error> {
+        let (mut runs, mut memtable) = (Vec::new(), Memtable::new(range.start));
+        self.sections.scan(range, |record| {
+            // The limit exceeds any normal backlog, so an ordinary start needs no free space.
+            if memtable.slots.len() >= 2 * BACKLOG_FACTOR * self.tuning.flush_records {
+                runs.push(Arc::new(Run::write_memtable(&self.sections, &memtable)?));
+                memtable = Memtable::new(memtable.range.end);
+                while let Some(indices) = select_merge(&runs, self.tuning.max_run_records) {
+                    let merged = Run::write_merged(&self.sections, &runs[indices.clone()])?;
+                    self.remove_files(&runs.splice(indices, [Arc::new(merged)]).collect_vec())?;
+                }
+            }
+            memtable.insert(self.sections.salt, &record);
+            Ok(())
+        })?;
+        Ok((runs, memtable))
+    }
+
+    /// Writes runs that cover `range` from the sections.
+    fn rebuild_range(&self, range: Range<Location>) -> Result<Vec<Arc<Run>>, Error> {
+        if range.is_empty() || self.sections.list_range(&range).is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut runs, mut memtable) = self.index_range(range.clone())?;
+        memtable.range.end = range.end;
+        runs.push(Arc::new(Run::write_memtable(&self.sections, &memtable)?));
+        Ok(runs)
+    }
+
+    /// Bounds the memtable when `maintain` is late or busy with a long merge.
+    pub fn flush_backlog(&self) -> Result<(), Error> {
+        let limit = BACKLOG_FACTOR * self.tuning.flush_records;
+        let is_over_limit = self.state.read().memtable.slots.len() >= limit;
+        if is_over_limit { self.flush() } else { Ok(()) }
+    }
+
+    /// Writes the memtable as a run if it has reached the threshold.
+    fn flush(&self) -> Result<(), Error> {
+        let _flush_lock = self.flush_lock.lock();
+        let mut state = self.state.write();
+        if state.flushing.is_none() && state.memtable.slots.len() >= self.tuning.flush_records {
+            let next = Memtable::new(state.memtable.range.end);
+            state.flushing = Some(Arc::new(mem::replace(&mut state.memtable, next)));
+        }
+        let Some(memtable) = state.flushing.clone() else { return Ok(()) };
+        drop(state);
+
+        let run = Arc::new(Run::write_memtable(&self.sections, &memtable)?);
+        let mut state = self.state.write();
+        Arc::make_mut(&mut state.runs).push(run);
+        state.flushing = None;
+        Ok(())
+    }
+
+    /// Flushes the memtable, rebuilds damaged runs and merges runs, each only if it is due.
+    pub fn maintain(&self) -> Result<(), Error> {
+        self.flush()?;
+        let Some(_merge_lock) = self.merge_lock.try_lock() else { return Ok(()) };
+        for run in self.get_runs().iter().filter(|run| run.is_damaged()) {
+            self.replace_runs(std::slice::from_ref(run), self.rebuild_range(run.range.clone())?)?;
+        }
+        loop {
+            let runs = self.get_runs();
+            let Some(indices) = select_merge(&runs, self.tuning.max_run_records) else {
+                return Ok(());
+            };
+            let merged = Run::write_merged(&self.sections, &runs[indices.clone()])?;
+            self.replace_runs(&runs[indices], vec![Arc::new(merged)])?;
+        }
+    }
+
+    /// Removes the runs whose sections have all expired. During a merge, a later call does it.
+    pub fn remove_expired_runs(&self) -> Result<(), Error> {
+        let Some(_merge_lock) = self.merge_lock.try_lock() else { return Ok(()) };
+        let runs = self.get_runs();
+        let expired = runs.iter().filter(|run| self.sections.list_range(&run.range).is_empty());
+        let expired = expired.cloned().collect_vec();
+        if expired.is_empty() { Ok(()) } else { self.replace_runs(&expired, Vec::new()) }
+    }
+
+    fn get_runs(&self) -> Arc<Vec<Arc<Run>>> {
+        self.state.read().runs.clone()
+    }
+
+    fn replace_runs(&self, old: &[Arc<Run>], new: Vec<Arc<Run>>) -> Result<(), Error> {
+        // A rebuilt run may have replaced the file of the same name.
+        let obsolete = old.iter().filter(|old| new.iter().all(|new| new.range != old.range));
+        let obsolete = obsolete.cloned().collect_vec();
+        let mut state = self.state.write();
+        let runs = Arc::make_mut(&mut state.runs);
+        runs.retain(|run| !old.iter().any(|old| Arc::ptr_eq(old, run)));
+        runs.extend(new);
+        runs.sort_by_key(|run| run.range.start);
+        drop(state);
+        self.remove_files(&obsolete)
+    }
+
+    fn remove_files(&self, runs: &[Arc<Run>]) -> Result<(), Error> {
+        runs.iter().try_for_each(|run| self.sections.directory.remove(&get_run_name(&run.range)))
+    }
+}

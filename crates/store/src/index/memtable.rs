@@ -1,0 +1,36 @@
+//! The in-memory index of the records after the last run.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::rows::{KEY_ROW_LEN, KeyRow, SLOT_ROW_LEN, SlotRow};
+use crate::StoredRecord;
+use crate::frame::Salt;
+use crate::sections::{Location, SectionTable, SectionTotals};
+
+#[derive(Default)]
+pub struct Memtable {
+    pub range: Range<Location>,
+    pub keys: BTreeSet<[u8; KEY_ROW_LEN]>,
+    pub slots: BTreeSet<[u8; SLOT_ROW_LEN]>,
+    pub sections: SectionTable,
+}
+
+impl Memtable {
+    pub fn new(start: Location) -> Self {
+        Self { range: start..start, ..Self::default() }
+    }
+
+    /// Adds a record that follows all others.
+    pub fn insert(&mut self, salt: Salt, record: &StoredRecord) {
+        let (location, anchor_slot) = (record.location, record.entry.anchor_slot);
+        for key in record.entry.get_keys() {
+            let fingerprint = key.compute_fingerprint(salt);
+            self.keys.insert(KeyRow { fingerprint, location, anchor_slot }.encode());
+        }
+        self.slots.insert(SlotRow::from_record(record).encode());
+        let section = location.get_section();
+        self.sections.entry(section).or_default().add(SectionTotals::from_record(record));
+        self.range.end = Location::new(section, record.get_blocks_range().end);
+    }
+}

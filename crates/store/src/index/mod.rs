@@ -1,0 +1,143 @@
+//! The index over the sections: a memtable in front of immutable sorted runs.
+//!
+//! Runs cover disjoint ranges of locations, so they are ordered by age, expire whole, and can be
+//! rebuilt one at a time. Readers lock only to copy memtable rows and the list of runs.
+
+mod maintenance;
+mod memtable;
+mod rows;
+mod run;
+mod table;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use itertools::{Either, Itertools};
+use parking_lot::{Mutex, RwLock};
+
+use self::memtable::Memtable;
+use self::rows::SLOT_ROW_LEN;
+pub use self::rows::{KeyRow, SlotRow};
+use self::run::Run;
+use self::table::merge_rows;
+use crate::sections::{Location, SectionTotals, Sections};
+use crate::{Error, Key, Stats, StoredRecord, Tuning};
+
+pub struct Index {
+    sections: Arc<Sections>,
+    tuning: Tuning,
+    state: RwLock<State>,
+    flush_lock: Mutex<()>,
+    /// Serializes the operations that remove runs.
+    merge_lock: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Oldest first.
+    runs: Arc<Vec<Arc<Run>>>,
+    /// The previous memtable, until its run is durable.
+    flushing: Option<Arc<Memtable>>,
+    memtable: Memtable,
+}
+
+impl State {
+    /// Newest first.
+    fn get_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        [Some(&self.memtable), self.flushing.as_deref()].into_iter().flatten()
+    }
+}
+
+impl Index {
+    /// Publishes durable records that follow all others.
+    pub fn insert(&self, records: &[StoredRecord]) {
+        for record in records {
+            let totals = SectionTotals::from_record(record);
+            self.sections.add_totals(record.location.get_section(), totals);
+        }
+        let mut state = self.state.write();
+        for record in records {
+            state.memtable.insert(self.sections.salt, record);
+        }
+    }
+
+    /// Returns the end of the indexed locations.
+    pub fn get_end(&self) -> Location {
+        self.state.read().memtable.range.end
+    }
+
+    /// Visits the retained rows with the fingerprint of `key`, newest first.
+    pub fn visit_key(
+        &self,
+        key: Key,
+        mut visit: impl FnMut(KeyRow) -> Result<ControlFlow<()>, Error>,
+    ) -> Result<(), Error> {
+        let fingerprint = key.compute_fingerprint(self.sections.salt);
+        let first = KeyRow { fingerprint, location: Location::MAX, anchor_slot: 0 }.encode();
+        let last = KeyRow { fingerprint, location: Location(0), anchor_slot: u32::MAX }.encode();
+        let state = self.state.read();
+        let recent = state.get_memtables().flat_map(|table| table.keys.range(first..=last));
+        let (recent, runs) = (recent.copied().collect_vec(), state.runs.clone());
+        drop(state);
+
+        let flushed = runs.iter().rev().flat_map(|run| run.keys.iterate(first, last));
+        for row in recent.into_iter().map(Ok).chain(flushed) {
+            let row = KeyRow::decode(&row?);
+            if self.sections.is_retained(row.location) && visit(row)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits, in listing order, each report with rows in `first..=last`. `visit` receives the
+    /// report's retained rows, newest first, and at least one.
+    pub fn visit_reports(
+        &self,
+        first: [u8; SLOT_ROW_LEN],
+        last: [u8; SLOT_ROW_LEN],
+        mut visit: impl FnMut(&[SlotRow]) -> Result<ControlFlow<()>, Error>,
+    ) -> Result<(), Error> {
+        if first > last {
+            return Ok(());
+        }
+        let state = self.state.read();
+        let recent = state.get_memtables().map(|table| table.slots.range(first..=last)).kmerge();
+        let (recent, runs) = (recent.copied().collect_vec(), state.runs.clone());
+        drop(state);
+
+        let [min_slot, max_slot] = [first, last].map(|row| SlotRow::decode(&row).anchor_slot);
+        let overlapping = runs.iter().filter(|run| {
+            let slots = &run.footer.anchor_slots;
+            *slots.start() <= max_slot && min_slot <= *slots.end()
+        });
+        let sources = overlapping
+            .map(|run| Either::Left(run.slots.iterate(first, last)))
+            .chain([Either::Right(recent.into_iter().map(Ok))]);
+        let mut group: Vec<SlotRow> = Vec::new();
+        for row in merge_rows(sources) {
+            let row = SlotRow::decode(&row?);
+            if group.first().is_some_and(|other| other.get_position() != row.get_position()) {
+                if visit(&group)?.is_break() {
+                    return Ok(());
+                }
+                group.clear();
+            }
+            if self.sections.is_retained(row.location) {
+                group.push(row);
+            }
+        }
+        if group.is_empty() { Ok(()) } else { visit(&group).map(drop) }
+    }
+
+    /// Returns the counters of the index. The other fields are zero.
+    pub fn get_stats(&self) -> Stats {
+        let state = self.state.read();
+        Stats {
+            run_count: state.runs.len() as u64,
+            index_bytes: state.runs.iter().map(|run| run.file_len).sum(),
+            unflushed_count: state.get_memtables().map(|table| table.slots.len() as u64).sum(),
+            ..Stats::default()
+        }
+    }
+}

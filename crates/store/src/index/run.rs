@@ -1,0 +1,150 @@
+//! A run: the immutable index file for one range of locations.
+//!
+//! The file is the key table, the slot table, a footer frame, and the length of that frame.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use itertools::Itertools;
+
+use super::memtable::Memtable;
+use super::rows::{KEY_ROW_LEN, KeyRow, SLOT_ROW_LEN, SlotRow};
+use super::table::{PageFile, PageWriter, Table, merge_rows};
+use crate::Error;
+use crate::directory::{INDEX, NamedFile};
+use crate::frame::{self, Salt, compute_checksum};
+use crate::sections::{Location, SectionTable, SectionTotals, Sections};
+
+pub struct Run {
+    pub range: Range<Location>,
+    pub footer: Footer,
+    pub file_len: u64,
+    pub keys: Table<KEY_ROW_LEN>,
+    pub slots: Table<SLOT_ROW_LEN>,
+    pages: Arc<PageFile>,
+}
+
+pub struct Footer {
+    key_count: u64,
+    pub record_count: u64,
+    pub anchor_slots: RangeInclusive<u32>,
+    /// The totals of this run's records, for every section of its range that was retained.
+    pub sections: SectionTable,
+}
+
+impl Footer {
+    fn encode(&self, body: &mut Vec<u8>) {
+        body.put_u64(self.key_count);
+        body.put_u64(self.record_count);
+        body.put_u32(*self.anchor_slots.start());
+        body.put_u32(*self.anchor_slots.end());
+        for (&section, totals) in &self.sections {
+            for field in [section, totals.max_anchor_slot, totals.record_count, totals.byte_count] {
+                body.put_u32(field);
+            }
+        }
+    }
+
+    fn decode(mut body: Bytes) -> Option<Self> {
+        let (key_count, record_count) = (body.try_get_u64().ok()?, body.try_get_u64().ok()?);
+        let anchor_slots = body.try_get_u32().ok()?..=body.try_get_u32().ok()?;
+        let fields = body.as_chunks().0.iter().map(|field| u32::from_be_bytes(*field));
+        let sections =
+            fields.tuples().map(|(section, max_anchor_slot, record_count, byte_count)| {
+                (section, SectionTotals { max_anchor_slot, record_count, byte_count })
+            });
+        Some(Self { key_count, record_count, anchor_slots, sections: sections.collect() })
+    }
+
+    fn read(file: &NamedFile, file_len: u64, salt: Salt, seed: u64) -> Option<Self> {
+        let end = file_len.checked_sub(8)?;
+        let len = file.read(end, 8).ok()?.try_get_u64().ok()?;
+        let start = end.checked_sub(len).filter(|_| len <= frame::MAX_BODY_LEN as u64)?;
+        Self::decode(salt.decode_frame(&file.read(start, len as usize).ok()?, seed)?)
+    }
+}
+
+pub fn get_run_name(range: &Range<Location>) -> String {
+    format!("{INDEX}/{:016x}-{:016x}", range.start.0, range.end.0)
+}
+
+pub fn parse_run_name(name: &str) -> Option<Range<Location>> {
+    let (start, end) = name.split_once('-')?;
+    let parse = |text| u64::from_str_radix(text, 16).ok().map(Location);
+    Some(parse(start)?..parse(end)?).filter(|range| !range.is_empty())
+}
+
+/// Binds the checksums of a run to its name.
+fn compute_seed(salt: Salt, range: &Range<Location>) -> u64 {
+    compute_checksum(salt.0, get_run_name(range).as_bytes())
+}
+
+impl Run {
+    pub fn open(file: NamedFile, salt: Salt, range: Range<Location>) -> Result<Self, Error> {
+        let (file_len, seed) = (file.get_len()?, compute_seed(salt, &range));
+        let footer = Footer::read(&file, file_len, salt, seed)
+            .ok_or_else(|| Error::DamagedFile { path: file.path.clone() })?;
+        let pages = Arc::new(PageFile::new(file, seed));
+        let keys = Table::open(pages.clone(), 0, footer.key_count)?;
+        let slots = Table::open(pages.clone(), keys.end_page, footer.record_count)?;
+        Ok(Self { range, footer, file_len, keys, slots, pages })
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.pages.is_damaged()
+    }
+
+    /// Writes the content of `memtable` as a run.
+    pub fn write_memtable(sections: &Sections, memtable: &Memtable) -> Result<Self, Error> {
+        let keys = memtable.keys.iter().copied().map(Ok);
+        let slots = memtable.slots.iter().copied().map(Ok);
+        Self::write(sections, memtable.range.clone(), memtable.sections.iter(), keys, slots)
+    }
+
+    /// Writes one run that replaces the consecutive, non-empty list `runs`.
+    pub fn write_merged(sections: &Sections, runs: &[Arc<Run>]) -> Result<Self, Error> {
+        let range = runs[0].range.start..runs[runs.len() - 1].range.end;
+        let totals = runs.iter().flat_map(|run| &run.footer.sections);
+        let keys = merge_rows(runs.iter().map(|run| run.keys.iterate([0; _], [0xff; _])));
+        let slots = merge_rows(runs.iter().map(|run| run.slots.iterate([0; _], [0xff; _])));
+        Self::write(sections, range, totals, keys, slots)
+    }
+
+    /// Durably writes a run, without the rows of expired sections.
+    fn write<'a>(
+        sections: &Sections,
+        range: Range<Location>,
+        totals: impl Iterator<Item = (&'a u32, &'a SectionTotals)>,
+        keys: impl Iterator<Item = Result<[u8; KEY_ROW_LEN], Error>>,
+        slots: impl Iterator<Item = Result<[u8; SLOT_ROW_LEN], Error>>,
+    ) -> Result<Self, Error> {
+        let numbers = sections.list_range(&range).into_iter();
+        let mut retained: SectionTable = numbers.map(|n| (n, SectionTotals::default())).collect();
+        for (&section, &totals) in totals {
+            retained.entry(section).and_modify(|existing| existing.add(totals));
+        }
+        let seed = compute_seed(sections.salt, &range);
+        let (file, ()) = sections.directory.replace_file_with(&get_run_name(&range), |file| {
+            let is_retained = |location: Location| retained.contains_key(&location.get_section());
+            let (mut min_slot, mut max_slot) = (u32::MAX, 0);
+            let mut writer = PageWriter::new(file, seed);
+            let key_count = writer
+                .write_table(keys.filter_ok(|row| is_retained(KeyRow::decode(row).location)))?;
+            let record_count = writer.write_table(slots.filter_ok(|row| {
+                let SlotRow { anchor_slot, location, .. } = SlotRow::decode(row);
+                is_retained(location) && {
+                    (min_slot, max_slot) = (min_slot.min(anchor_slot), anchor_slot);
+                    true
+                }
+            }))?;
+            let anchor_slots = min_slot..=max_slot;
+            let footer = Footer { key_count, record_count, anchor_slots, sections: retained };
+            let mut encoded = Vec::new();
+            sections.salt.encode_frame(&mut encoded, seed, |body| footer.encode(body));
+            encoded.put_u64(encoded.len() as u64);
+            writer.finish(&encoded)
+        })?;
+        Self::open(file, sections.salt, range)
+    }
+}

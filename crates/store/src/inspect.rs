@@ -1,0 +1,78 @@
+//! Access to section files without a [`Store`](crate::Store), for fault injection and fuzzing.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::BufMut;
+
+use crate::directory::{Directory, allow_absent};
+use crate::frame::Salt;
+use crate::identity::Header;
+use crate::record::BlockReader;
+use crate::sections::{Location, Sections, get_section_name};
+use crate::{Entry, Error, FileSystem, MemoryFileSystem};
+
+/// Where one stored shard is.
+#[derive(Clone, Debug)]
+pub struct ShardLocation {
+    pub entry: Entry,
+    /// The section file.
+    pub path: PathBuf,
+    /// The bytes of the proof, the bundle shard and the segment shards. Changing any of them
+    /// damages the shard and leaves the guarantee intact.
+    pub range: Range<u64>,
+}
+
+/// Returns every shard in the data directory `directory`, oldest first, superseded ones included.
+/// It takes no lock, so the node may be running.
+pub fn locate_shards(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+) -> Result<Vec<ShardLocation>, Error> {
+    let directory = Directory { file_system, root: directory.to_owned() };
+    let Some(header) = Header::load(&directory)? else { return Ok(Vec::new()) };
+    let sections = Sections::open(directory, header.salt)?;
+    let mut locations = Vec::new();
+    for section in sections.list_range(&(Location(0)..Location::MAX)) {
+        let path = sections.directory.get_path(&get_section_name(section));
+        let range = Location::new(section, 0)..Location::new(section, u64::MAX);
+        // A running node may expire the section meanwhile.
+        allow_absent(sections.scan(range, |record| {
+            if record.shard_index().is_some() {
+                let range = record.get_blocks_range();
+                locations.push(ShardLocation { entry: record.entry, path: path.clone(), range });
+            }
+            Ok(())
+        }))?;
+    }
+    Ok(locations)
+}
+
+/// The entry point for fuzzing: scans a section made from `data`, reads the blocks of every record
+/// in it, and returns the record count. It must not panic.
+///
+/// A fuzzer cannot guess a checksum, so the first byte gives the number of bytes after it that are
+/// wrapped in a valid head frame. The rest follows unchanged.
+pub fn parse_untrusted_record(data: &[u8]) -> Result<usize, Error> {
+    let Some((&head_len, data)) = data.split_first() else { return Ok(0) };
+    let (head, rest) = data.split_at(data.len().min(head_len.into()));
+    let salt = Salt(u64::from_be_bytes(*b"fuzzsalt"));
+    let mut content = Vec::new();
+    salt.encode_frame(&mut content, 0, |body| body.put_slice(head));
+    content.put_slice(rest);
+
+    let directory = Directory { file_system: Arc::new(MemoryFileSystem::new(0)), root: "/".into() };
+    let file = directory.replace_file(&get_section_name(0), &content)?;
+    let mut record_count = 0;
+    Sections::open(directory, salt)?.scan(Location(0)..Location::MAX, |record| {
+        let reader = BlockReader::new(&file, salt, &record);
+        reader.read_shard();
+        if let Some(last) = record.get_segment_count().checked_sub(1) {
+            reader.read_segment_shards(&[last as u16, 0]);
+        }
+        record_count += 1;
+        Ok(())
+    })?;
+    Ok(record_count)
+}

@@ -1,0 +1,37 @@
+//! Durable storage for one validator: shards, guarantees, signing history and small state.
+//!
+//! Records are appended to checksummed *section* files, which are the source of truth. The index
+//! is derived from them: recent records are indexed in memory, older ones in immutable sorted
+//! *runs*. `docs/storage.md` specifies the format and the recovery procedure.
+//!
+//! Every method is synchronous and takes `&self`. The crate starts no threads, and all I/O goes
+//! through [`FileSystem`].
+
+mod append_file;
+mod directory;
+mod error;
+mod file_system;
+mod frame;
+mod identity;
+mod index;
+mod inspect;
+mod log;
+mod record;
+mod sections;
+mod signing;
+mod store;
+mod types;
+
+pub use error::{Error, SigningError};
+pub use file_system::{
+    Fault, FaultKind, File, FileLock, FileSystem, MemoryFileSystem, OsFileSystem,
+};
+pub use identity::Identity;
+pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};
+pub use log::Log;
+pub use signing::SigningLog;
+pub use store::{MAX_MATCHES, Store};
+pub use types::{
+    Entry, Hash, Key, Record, ScrubReport, ShardData, Stats, StoreConfig, StoredRecord, Summary,
+    Tuning,
+};

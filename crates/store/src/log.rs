@@ -1,0 +1,107 @@
+//! Small durable append-only logs: files of frames that are read whole.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use bytes::{BufMut, Bytes};
+use parking_lot::Mutex;
+
+use crate::Error;
+use crate::append_file::AppendFile;
+use crate::directory::{Directory, LOGS, join_name};
+use crate::error::check_len;
+use crate::frame::{self, Salt};
+
+/// An open log. Clones append to the same file.
+#[derive(Clone)]
+pub struct Log {
+    file: Arc<Mutex<AppendFile>>,
+    salt: Salt,
+}
+
+fn encode_items(salt: Salt, offset: u64, items: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, Error> {
+    let mut data = Vec::new();
+    for item in items.iter().map(AsRef::as_ref) {
+        check_len("a log item", item.len(), frame::MAX_BODY_LEN)?;
+        let position = offset + data.len() as u64;
+        salt.encode_frame(&mut data, position, |body| body.put_slice(item));
+    }
+    Ok(data)
+}
+
+impl Log {
+    /// Appends `items` durably with one `fdatasync`. After an error the call may be retried.
+    pub fn append(&self, items: &[impl AsRef<[u8]>]) -> Result<(), Error> {
+        if items.is_empty() {
+            return Ok(());
+        }
+        let mut file = self.file.lock();
+        let data = encode_items(self.salt, file.get_len(), items)?;
+        file.append(data)
+    }
+
+    /// Returns the intact items of the file `name`. They are not necessarily durable.
+    pub(crate) fn read(directory: &Directory, salt: Salt, name: &str) -> Result<Vec<Bytes>, Error> {
+        let data = directory.read_file(name)?.unwrap_or_default();
+        let (mut items, mut offset) = (Vec::new(), 0);
+        while let Some(skipped_len) = salt.find_marker(&data[offset..]) {
+            offset += skipped_len;
+            let item = salt.decode_frame(&data.slice(offset..), offset as u64);
+            offset += item.as_ref().map_or(1, |item| frame::HEADER_LEN + item.len());
+            items.extend(item);
+        }
+        Ok(items)
+    }
+
+    /// Atomically and durably replaces the file `name` with a log of `items`.
+    pub(crate) fn create(
+        directory: &Directory,
+        salt: Salt,
+        name: &str,
+        items: &[impl AsRef<[u8]>],
+    ) -> Result<Self, Error> {
+        let data = encode_items(salt, 0, items)?;
+        let file = AppendFile::new(directory.replace_file(name, &data)?, data.len() as u64);
+        Ok(Self { file: Arc::new(Mutex::new(file)), salt })
+    }
+}
+
+/// The named logs of a data directory.
+pub struct Logs {
+    directory: Directory,
+    salt: Salt,
+    open_files: Mutex<BTreeMap<String, Weak<Mutex<AppendFile>>>>,
+}
+
+impl Logs {
+    pub fn new(directory: Directory, salt: Salt) -> Self {
+        Self { directory, salt, open_files: Mutex::default() }
+    }
+
+    pub fn open(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
+        let file_name = join_name(LOGS, name)?;
+        let mut open_files = self.open_files.lock();
+        open_files.retain(|_, file| file.strong_count() > 0);
+        if open_files.contains_key(name) {
+            return Err(Error::LogInUse { name: name.to_owned() });
+        }
+        // Rewriting drops a torn tail, and makes durable what only the page cache held.
+        let items = Log::read(&self.directory, self.salt, &file_name)?;
+        let log = Log::create(&self.directory, self.salt, &file_name, &items)?;
+        open_files.insert(name.to_owned(), Arc::downgrade(&log.file));
+        Ok((log, items))
+    }
+
+    pub fn remove(&self, name: &str) -> Result<(), Error> {
+        let mut open_files = self.open_files.lock();
+        self.directory.remove(&join_name(LOGS, name)?)?;
+        open_files.remove(name);
+        self.directory.sync(LOGS)
+    }
+
+    pub fn list(&self) -> Result<Vec<String>, Error> {
+        let mut names = self.directory.list(LOGS)?;
+        names.retain(|name| join_name(LOGS, name).is_ok());
+        Ok(names)
+    }
+}

@@ -1,0 +1,161 @@
+//! The section files: which exist, what they hold, and how to scan them without an index.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::directory::{Directory, NamedFile, SECTIONS};
+use crate::frame::Salt;
+use crate::{Error, StoredRecord};
+
+const MAX_OPEN_FILES: usize = 32;
+const MARKER_SEARCH_LEN: usize = 64 << 10;
+
+/// A section number (high 32 bits) and an offset in that section. Later records compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location(pub u64);
+
+impl Location {
+    pub const MAX: Self = Self(u64::MAX);
+
+    pub fn new(section: u32, offset: u64) -> Self {
+        Self((u64::from(section) << 32) | offset.min(u32::MAX.into()))
+    }
+
+    pub fn get_section(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    pub fn get_offset(self) -> u64 {
+        self.0 & u64::from(u32::MAX)
+    }
+}
+
+/// The totals of some or all of the records in one section.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SectionTotals {
+    pub max_anchor_slot: u32,
+    pub record_count: u32,
+    pub byte_count: u32,
+}
+
+impl SectionTotals {
+    pub fn from_record(record: &StoredRecord) -> Self {
+        let byte_count = record.get_encoded_len() as u32;
+        Self { max_anchor_slot: record.entry.anchor_slot, record_count: 1, byte_count }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.max_anchor_slot = self.max_anchor_slot.max(other.max_anchor_slot);
+        self.record_count = self.record_count.saturating_add(other.record_count);
+        self.byte_count = self.byte_count.saturating_add(other.byte_count);
+    }
+}
+
+/// Totals by section number.
+pub type SectionTable = BTreeMap<u32, SectionTotals>;
+
+/// The retained sections of a data directory.
+pub struct Sections {
+    pub directory: Directory,
+    pub salt: Salt,
+    /// An index entry whose section is absent from this table has expired.
+    pub table: RwLock<SectionTable>,
+    /// Least recently used first.
+    open_files: Mutex<VecDeque<(u32, Arc<NamedFile>)>>,
+}
+
+pub fn get_section_name(section: u32) -> String {
+    format!("{SECTIONS}/{section:08x}")
+}
+
+impl Sections {
+    /// Lists the sections. Their totals start at zero.
+    pub fn open(directory: Directory, salt: Salt) -> Result<Self, Error> {
+        let names = directory.list(SECTIONS)?;
+        let numbers = names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok());
+        let table = RwLock::new(numbers.map(|number| (number, SectionTotals::default())).collect());
+        Ok(Self { directory, salt, table, open_files: Mutex::default() })
+    }
+
+    pub fn is_retained(&self, location: Location) -> bool {
+        self.table.read().contains_key(&location.get_section())
+    }
+
+    /// Returns the numbers of the retained sections that `range` touches.
+    pub fn list_range(&self, range: &Range<Location>) -> Vec<u32> {
+        let numbers = range.start.get_section()..=range.end.get_section();
+        self.table.read().range(numbers).map(|(&number, _)| number).collect()
+    }
+
+    pub fn add_totals(&self, section: u32, totals: SectionTotals) {
+        self.table.write().entry(section).and_modify(|existing| existing.add(totals));
+    }
+
+    pub fn get_file(&self, section: u32) -> Result<Arc<NamedFile>, Error> {
+        let mut open_files = self.open_files.lock();
+        let index = open_files.iter().rposition(|(number, _)| *number == section);
+        if let Some((_, file)) = index.and_then(|index| open_files.remove(index)) {
+            open_files.push_back((section, file.clone()));
+            return Ok(file);
+        }
+        drop(open_files);
+
+        let file = Arc::new(self.directory.open(&get_section_name(section))?);
+        let mut open_files = self.open_files.lock();
+        // A cached handle would keep the space of an expired section allocated.
+        if self.is_retained(Location::new(section, 0)) {
+            open_files.push_back((section, file.clone()));
+        }
+        if open_files.len() > MAX_OPEN_FILES {
+            open_files.pop_front();
+        }
+        Ok(file)
+    }
+
+    /// Deletes the file of a section that is no longer in the table.
+    pub fn remove_file(&self, section: u32) -> Result<(), Error> {
+        self.open_files.lock().retain(|(number, _)| *number != section);
+        self.directory.remove(&get_section_name(section))
+    }
+
+    /// Visits, in order, every record with an intact head that starts in `range`.
+    pub fn scan(
+        &self,
+        range: Range<Location>,
+        mut visit: impl FnMut(StoredRecord) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for section in self.list_range(&range) {
+            let file = self.get_file(section)?;
+            let end = range.end.min(Location::new(section, file.get_len()?));
+            let mut location = range.start.max(Location::new(section, 0));
+            while location < end {
+                let next_offset = match StoredRecord::read_head(&file, self.salt, location)? {
+                    Some(record) => {
+                        let record_end = record.get_blocks_range().end;
+                        visit(record)?;
+                        record_end
+                    }
+                    None => self.find_next_marker(&file, location.get_offset() + 1)?,
+                };
+                location = Location::new(section, next_offset);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the offset of the first frame marker from `offset` on, or `u64::MAX`.
+    fn find_next_marker(&self, file: &NamedFile, mut offset: u64) -> Result<u64, Error> {
+        loop {
+            let data = file.read(offset, MARKER_SEARCH_LEN)?;
+            match self.salt.find_marker(&data) {
+                Some(index) => return Ok(offset + index as u64),
+                None if data.len() < MARKER_SEARCH_LEN => return Ok(u64::MAX),
+                // The reads overlap, because a marker may straddle them.
+                None => offset += (MARKER_SEARCH_LEN - size_of::<Salt>()) as u64,
+            }
+        }
+    }
+}

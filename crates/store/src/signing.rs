@@ -1,0 +1,140 @@
+//! The signing history, which keeps a guarantor from signing two reports for one package.
+//!
+//! The file is a [`Log`] of two kinds of item: `anchor slot ++ package hash ++ report hash`, and a
+//! lone slot, which records that the history before it was pruned.
+
+use std::collections::BTreeMap;
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::directory::{Directory, SIGNING_FILE};
+use crate::frame::Salt;
+use crate::{Error, Hash, Log, SigningError};
+
+/// The file is compacted once it has this many obsolete items.
+const MAX_OBSOLETE_ITEMS: usize = 4096;
+
+/// The durable map from package hash to signed report hash.
+pub struct SigningLog {
+    directory: Directory,
+    salt: Salt,
+    /// Held across each check and its write. `None` until the first write rewrites the file,
+    /// which makes the loaded history durable.
+    writer: Mutex<Option<Writer>>,
+    history: RwLock<History>,
+}
+
+struct Writer {
+    log: Log,
+    item_count: usize,
+}
+
+#[derive(Default)]
+struct History {
+    /// The report hash and anchor slot of each package.
+    reports: BTreeMap<Hash, (Hash, u32)>,
+    pruned_slot_end: u32,
+}
+
+fn encode_report(package_hash: &Hash, report_hash: &Hash, anchor_slot: u32) -> Vec<u8> {
+    [&anchor_slot.to_be_bytes()[..], package_hash, report_hash].concat()
+}
+
+impl History {
+    fn apply_item(&mut self, item: &[u8]) {
+        let Some((slot, hashes)) = item.split_first_chunk() else { return };
+        let slot = u32::from_be_bytes(*slot);
+        if let [package_hash, report_hash] = hashes.as_chunks().0 {
+            self.reports.insert(*package_hash, (*report_hash, slot));
+        } else {
+            self.pruned_slot_end = self.pruned_slot_end.max(slot);
+            self.reports.retain(|_, (_, anchor_slot)| *anchor_slot >= slot);
+        }
+    }
+
+    fn encode_items(&self) -> Vec<Vec<u8>> {
+        let reports = self.reports.iter();
+        let reports =
+            reports.map(|(package, (report, slot))| encode_report(package, report, *slot));
+        [self.pruned_slot_end.to_be_bytes().to_vec()].into_iter().chain(reports).collect()
+    }
+}
+
+impl SigningLog {
+    pub(crate) fn open(directory: Directory, salt: Salt) -> Result<Self, Error> {
+        let mut history = History::default();
+        for item in Log::read(&directory, salt, SIGNING_FILE)? {
+            history.apply_item(&item);
+        }
+        Ok(Self { directory, salt, writer: Mutex::default(), history: RwLock::new(history) })
+    }
+
+    /// Atomically checks and durably records that `report_hash` is signed for `package_hash`.
+    /// Release a signature only after `Ok`. Recording the same pair again is `Ok`.
+    ///
+    /// The disk may be old, empty or damaged, so `first_new_anchor_slot` must be the first anchor
+    /// that no earlier process can have signed. An unrecorded package anchored before it, or in
+    /// pruned history, is refused.
+    pub fn record(
+        &self,
+        package_hash: Hash,
+        report_hash: Hash,
+        anchor_slot: u32,
+        first_new_anchor_slot: u32,
+    ) -> Result<(), SigningError> {
+        let mut writer = self.writer.lock();
+        let history = self.history.read();
+        let recorded = history.reports.get(&package_hash).map(|&(recorded, _)| recorded);
+        let first_complete_slot = first_new_anchor_slot.max(history.pruned_slot_end);
+        drop(history);
+        match recorded {
+            Some(recorded) if recorded != report_hash => Err(SigningError::Conflict { recorded }),
+            Some(_) => Ok(self.prepare_writer(&mut writer).map(drop)?),
+            None if anchor_slot < first_complete_slot => Err(SigningError::Unrecorded),
+            None => {
+                let item = encode_report(&package_hash, &report_hash, anchor_slot);
+                Ok(self.append_item(&mut writer, &item)?)
+            }
+        }
+    }
+
+    /// Returns whether a report is recorded for `package_hash`. It never waits for I/O.
+    pub fn contains(&self, package_hash: &Hash) -> bool {
+        self.history.read().reports.contains_key(package_hash)
+    }
+
+    /// Forgets the packages anchored before `anchor_slot_end`, and from then on refuses every
+    /// anchor up to the newest one forgotten. Thus a clock that jumps forward blocks no future slot.
+    pub fn prune(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        let mut writer = self.writer.lock();
+        let history = self.history.read();
+        let slots = history.reports.values().map(|&(_, anchor_slot)| anchor_slot);
+        let Some(newest) = slots.filter(|&slot| slot < anchor_slot_end).max() else {
+            return Ok(());
+        };
+        drop(history);
+        self.append_item(&mut writer, &(newest + 1).to_be_bytes())
+    }
+
+    fn append_item(&self, writer: &mut Option<Writer>, item: &[u8]) -> Result<(), Error> {
+        let writer = self.prepare_writer(writer)?;
+        writer.log.append(&[item])?;
+        writer.item_count += 1;
+        self.history.write().apply_item(item);
+        Ok(())
+    }
+
+    /// Returns a writer whose file durably holds the history.
+    fn prepare_writer<'a>(&self, writer: &'a mut Option<Writer>) -> Result<&'a mut Writer, Error> {
+        let max_item_count = self.history.read().reports.len() + MAX_OBSOLETE_ITEMS;
+        let prepared = match writer.take().filter(|writer| writer.item_count <= max_item_count) {
+            Some(writer) => writer,
+            None => {
+                let items = self.history.read().encode_items();
+                let log = Log::create(&self.directory, self.salt, SIGNING_FILE, &items)?;
+                Writer { log, item_count: items.len() }
+            }
+        };
+        Ok(writer.insert(prepared))
+    }
+}

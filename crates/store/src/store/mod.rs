@@ -1,0 +1,178 @@
+//! The [`Store`]: opening, maintenance, expiry and small files.
+
+mod damage;
+mod read;
+mod recovery;
+mod scrub;
+mod write;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use parking_lot::Mutex;
+
+use self::damage::DamageSet;
+pub use self::read::MAX_MATCHES;
+use self::write::Writer;
+use crate::directory::{Directory, SECTIONS, STATE, join_name};
+use crate::error::check_len;
+use crate::identity::Header;
+use crate::index::Index;
+use crate::log::Logs;
+use crate::sections::Sections;
+use crate::{
+    Error, FileLock, FileSystem, Hash, Log, SigningLog, Stats, StoreConfig, Tuning, frame,
+};
+
+/// A section spans this fraction of the retention window, and outlives its oldest record by as much.
+const SECTIONS_PER_RETENTION: u32 = 8;
+
+/// The durable state of one validator. Reads never wait for a sync, a flush or expiry.
+pub struct Store {
+    header: Header,
+    sections: Arc<Sections>,
+    index: Index,
+    section_slots: u32,
+    section_bytes: u32,
+    writer: Mutex<Writer>,
+    damage: Mutex<DamageSet>,
+    /// The last report that the scrub checked.
+    scrub_position: Mutex<Option<(u32, Hash)>>,
+    /// Expired sections whose files still exist.
+    pending_removals: Mutex<BTreeSet<u32>>,
+    state_lock: Mutex<()>,
+    logs: Logs,
+    signing_log: SigningLog,
+    _lock: FileLock,
+}
+
+impl Store {
+    /// Locks, validates and recovers `config.directory`, creating it if necessary.
+    pub fn open(file_system: Arc<dyn FileSystem>, config: StoreConfig) -> Result<Self, Error> {
+        Self::open_tuned(file_system, config, Tuning::default())
+    }
+
+    /// Like [`Self::open`], with other thresholds. They may differ from one start to the next.
+    pub fn open_tuned(
+        file_system: Arc<dyn FileSystem>,
+        config: StoreConfig,
+        tuning: Tuning,
+    ) -> Result<Self, Error> {
+        let directory = Directory { file_system, root: config.directory };
+        let lock = directory.create_and_lock()?;
+        let header = Header::load_or_create(&directory, config.identity)?;
+        let sections = Arc::new(Sections::open(directory.clone(), header.salt)?);
+        let mut index = Index::open(sections.clone(), tuning)?;
+        let last_batch = recovery::find_last_batch(&sections, index.get_end())?;
+        index.replay(last_batch)?;
+        let store = Self {
+            header,
+            sections,
+            index,
+            section_slots: config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1),
+            section_bytes: tuning.section_bytes.min(Tuning::default().section_bytes),
+            writer: Mutex::new(Writer::new(last_batch)),
+            damage: Mutex::default(),
+            scrub_position: Mutex::default(),
+            pending_removals: Mutex::default(),
+            state_lock: Mutex::default(),
+            logs: Logs::new(directory.clone(), header.salt),
+            signing_log: SigningLog::open(directory, header.salt)?,
+            _lock: lock,
+        };
+        // A disk that refuses writes can still serve reads. `append` and `maintain` retry this
+        // step and return its error.
+        let _ = store.finish_recovery(&mut store.writer.lock());
+        Ok(store)
+    }
+
+    /// Does the index work that is due. Call it about once per slot, off the critical path: it
+    /// usually returns at once, but a large merge takes seconds.
+    pub fn maintain(&self) -> Result<(), Error> {
+        let recovery = match self.writer.try_lock() {
+            Some(mut writer) => self.finish_recovery(&mut writer),
+            None => Ok(()),
+        };
+        self.index.maintain().and(recovery)
+    }
+
+    /// Removes every section whose records are all anchored before `anchor_slot_end`. Older
+    /// records that share a section with a retained one stay readable.
+    pub fn expire(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        let mut pending_removals = self.pending_removals.lock();
+        pending_removals.extend(self.detach_expired_sections(anchor_slot_end));
+        if !pending_removals.is_empty() {
+            self.damage.lock().retain_locations(|location| self.sections.is_retained(location));
+            pending_removals.iter().try_for_each(|&section| self.sections.remove_file(section))?;
+            self.sections.directory.sync(SECTIONS)?;
+            pending_removals.clear();
+        }
+        self.index.remove_expired_runs()
+    }
+
+    /// Removes expired sections from the table, which hides their records, and returns them.
+    fn detach_expired_sections(&self, anchor_slot_end: u32) -> Vec<u32> {
+        let table = &self.sections.table;
+        if table.read().values().all(|totals| totals.max_anchor_slot >= anchor_slot_end) {
+            return Vec::new();
+        }
+        // An append in progress may be adding a newer anchor to the active section.
+        let mut writer = self.writer.lock();
+        let mut table = table.write();
+        let expired = table.extract_if(.., |&section, totals| {
+            totals.max_anchor_slot < anchor_slot_end && writer.release_section(section)
+        });
+        expired.map(|(section, _)| section).collect()
+    }
+
+    /// Returns the current counters, without I/O.
+    pub fn get_stats(&self) -> Stats {
+        let mut stats = self.index.get_stats();
+        stats.damaged_count = self.damage.lock().get_count() as u64;
+        for totals in self.sections.table.read().values() {
+            stats.section_count += 1;
+            stats.record_count += u64::from(totals.record_count);
+            stats.section_bytes += u64::from(totals.byte_count);
+        }
+        stats
+    }
+
+    /// Returns the value last written under `name`, or [`Error::DamagedFile`].
+    pub fn read_state(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        let (directory, name) = (&self.sections.directory, join_name(STATE, name)?);
+        let Some(data) = directory.read_file(&name)? else { return Ok(None) };
+        let value = self.header.salt.decode_frame(&data, 0);
+        value.map(Some).ok_or_else(|| Error::DamagedFile { path: directory.get_path(&name) })
+    }
+
+    /// Atomically and durably replaces the value under `name`, at the cost of two syncs.
+    pub fn write_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+        check_len("a state value", value.len(), frame::MAX_BODY_LEN)?;
+        let mut data = Vec::new();
+        self.header.salt.encode_frame(&mut data, 0, |body| body.put_slice(value));
+        let _state_lock = self.state_lock.lock();
+        self.sections.directory.replace_file(&join_name(STATE, name)?, &data).map(drop)
+    }
+
+    /// Opens or creates the log `name`, and returns it with its intact items, all durable.
+    /// Only one [`Log`] per name may be alive.
+    pub fn open_log(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
+        self.logs.open(name)
+    }
+
+    /// Removes the log `name` if it exists.
+    pub fn remove_log(&self, name: &str) -> Result<(), Error> {
+        self.logs.remove(name)
+    }
+
+    /// Returns the sorted names of the logs.
+    pub fn list_logs(&self) -> Result<Vec<String>, Error> {
+        self.logs.list()
+    }
+
+    /// Returns the history of signed reports.
+    pub fn signing_log(&self) -> &SigningLog {
+        &self.signing_log
+    }
+}

@@ -1,0 +1,177 @@
+//! Lookups, listing and shard reads.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::Store;
+use super::damage::Damage;
+use crate::directory::{NamedFile, allow_absent};
+use crate::index::{KeyRow, SlotRow};
+use crate::record::BlockReader;
+use crate::sections::Location;
+use crate::{Error, Hash, Key, ShardData, StoredRecord, Summary};
+
+/// The most records that [`Store::find`] returns.
+pub const MAX_MATCHES: usize = 16;
+
+/// Returns those of one report's `rows` (newest first) that no other supersedes: the newest for
+/// each shard index, or the newest of all if none has a shard.
+pub(super) fn select_current(rows: &[SlotRow]) -> impl Iterator<Item = &SlotRow> {
+    let has_shard = rows.iter().any(|row| row.shard_index.is_some());
+    rows.iter().enumerate().filter_map(move |(index, row)| {
+        let is_newest = rows[..index].iter().all(|newer| newer.shard_index != row.shard_index);
+        (is_newest && row.shard_index.is_some() == has_shard).then_some(row)
+    })
+}
+
+impl Store {
+    /// Returns up to [`MAX_MATCHES`] records with `key`, most recently appended first. A report
+    /// appears once, unless shards with several indices were stored for it.
+    pub fn find(&self, key: Key) -> Result<Vec<StoredRecord>, Error> {
+        let mut matches: Vec<StoredRecord> = Vec::new();
+        self.index.visit_key(key, |row| {
+            match self.read_head(row.location)? {
+                Some(record) if record.entry.get_keys().any(|other| other == key) => {
+                    add_match(&mut matches, record);
+                }
+                Some(_fingerprint_collision) => {}
+                None => self.report_damaged_head(row)?,
+            }
+            let is_full = matches.len() == MAX_MATCHES;
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        let damage = self.damage.lock();
+        for record in matches.iter_mut().filter(|record| damage.get(record.location).is_some()) {
+            record.layout.shard_index = None;
+        }
+        Ok(matches)
+    }
+
+    /// Reads and verifies the whole shard.
+    pub fn read_shard(&self, record: &StoredRecord) -> Result<ShardData, Error> {
+        self.read_blocks(record, |reader| reader.read_shard())
+    }
+
+    /// Reads and verifies the bundle shard and the proof, and returns them in that order.
+    pub fn read_bundle_shard(&self, record: &StoredRecord) -> Result<(Bytes, Bytes), Error> {
+        self.read_blocks(record, |reader| reader.read_bundle_shard())
+    }
+
+    /// Concatenates the segment shards at `indices`, reading only the blocks that hold them.
+    pub fn read_segment_shards(
+        &self,
+        record: &StoredRecord,
+        indices: &[u16],
+    ) -> Result<Vec<u8>, Error> {
+        let count = record.get_segment_count();
+        match indices.iter().find(|&&index| usize::from(index) >= count) {
+            Some(&index) if record.shard_index().is_some() => {
+                Err(Error::SegmentOutOfRange { index, count })
+            }
+            _ => self.read_blocks(record, |reader| reader.read_segment_shards(indices)),
+        }
+    }
+
+    /// Returns the first `limit` reports in `anchor_slots` that follow `after`, ordered by anchor
+    /// slot and report hash. The `core` filter still scans the other cores' index rows, so bound
+    /// `anchor_slots` when it comes from an untrusted request.
+    pub fn list(
+        &self,
+        anchor_slots: Range<u32>,
+        core: Option<u16>,
+        after: Option<(u32, Hash)>,
+        limit: usize,
+    ) -> Result<Vec<Summary>, Error> {
+        let mut summaries = Vec::new();
+        if anchor_slots.is_empty() || limit == 0 {
+            return Ok(summaries);
+        }
+        let start = SlotRow::encode_bound((anchor_slots.start, [0; 32]), 0);
+        let first = after.map_or(start, |after| start.max(SlotRow::encode_bound(after, 0xff)));
+        let last = SlotRow::encode_bound((anchor_slots.end - 1, [0xff; 32]), 0xff);
+        self.index.visit_reports(first, last, |rows| {
+            if core.is_none_or(|core| core == rows[0].core) {
+                summaries.extend(self.summarize(rows));
+            }
+            let is_full = summaries.len() == limit;
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(summaries)
+    }
+
+    /// Returns the reports found damaged since the last call. Appending them again repairs them.
+    pub fn take_damaged(&self) -> Vec<Hash> {
+        self.damage.lock().take_unreported()
+    }
+
+    /// Returns `None` if the guarantee is known to be lost, so that it is fetched again.
+    fn summarize(&self, rows: &[SlotRow]) -> Option<Summary> {
+        let damage = self.damage.lock();
+        let &SlotRow { anchor_slot, report_hash, core, .. } =
+            rows.iter().find(|row| damage.get(row.location) != Some(Damage::Head))?;
+        let has_shard = select_current(rows)
+            .any(|row| row.shard_index.is_some() && damage.get(row.location).is_none());
+        Some(Summary { anchor_slot, report_hash, core, has_shard })
+    }
+
+    fn open_section(&self, location: Location) -> Result<Option<Arc<NamedFile>>, Error> {
+        allow_absent(self.sections.get_file(location.get_section()))
+    }
+
+    /// Returns `None` if the head is unreadable, or its section is gone.
+    pub(super) fn read_head(&self, location: Location) -> Result<Option<StoredRecord>, Error> {
+        let Some(file) = self.open_section(location)? else { return Ok(None) };
+        Ok(StoredRecord::read_head(&file, self.header.salt, location).ok().flatten())
+    }
+
+    pub(super) fn has_intact_shard(&self, record: &StoredRecord) -> Result<bool, Error> {
+        let Some(file) = self.open_section(record.location)? else { return Ok(false) };
+        Ok(BlockReader::new(&file, self.header.salt, record).read_shard().is_some())
+    }
+
+    /// Looks up the report of an unreadable record, and marks it unless it was superseded.
+    fn report_damaged_head(&self, key_row: KeyRow) -> Result<(), Error> {
+        let first = SlotRow::encode_bound((key_row.anchor_slot, [0; 32]), 0);
+        let last = SlotRow::encode_bound((key_row.anchor_slot, [0xff; 32]), 0xff);
+        self.index.visit_reports(first, last, |rows| {
+            if let Some(row) = select_current(rows).find(|row| row.location == key_row.location) {
+                self.damage.lock().insert(row.location, row.report_hash, Damage::Head);
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
+    fn read_blocks<T>(
+        &self,
+        record: &StoredRecord,
+        read: impl FnOnce(BlockReader) -> Option<T>,
+    ) -> Result<T, Error> {
+        let report_hash = record.entry.report_hash;
+        record.shard_index().ok_or(Error::NoShard { report_hash })?;
+        let file = self.open_section(record.location)?;
+        match file.and_then(|file| read(BlockReader::new(&file, self.header.salt, record))) {
+            Some(value) => Ok(value),
+            None if self.sections.is_retained(record.location) => {
+                self.damage.lock().insert(record.location, report_hash, Damage::Shard);
+                Err(Error::Damaged { report_hash })
+            }
+            None => Err(Error::Expired { report_hash }),
+        }
+    }
+}
+
+/// Adds `record`, which is older than all `matches`, under the rule of [`select_current`].
+fn add_match(matches: &mut Vec<StoredRecord>, record: StoredRecord) {
+    for newer in matches.iter_mut().filter(|m| m.entry.report_hash == record.entry.report_hash) {
+        if record.shard_index().is_none_or(|index| newer.shard_index() == Some(index)) {
+            return;
+        }
+        if newer.shard_index().is_none() {
+            *newer = record;
+            return;
+        }
+    }
+    matches.push(record);
+}

@@ -1,0 +1,60 @@
+//! Recovery of the last write before a restart.
+//!
+//! A batch is written only after the previous one is durable, so only the last batch of the last
+//! section is in doubt. It may be torn, or present in the page cache alone.
+
+use super::Store;
+use super::write::Writer;
+use crate::Error;
+use crate::directory::{INDEX, SECTIONS};
+use crate::sections::{Location, Sections};
+
+/// Returns the start of the last batch, given that everything before `indexed_end` is durable.
+pub fn find_last_batch(sections: &Sections, indexed_end: Location) -> Result<Location, Error> {
+    let last_section = sections.table.read().keys().next_back().copied().unwrap_or(0);
+    let mut start = indexed_end.max(Location::new(last_section, 0));
+    sections.scan(start..Location::MAX, |record| {
+        if record.layout.starts_batch {
+            start = record.location;
+        }
+        Ok(())
+    })?;
+    Ok(start)
+}
+
+impl Store {
+    /// Verifies the last batch, makes it durable and only then indexes it. Does nothing once it
+    /// has succeeded.
+    pub(super) fn finish_recovery(&self, writer: &mut Writer) -> Result<(), Error> {
+        let Some(start) = writer.unconfirmed_batch else { return Ok(()) };
+        // The previous process may have died before it synced a creation, rename or removal.
+        for subdirectory in ["", SECTIONS, INDEX] {
+            self.sections.directory.sync(subdirectory)?;
+        }
+        if self.sections.is_retained(start) {
+            let file = self.sections.get_file(start.get_section())?;
+            let (mut records, mut end) = (Vec::new(), start.get_offset());
+            self.sections.scan(start..Location::MAX, |mut record| {
+                if record.shard_index().is_some() && !self.has_intact_shard(&record)? {
+                    // Recording the loss in the head keeps the guarantee, and survives restarts.
+                    record.layout.shard_index = None;
+                    self.damage.lock().report(record.entry.report_hash);
+                }
+                // After a failed sync Linux marks the pages clean, and a second sync skips them.
+                let blocks = record.get_blocks_range();
+                let mut data = Vec::new();
+                record.encode_head(&mut data, self.header.salt);
+                data.extend_from_slice(&file.read(blocks.start, (blocks.end - blocks.start) as _)?);
+                file.write(&data, record.location.get_offset())?;
+                end = blocks.end;
+                records.push(record);
+                Ok(())
+            })?;
+            file.set_len(end)?;
+            file.sync()?;
+            self.index.insert(&records);
+        }
+        writer.unconfirmed_batch = None;
+        Ok(())
+    }
+}

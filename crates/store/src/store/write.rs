@@ -1,0 +1,141 @@
+//! Appending records.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use super::Store;
+use super::read::select_current;
+use crate::append_file::AppendFile;
+use crate::directory::SECTIONS;
+use crate::error::check_len;
+use crate::index::SlotRow;
+use crate::sections::{Location, SectionTotals, get_section_name};
+use crate::{Error, Record, identity};
+
+/// With the section size limit, this keeps every offset within 32 bits.
+const MAX_BATCH_LEN: usize = 1 << 30;
+
+/// The state of the end of the last section.
+pub struct Writer {
+    /// The start of the previous process's last batch, until it is recovered.
+    pub unconfirmed_batch: Option<Location>,
+    /// Each process starts a new section, so no write follows a torn one.
+    active: Option<ActiveSection>,
+    next_section: u32,
+}
+
+struct ActiveSection {
+    number: u32,
+    file: AppendFile,
+    /// A record with this anchor or a later one starts the next section.
+    anchor_slot_end: u32,
+}
+
+impl Writer {
+    pub fn new(last_batch: Location) -> Self {
+        let next_section = last_batch.get_section().saturating_add(1);
+        Self { unconfirmed_batch: Some(last_batch), active: None, next_section }
+    }
+
+    /// Stops writing to `section`. Returns false if it may hold records that are not yet indexed.
+    pub fn release_section(&mut self, section: u32) -> bool {
+        self.active.take_if(|active| active.number == section);
+        self.unconfirmed_batch.is_none_or(|start| start.get_section() != section)
+    }
+}
+
+impl Store {
+    /// Stores `records` durably with one `fdatasync`, skipping those already stored intact.
+    ///
+    /// After an error, none of the new records is visible and the call may be retried.
+    pub fn append(&self, records: &[Record]) -> Result<(), Error> {
+        let batch_len = records.iter().map(Record::validate).sum::<Result<usize, _>>()?;
+        check_len("a batch", batch_len, MAX_BATCH_LEN)?;
+        let mut writer = self.writer.lock();
+        self.finish_recovery(&mut writer)?;
+
+        let (mut new_records, mut superseded) = (Vec::new(), Vec::new());
+        let mut seen = BTreeSet::new();
+        for record in records {
+            let shard_index = record.shard.as_ref().map(|shard| shard.index);
+            if seen.insert((record.entry.report_hash, shard_index))
+                && !self.is_stored(record, &mut superseded)
+            {
+                new_records.push(record);
+            }
+        }
+        let anchor_slots = new_records.iter().map(|record| record.entry.anchor_slot);
+        let Some(max_anchor_slot) = anchor_slots.max() else { return Ok(()) };
+        self.index.flush_backlog()?;
+
+        let section = self.select_section(&mut writer, max_anchor_slot)?;
+        let start = section.file.get_len();
+        let mut data = Vec::with_capacity(identity::HEADER_LEN + batch_len);
+        if start == 0 {
+            data.extend(self.header.encode());
+        }
+        let mut stored = Vec::with_capacity(new_records.len());
+        for record in new_records {
+            let location = Location::new(section.number, start + data.len() as u64);
+            stored.push(record.encode(&mut data, self.header.salt, location, stored.is_empty()));
+        }
+        section.file.append(data)?;
+        self.index.insert(&stored);
+        superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
+        Ok(())
+    }
+
+    /// Returns whether an intact copy of `record` is stored, and adds damaged ones to `superseded`.
+    fn is_stored(&self, record: &Record, superseded: &mut Vec<Location>) -> bool {
+        let position = (record.entry.anchor_slot, record.entry.report_hash);
+        let [first, last] = [0, 0xff].map(|fill| SlotRow::encode_bound(position, fill));
+        let mut is_stored = false;
+        // A lookup that fails costs only a duplicate, so it does not stop the append.
+        let _ = self.index.visit_reports(first, last, |rows| {
+            let shard_index = record.shard.as_ref().map(|shard| shard.index);
+            if shard_index.is_none() {
+                let mut heads = rows.iter().map(|row| self.read_head(row.location));
+                is_stored = heads.any(|head| matches!(head, Ok(Some(_))));
+            } else if let Some(row) = select_current(rows).find(|r| r.shard_index == shard_index) {
+                is_stored = self.verify_record(row)?.1.is_none();
+                if is_stored {
+                    self.damage.lock().remove(row.location);
+                }
+            }
+            let replaced = rows.iter().filter(|row| [shard_index, None].contains(&row.shard_index));
+            superseded.extend(replaced.filter(|_| !is_stored).map(|row| row.location));
+            Ok(ControlFlow::Break(()))
+        });
+        is_stored
+    }
+
+    /// Returns the section for a batch whose newest anchor is `anchor_slot`.
+    fn select_section<'a>(
+        &self,
+        writer: &'a mut Writer,
+        anchor_slot: u32,
+    ) -> Result<&'a mut ActiveSection, Error> {
+        if let Some(active) = &mut writer.active
+            && active.file.get_len() > 0
+            && (active.file.get_len() >= self.section_bytes.into()
+                || anchor_slot >= active.anchor_slot_end)
+        {
+            // Recovery examines only the last section, so this one must end cleanly first.
+            active.file.trim()?;
+            writer.active = None;
+        }
+        let active = match writer.active.take() {
+            Some(active) => active,
+            None => {
+                let number = writer.next_section;
+                let file = self.sections.directory.create(&get_section_name(number))?;
+                self.sections.directory.sync(SECTIONS)?;
+                self.sections.table.write().insert(number, SectionTotals::default());
+                writer.next_section += 1;
+                let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
+                ActiveSection { number, file: AppendFile::new(file, 0), anchor_slot_end }
+            }
+        };
+        Ok(writer.active.insert(active))
+    }
+}
