@@ -35,18 +35,20 @@ impl Store {
             let file = self.sections.get_file(start.get_section())?;
             let (mut records, mut end) = (Vec::new(), start.get_offset());
             self.sections.scan(start..Location::MAX, |mut record| {
+                // Read first, so that an I/O error is retried rather than recorded as a loss.
+                let range = record.get_blocks_range();
+                let blocks = file.read(range.start, (range.end - range.start) as usize)?;
                 if record.shard_index().is_some() && !self.has_intact_shard(&record)? {
                     // Recording the loss in the head keeps the guarantee, and survives restarts.
                     record.layout.shard_index = None;
                     self.damage.lock().report(record.entry.report_hash);
                 }
                 // After a failed sync Linux marks the pages clean, and a second sync skips them.
-                let blocks = record.get_blocks_range();
                 let mut data = Vec::new();
                 record.encode_head(&mut data, self.header.salt);
-                data.extend_from_slice(&file.read(blocks.start, (blocks.end - blocks.start) as _)?);
+                data.extend_from_slice(&blocks);
                 file.write(&data, record.location.get_offset())?;
-                end = blocks.end;
+                end = range.end;
                 records.push(record);
                 Ok(())
             })?;

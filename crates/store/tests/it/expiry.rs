@@ -1,0 +1,123 @@
+//! Expiry: never early, not much late, and never in the way of reads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::{slice, thread};
+
+use coreguard_store::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::*;
+
+#[test]
+fn expiry_keeps_every_retained_anchor_despite_backfill_and_restarts() {
+    let (disk, rng) = (MemoryFileSystem::new(1), &mut ChaCha8Rng::seed_from_u64(1));
+    let (mut store, mut records) = (open_store(&disk), Vec::new());
+    for slot in 0..300_u32 {
+        let backfilled = slot.saturating_sub(rng.random_range(0..80));
+        let batch =
+            [(0, slot), (1, backfilled)].map(|(n, a)| create_record((2 * slot + n).into(), a));
+        batch.iter().for_each(|record| append_and_maintain(&store, slice::from_ref(record)));
+        records.extend(batch);
+        let end = slot.saturating_sub(80);
+        store.expire(end).unwrap();
+        if slot % 37 == 0 {
+            disk.crash();
+            store = open_store(&disk);
+            store.expire(end).unwrap();
+            assert_stored(&store, records.iter().filter(|record| record.entry.anchor_slot >= end));
+        }
+    }
+    assert!(records[..400].iter().all(|record| find_report(&store, record).is_none()));
+}
+
+#[test]
+fn disk_usage_follows_the_retention_window() {
+    let (disk, rng) = (MemoryFileSystem::new(2), &mut ChaCha8Rng::seed_from_u64(2));
+    let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    let bundle_shard = create_bytes(rng, 40_000);
+    for slot in 0..240_u32 {
+        for index in 0..8 {
+            let mut record = create_record((8 * slot + index).into(), slot);
+            record.shard.as_mut().unwrap().bundle_shard = bundle_shard.clone();
+            append_and_maintain(&store, &[record]);
+        }
+        store.expire(slot.saturating_sub(79)).unwrap();
+        assert!(disk.get_used_bytes() < 80 * 8 * 40_000 * 13 / 10, "slot {slot}");
+    }
+}
+
+#[test]
+fn expiring_everything_leaves_no_file_and_the_store_continues() {
+    let disk = MemoryFileSystem::new(3);
+    let (store, records) = (open_store(&disk), create_records(200, 4));
+    append_and_maintain(&store, &records);
+    let found = find_report(&store, &records[0]).unwrap();
+    store.expire(50).unwrap();
+    assert!(matches!(store.read_shard(&found), Err(Error::Expired { .. })));
+    assert_eq!((list_all(&store), store.take_damaged()), (vec![], vec![]));
+    assert_eq!((list_files(&disk, "sections"), list_files(&disk, "index")), (vec![], vec![]));
+
+    let newer: Vec<_> = (0..30).map(|index| create_record(1000 + index, 60)).collect();
+    for batch in newer.chunks(10) {
+        disk.crash();
+        append_and_maintain(&open_store(&disk), batch);
+    }
+    let store = open_store(&disk);
+    assert_stored(&store, &newer);
+    assert_eq!(list_all(&store).len(), 30);
+}
+
+/// Runs `operation` on another thread while the caller is inside a sync or a removal. If the
+/// store held a lock that `operation` needs, the test would deadlock.
+fn run_during_io(
+    disk: &ObservedFileSystem,
+    operation: impl Fn() + Send + Sync + 'static,
+    slow_operation: impl FnOnce(),
+) -> u32 {
+    let (run_count, caller) = (Arc::new(AtomicU32::new(0)), thread::current().id());
+    let hook_count = run_count.clone();
+    *disk.1.hook.write() = Some(Box::new(move || {
+        if thread::current().id() == caller {
+            thread::scope(|scope| drop(scope.spawn(&operation)));
+            hook_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }));
+    slow_operation();
+    *disk.1.hook.write() = None;
+    run_count.load(Ordering::Relaxed)
+}
+
+#[test]
+fn reads_proceed_during_appends_flushes_merges_and_expiry() {
+    let disk = ObservedFileSystem(MemoryFileSystem::new(4), Arc::default());
+    let (store, records) = (Arc::new(open_store(&disk)), create_records(200, 4));
+    append_and_maintain(&store, &records[..100]);
+    let (reader, retained) = (store.clone(), records[99].clone());
+    let read = move || {
+        assert_stored(&reader, [&retained]);
+        assert!(reader.get_stats().record_count > 0 && !reader.signing_log().contains(&[0; 32]));
+    };
+    let run_count = run_during_io(&disk, read, || {
+        append_and_maintain(&store, &records[100..]);
+        store.signing_log().record([1; 32], [1; 32], 0, 0).unwrap();
+        store.expire(24).unwrap();
+    });
+    assert!(run_count > 50 && find_report(&store, &records[0]).is_none());
+}
+
+#[test]
+fn appends_proceed_during_the_expiry_of_a_backlog() {
+    let disk = ObservedFileSystem(MemoryFileSystem::new(5), Arc::default());
+    let store = Arc::new(open_store(&disk));
+    append_and_maintain(&store, &create_records(200, 1));
+    let (writer, seed) = (store.clone(), AtomicU32::new(1000));
+    let append = move || {
+        let record = create_record(seed.fetch_add(1, Ordering::Relaxed).into(), 200);
+        writer.append(&[record]).unwrap();
+    };
+    let run_count = run_during_io(&disk, append, || store.expire(200).unwrap());
+    assert!(run_count > 15);
+    assert_eq!(store.list(200..201, None, None, 1000).unwrap().len(), run_count as usize);
+}

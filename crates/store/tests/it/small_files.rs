@@ -1,0 +1,176 @@
+//! The directory's identity, the signing log, named logs and state files.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use coreguard_store::*;
+
+use crate::fixture::*;
+
+const PACKAGE: Hash = [1; 32];
+const REPORT: Hash = [2; 32];
+const OTHER: Hash = [3; 32];
+
+#[test]
+fn a_foreign_directory_is_refused_unchanged() {
+    let disk = MemoryFileSystem::new(1);
+    let store = open_store(&disk);
+    let open = |identity| {
+        Store::open(Arc::new(disk.clone()), StoreConfig { identity, ..create_config() }).err()
+    };
+    let identity = create_config().identity;
+    assert!(matches!(open(identity), Some(Error::Locked { .. })));
+    drop(store);
+    let operation_count = disk.get_operation_count();
+    let error = open(Identity { network_id: OTHER, ..identity });
+    assert!(matches!(error, Some(Error::WrongNetwork { expected: OTHER, .. })));
+    let error = open(Identity { validator_key: OTHER, ..identity });
+    assert!(matches!(error, Some(Error::WrongValidator { expected: OTHER, .. })));
+    assert_eq!(disk.get_operation_count(), operation_count);
+
+    let (file, mut header) = (disk.open("/data/identity".as_ref(), false).unwrap(), [0; 92]);
+    file.read_at(&mut header, 0).unwrap();
+    header[19] = 2;
+    let checksum = twox_hash::XxHash3_64::oneshot(&header).to_be_bytes();
+    file.write_at(&[&header[..], &checksum].concat(), 0).unwrap();
+    assert!(matches!(open(identity), Some(Error::UnsupportedVersion { found: 2, supported: 1 })));
+}
+
+/// A failure here means that the format changed: released directories would become unreadable.
+#[test]
+fn format_version_1_is_stable() {
+    let disk = MemoryFileSystem::new(1);
+    let store = open_store(&disk);
+    append_and_maintain(&store, &create_records(12, 4));
+    store.signing_log().record(PACKAGE, REPORT, 5, 0).unwrap();
+    store.open_log("log").unwrap().0.append(&[b"item"]).unwrap();
+    store.write_state("state", b"value").unwrap();
+    let mut content = Vec::new();
+    for path in ["", "sections", "index", "logs", "state"].iter().flat_map(|d| list_files(&disk, d))
+    {
+        let file = disk.open(&path, false).unwrap();
+        let mut data = vec![0; file.get_len().unwrap() as usize];
+        file.read_at(&mut data, 0).unwrap();
+        // Trailing zeros are prefill, not format.
+        data.truncate(data.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+        content.extend([path.to_str().unwrap().as_bytes(), &data].concat());
+    }
+    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 9_154_309_537_295_726_662);
+}
+
+#[test]
+fn a_second_report_is_refused_after_a_power_loss() {
+    let disk = MemoryFileSystem::new(2);
+    open_store(&disk).signing_log().record(PACKAGE, REPORT, 10, 0).unwrap();
+    disk.crash();
+    let store = open_store(&disk);
+    let log = store.signing_log();
+    assert!(log.contains(&PACKAGE) && !log.contains(&OTHER));
+    let result = log.record(PACKAGE, OTHER, 10, 0);
+    assert!(matches!(result, Err(SigningError::Conflict { recorded: REPORT })));
+    log.record(PACKAGE, REPORT, 10, 11).unwrap();
+}
+
+#[test]
+fn a_deleted_or_damaged_history_is_not_permission() {
+    for is_deleted in [true, false] {
+        let (disk, path) = (MemoryFileSystem::new(3), Path::new("/data/signing"));
+        open_store(&disk).signing_log().record(PACKAGE, REPORT, 10, 0).unwrap();
+        if is_deleted {
+            disk.remove(path).unwrap()
+        } else {
+            flip_byte(&disk, path, 70)
+        }
+        let store = open_store(&disk);
+        let result = store.signing_log().record(PACKAGE, OTHER, 10, 11);
+        assert!(matches!(result, Err(SigningError::Unrecorded)));
+        store.signing_log().record(OTHER, REPORT, 11, 11).unwrap();
+    }
+}
+
+#[test]
+fn pruned_history_is_not_permission_and_the_file_stays_small() {
+    let disk = MemoryFileSystem::new(4);
+    let store = open_store(&disk);
+    let create_hash = |slot: u32| slot.to_be_bytes().repeat(8).try_into().unwrap();
+    for slot in 0..20_000 {
+        store.signing_log().record(create_hash(slot), REPORT, slot, 0).unwrap();
+        store.signing_log().prune(slot.saturating_sub(9)).unwrap();
+    }
+    assert!(disk.get_used_bytes() < 600_000);
+    disk.crash();
+    let store = open_store(&disk);
+    let record = |slot| store.signing_log().record(create_hash(slot), OTHER, slot, 0);
+    assert!([0, 19_989].iter().all(|&slot| matches!(record(slot), Err(SigningError::Unrecorded))));
+    assert!(matches!(record(19_990), Err(SigningError::Conflict { .. })));
+
+    store.signing_log().prune(u32::MAX).unwrap();
+    assert!(matches!(record(19_999), Err(SigningError::Unrecorded)));
+    record(20_000).unwrap();
+}
+
+#[test]
+fn an_io_error_forbids_signing_until_the_pair_is_durable() {
+    let disk = MemoryFileSystem::new(5);
+    let store = open_store(&disk);
+    store.signing_log().record(OTHER, REPORT, 10, 0).unwrap();
+    disk.set_fault(Some(Fault { kind: FaultKind::SyncError, after_operations: 0 }));
+    for _attempt in 0..2 {
+        let result = store.signing_log().record(PACKAGE, REPORT, 10, 0);
+        assert!(matches!(result, Err(SigningError::Store(_))));
+    }
+    disk.set_fault(None);
+    store.signing_log().record(PACKAGE, REPORT, 10, 0).unwrap();
+    disk.crash();
+    assert!(open_store(&disk).signing_log().contains(&PACKAGE));
+}
+
+#[test]
+fn exactly_one_of_several_concurrent_reports_is_recorded() {
+    let store = open_store(&MemoryFileSystem::new(6));
+    let log = store.signing_log();
+    let success_count: usize = thread::scope(|scope| {
+        let threads = [0, 1, 2, 3].map(|report| {
+            scope.spawn(move || {
+                (0..=255).filter(|&n| log.record([n; 32], [report; 32], 0, 0).is_ok()).count()
+            })
+        });
+        threads.map(|thread| thread.join().unwrap()).iter().sum()
+    });
+    assert_eq!(success_count, 256);
+}
+
+#[test]
+fn a_log_returns_its_intact_items_in_order() {
+    let disk = MemoryFileSystem::new(7);
+    let store = open_store(&disk);
+    let (log, items) = store.open_log("tickets-1").unwrap();
+    assert!(items.is_empty());
+    assert!(matches!(store.open_log("tickets-1"), Err(Error::LogInUse { .. })));
+    log.append(&["first", "second", ""]).and_then(|()| log.append(&["last"])).unwrap();
+    flip_byte(&disk, "/data/logs/tickets-1".as_ref(), 35);
+    disk.crash();
+
+    let store = open_store(&disk);
+    assert_eq!(store.open_log("tickets-1").unwrap().1, ["first", "", "last"]);
+    store.open_log("tickets-2").unwrap();
+    store.remove_log("tickets-1").and_then(|()| store.remove_log("absent")).unwrap();
+    assert_eq!(store.list_logs().unwrap(), ["tickets-2"]);
+}
+
+#[test]
+fn state_is_checksummed_and_names_are_validated() {
+    let disk = MemoryFileSystem::new(8);
+    let store = open_store(&disk);
+    assert_eq!(store.read_state("schedule").unwrap(), None);
+    store.write_state("schedule", b"a long value").unwrap();
+    store.write_state("schedule", b"short").unwrap();
+    assert_eq!(store.read_state("schedule").unwrap().unwrap(), "short");
+    flip_byte(&disk, "/data/state/schedule".as_ref(), 22);
+    assert!(matches!(store.read_state("schedule"), Err(Error::DamagedFile { .. })));
+    for name in ["", "..", "../identity", "schedule~"] {
+        assert!(matches!(store.write_state(name, b""), Err(Error::InvalidName { .. })));
+        assert!(matches!(store.remove_log(name), Err(Error::InvalidName { .. })));
+    }
+}
