@@ -1,0 +1,107 @@
+//! What a run records: what left each validator, and what builders and readers sent and received.
+//!
+//! A history file is a sequence of encoded records. A killed writer may leave a truncated last
+//! record, which readers ignore.
+
+use std::{fs, io, marker::PhantomData, path::Path};
+
+use coreguard_protocol::{
+    CoreIndex, Slot, ValIndex, WorkPackageHash, WorkReportHash,
+    codec::{Decode, Encode},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{scenario::FaultKind, timebase::Timestamp};
+
+/// One entry of a validator's history file, which spans its restarts.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ValidatorRecord {
+    /// When the event happened.
+    pub time: Timestamp,
+    /// What happened.
+    pub event: ValidatorEvent,
+}
+
+/// Something that a validator did.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub enum ValidatorEvent {
+    /// The process started.
+    Started,
+    /// A report signature left the process. It is recorded each time, before it is sent.
+    ReportSigned { package_hash: WorkPackageHash, report_hash: WorkReportHash },
+    /// An assurance left the process. It is recorded before it is sent.
+    Assured { report_hash: WorkReportHash, anchor_slot: Slot, core: CoreIndex },
+    /// The time that a package spent in each pipeline stage, in pipeline order.
+    Timeline { package_hash: WorkPackageHash, is_lead: bool, stages: Vec<NamedValue> },
+    /// Counters since the last `Started`. Names of import sources start with `imports.`.
+    Counters(Vec<NamedValue>),
+}
+
+/// A counter, or a stage and its duration in microseconds.
+pub type NamedValue = (String, u64);
+
+/// One fault's effect on one validator, as it was applied.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Strike {
+    /// The fault.
+    pub kind: FaultKind,
+    /// The affected index.
+    pub validator: ValIndex,
+    /// When the fault took effect.
+    pub start_time: Timestamp,
+    /// When it was undone, or was due to be.
+    pub end_time: Timestamp,
+}
+
+/// The resource use of one host's validators at one time. Each host samples at every slot start
+/// and at the end of every expectation's range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ResourceSample {
+    /// The scenario's slot for which the sample was scheduled.
+    pub run_slot: f64,
+    /// Validators whose process exists.
+    pub running_count: u32,
+    /// Their total resident memory.
+    pub rss_bytes: u64,
+    /// CPU time of all validator processes so far, including ended ones.
+    pub cpu_seconds: f64,
+    /// Bytes that they have sent so far.
+    pub sent_bytes: u64,
+    /// Bytes that they have written to disk so far.
+    pub written_bytes: u64,
+}
+
+/// The size of one running validator's data directory at the end of an expectation's range.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct DiskSample {
+    pub run_slot: f64,
+    pub validator: ValIndex,
+    pub allocated_bytes: u64,
+}
+
+/// Iterates over the complete records of a history file.
+pub struct HistoryReader<T> {
+    bytes: Vec<u8>,
+    offset: usize,
+    record_type: PhantomData<T>,
+}
+
+impl<T: Decode> HistoryReader<T> {
+    /// Reads the file at `path`.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { bytes: fs::read(path)?, offset: 0, record_type: PhantomData })
+    }
+}
+
+impl<T: Decode> Iterator for HistoryReader<T> {
+    type Item = T;
+
+    fn next(&mut self) -> Option<T> {
+        let mut remaining = &self.bytes[self.offset..];
+        let record = T::decode(&mut remaining).ok()?;
+        self.offset = self.bytes.len() - remaining.len();
+        Some(record)
+    }
+}

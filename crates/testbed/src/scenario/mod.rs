@@ -1,0 +1,234 @@
+//! Scenario files: one TOML file describes one run. `docs/testbed.md` describes each key.
+
+mod dist;
+mod faults;
+mod rollups;
+mod validation;
+
+use coreguard_protocol::{CoreIndex, Parameters, Slot, ValIndex, codec::Encode};
+pub use dist::{Dist, SlotRange};
+pub use faults::{Fault, FaultKind, Pick, Trigger};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+pub use rollups::{Defect, ImportPick, ImportRef, Load, Resend, RollupClass};
+use serde::{Deserialize, Serialize};
+
+/// Why a scenario file is invalid.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Toml(#[from] toml::de::Error),
+    #[error("{0}")]
+    Value(String),
+}
+
+/// A validated scenario.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Scenario {
+    pub name: String,
+    #[serde(default)]
+    pub purpose: String,
+    pub seed: u64,
+    /// The length of the run.
+    pub slots: f64,
+    #[serde(default)]
+    pub hardware: Hardware,
+    pub vms: Option<usize>,
+    pub cluster: ClusterSpec,
+    #[serde(default)]
+    pub rollups: Vec<RollupClass>,
+    pub tickets: Option<Tickets>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub reads: Vec<Reads>,
+    #[serde(default)]
+    pub expect: Vec<Expectation>,
+}
+
+/// The machines that a scenario needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hardware {
+    /// One machine is enough.
+    #[default]
+    Host,
+    /// It needs `vms` machines.
+    Cluster,
+}
+
+/// `[cluster]`: the validators and their links.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct ClusterSpec {
+    pub validators: ValIndex,
+    pub slot_ms: u32,
+    pub rotation_slots: Slot,
+    pub epoch_slots: Slot,
+    pub retention_slots: Slot,
+    pub cpu_cores: Option<f64>,
+    pub link_mbit: Option<f64>,
+    #[serde(default)]
+    pub import_path: ImportPath,
+    /// Empty without regions.
+    #[serde(default)]
+    pub region_shares: Vec<f64>,
+    /// One row and one column per region, or empty.
+    #[serde(default)]
+    pub rtt_ms: Vec<Vec<f64>>,
+    #[serde(default)]
+    pub loss: f64,
+}
+
+/// Where guarantors may get imports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportPath {
+    /// The cheapest source.
+    #[default]
+    Any,
+    /// Assurers' shards only.
+    Shards,
+}
+
+/// `[tickets]`: the lottery, repeated in each epoch.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Tickets {
+    pub per_validator: u8,
+    pub submit_slot: Dist,
+    #[serde(default)]
+    pub invalid_share: f64,
+    #[serde(default)]
+    pub duplicate_share: f64,
+    #[serde(default)]
+    pub late_share: f64,
+}
+
+/// `[[reads]]`: an outside client that rebuilds data from shards.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Reads {
+    pub slots: SlotRange,
+    pub per_slot: f64,
+    pub what: ReadKind,
+    /// Empty for every class.
+    #[serde(default)]
+    pub classes: Vec<String>,
+    pub age: Option<Dist>,
+    pub written: Option<SlotRange>,
+    pub p99_ms: Option<f64>,
+}
+
+/// What one read rebuilds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadKind {
+    /// The bundle.
+    Bundle,
+    /// One exported segment.
+    Segment,
+    /// The bundle and every exported segment.
+    Everything,
+}
+
+/// `[[expect]]`: bounds on the packages due in `slots`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Expectation {
+    pub slots: SlotRange,
+    /// Empty for every class.
+    #[serde(default)]
+    pub classes: Vec<String>,
+    pub p99_ms: Option<f64>,
+    pub in_slot_min: Option<f64>,
+    pub offered_in_slot_min: Option<f64>,
+    pub stall_max: Option<f64>,
+    pub available_max: Option<f64>,
+    pub ticket_peak_max: Option<f64>,
+    pub rss_mb_max: Option<f64>,
+    pub disk_ratio_max: Option<f64>,
+}
+
+/// One rollup. Its position in [`Scenario::list_rollups`] identifies it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rollup {
+    /// The index of its class in [`Scenario::rollups`].
+    pub class: usize,
+    /// The core that no other rollup has as its first choice.
+    pub core: CoreIndex,
+    /// The other cores that authorize it.
+    pub fallback_cores: Vec<CoreIndex>,
+    /// The seed of its builder's key.
+    pub key_seed: [u8; 32],
+}
+
+impl Scenario {
+    /// Parses and validates the text of a scenario file.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate().map_err(ScenarioError::Value)?;
+        Ok(scenario)
+    }
+
+    /// Derives 32 bytes from the seed, distinct for each `purpose`, such as `("faults", 2u32)`.
+    pub fn derive_seed(&self, purpose: impl Encode) -> [u8; 32] {
+        blake3::hash(&(self.seed, purpose).encode()).into()
+    }
+
+    /// Returns a generator that depends on the seed and `purpose` only.
+    pub fn derive_rng(&self, purpose: impl Encode) -> ChaCha8Rng {
+        ChaCha8Rng::from_seed(self.derive_seed(purpose))
+    }
+
+    /// Returns the network's parameters.
+    pub fn get_parameters(&self, genesis_time_ms: u64) -> Parameters {
+        Parameters {
+            validator_count: self.cluster.validators,
+            genesis_time_ms,
+            slot_ms: self.cluster.slot_ms,
+            rotation_slots: self.cluster.rotation_slots,
+            epoch_slots: self.cluster.epoch_slots,
+            retention_slots: self.cluster.retention_slots,
+            tickets_per_validator: self.tickets.as_ref().map_or(0, |table| table.per_validator),
+            is_development: true,
+        }
+    }
+
+    /// Returns the index of the class called `name`.
+    pub fn find_class(&self, name: &str) -> Option<usize> {
+        self.rollups.iter().position(|class| class.name == name)
+    }
+
+    /// Returns the indices of the classes in `names`, or of all classes if `names` is empty.
+    pub fn select_classes(&self, names: &[String]) -> Vec<usize> {
+        (0..self.rollups.len())
+            .filter(|&class| names.is_empty() || names.contains(&self.rollups[class].name))
+            .collect()
+    }
+
+    /// Returns every rollup, class by class.
+    pub fn list_rollups(&self) -> Vec<Rollup> {
+        let mut rng = self.derive_rng("cores");
+        let mut cores: Vec<CoreIndex> = (0..self.get_parameters(0).core_count()).collect();
+        cores.shuffle(&mut rng);
+        let classes =
+            self.rollups.iter().enumerate().flat_map(|(index, class)| vec![index; class.count]);
+        (classes.zip(&cores))
+            .map(|(class, &core)| {
+                let mut fallback_cores = cores.clone();
+                fallback_cores.retain(|&other| other != core);
+                fallback_cores.shuffle(&mut rng);
+                fallback_cores.truncate(self.rollups[class].max_fallback_cores());
+                Rollup { class, core, fallback_cores, key_seed: self.derive_seed(("key", core)) }
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,174 @@
+//! `[[rollups]]`: classes of rollups and the load that each offers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_with::{OneOrMany, serde_as};
+use toml::Table;
+
+use super::{Dist, SlotRange};
+
+/// `count` rollups that offer the same load.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "ClassTable")]
+pub struct RollupClass {
+    /// What other tables call the class.
+    pub name: String,
+    /// The number of rollups.
+    pub count: usize,
+    /// The load from each slot at which the set of active phases changes, in ascending order.
+    loads: Vec<(f64, Load)>,
+}
+
+#[derive(Deserialize)]
+struct ClassTable {
+    name: String,
+    count: usize,
+    #[serde(default)]
+    phases: Vec<PhaseTable>,
+    #[serde(flatten)]
+    keys: Table,
+}
+
+#[derive(Deserialize)]
+struct PhaseTable {
+    slots: SlotRange,
+    #[serde(flatten)]
+    keys: Table,
+}
+
+impl TryFrom<ClassTable> for RollupClass {
+    type Error = String;
+
+    fn try_from(ClassTable { name, count, phases, keys }: ClassTable) -> Result<Self, String> {
+        let mut boundaries: Vec<f64> =
+            phases.iter().flat_map(|phase| <[f64; 2]>::from(phase.slots)).chain([0.0]).collect();
+        boundaries.sort_by(f64::total_cmp);
+        let parse_load = |run_slot: f64| {
+            let mut keys = keys.clone();
+            for phase in phases.iter().filter(|phase| phase.slots.contains(run_slot)) {
+                keys.extend(phase.keys.clone());
+            }
+            let load = keys.try_into().map_err(|error| format!("rollups `{name}`: {error}"))?;
+            Ok((run_slot, load))
+        };
+        let loads = boundaries.into_iter().map(parse_load).collect::<Result<_, String>>()?;
+        Ok(Self { name, count, loads })
+    }
+}
+
+impl RollupClass {
+    /// Returns the load at `run_slot`. Where phases overlap, the later one overrides the earlier.
+    pub fn get_load(&self, run_slot: f64) -> &Load {
+        let started_count = self.loads.partition_point(|(start, _)| *start <= run_slot);
+        &self.loads[started_count.saturating_sub(1)].1
+    }
+
+    /// Iterates over the loads of all phases.
+    pub fn loads(&self) -> impl Iterator<Item = &Load> {
+        self.loads.iter().map(|(_, load)| load)
+    }
+
+    /// Returns the number of fallback cores on which each rollup must be authorized.
+    pub fn max_fallback_cores(&self) -> usize {
+        self.loads().map(|load| load.fallback_cores).max().unwrap_or(0)
+    }
+}
+
+/// The keys of a class that a phase may override. `docs/testbed.md` describes each.
+#[serde_as]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Load {
+    pub bytes: Dist,
+    pub imports: Dist,
+    pub exports: Dist,
+    pub refine_ms: Dist,
+    pub offset_ms: Dist,
+    pub per_slot: f64,
+    #[serde_as(as = "OneOrMany<_>")]
+    pub import_from: Vec<String>,
+    pub import_age: Dist,
+    pub import_sources: Dist,
+    pub import_pick: ImportPick,
+    pub import_zipf: f64,
+    pub import_ref: ImportRef,
+    pub fallback_cores: usize,
+    pub invalid: BTreeMap<Defect, f64>,
+    pub resend: BTreeMap<Resend, f64>,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            bytes: Dist::default(),
+            imports: Dist::default(),
+            exports: Dist::default(),
+            refine_ms: Dist::default(),
+            offset_ms: Dist::default(),
+            per_slot: 1.0,
+            import_from: vec!["self".into()],
+            import_age: Dist::Constant(1.0),
+            import_sources: Dist::Constant(1.0),
+            import_pick: ImportPick::Contiguous,
+            import_zipf: 1.0,
+            import_ref: ImportRef::Root,
+            fallback_cores: 0,
+            invalid: Default::default(),
+            resend: Default::default(),
+        }
+    }
+}
+
+/// How segments are chosen within the source packages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportPick {
+    /// One run of consecutive indices per source.
+    Contiguous,
+    /// Any segments, with equal probability.
+    Uniform,
+    /// Segments that no package has imported.
+    Unread,
+    /// By a popularity ranking that all importers share.
+    Zipf,
+}
+
+/// How an import names its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportRef {
+    /// The segments root of an available package.
+    Root,
+    /// The hash of a guaranteed package.
+    Package,
+}
+
+/// What makes a package invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    /// Its input exceeds the Gray Paper's limit.
+    Oversize,
+    /// An extrinsic does not match its hash.
+    BadExtrinsic,
+    /// It imports from a root that no package has.
+    UnknownRoot,
+    /// It imports an index past its source's exports.
+    BadIndex,
+    /// It imports from a package past retention.
+    Expired,
+}
+
+/// Where a package is sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resend {
+    /// To the three guarantors at once.
+    AllGuarantors,
+    /// To the core's guarantors in the next rotation.
+    NextRotation,
+    /// To its first signers, on the core that they moved to.
+    OtherCore,
+}
