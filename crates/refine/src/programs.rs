@@ -45,6 +45,14 @@ impl Program {
         })
     }
 
+    /// Returns the exports of a run of [`Program::Compute`] whose output is `digest`. A checker
+    /// can thus derive a package's imports from reports, without running their ancestors.
+    pub fn derive_exports(digest: &[u8], export_count: u16) -> Vec<u8> {
+        let mut exports = vec![0; usize::from(export_count) * SEGMENT_LEN];
+        blake3::Hasher::new().update(digest).finalize_xof().fill(&mut exports);
+        exports
+    }
+
     fn run(self, input: &ItemInput<'_>) -> ItemOutput {
         let item = input.item;
         let round_count = match (self, item.payload.first_chunk()) {
@@ -62,14 +70,14 @@ impl Program {
             return ItemOutput::from_error(WorkError::OutOfGas, item.refine_gas_limit);
         }
         let (output, exports) = match self {
-            Self::Compute => run_compute(input, round_count, exports_len),
+            Self::Compute => run_compute(input, round_count),
             Self::Publish => run_publish(input),
         };
         ItemOutput { result: Ok(output), exports, gas_used }
     }
 }
 
-fn run_compute(input: &ItemInput<'_>, round_count: u64, exports_len: usize) -> (Vec<u8>, Vec<u8>) {
+fn run_compute(input: &ItemInput<'_>, round_count: u64) -> (Vec<u8>, Vec<u8>) {
     let mut hasher = blake3::Hasher::new();
     for part in [&input.item.payload[..]].iter().chain(&input.extrinsics) {
         // Hashing each part apart keeps part boundaries in the result and BLAKE3's input aligned.
@@ -80,11 +88,8 @@ fn run_compute(input: &ItemInput<'_>, round_count: u64, exports_len: usize) -> (
     hasher.finalize_xof().fill(&mut state);
     hasher.update(&Program::run_rounds(u64::from_le_bytes(state), round_count).to_le_bytes());
 
-    let (mut digest, mut exports) = (vec![0; 32], vec![0; exports_len]);
-    let mut reader = hasher.finalize_xof();
-    reader.fill(&mut digest);
-    reader.set_position(blake3::BLOCK_LEN as u64);
-    reader.fill(&mut exports);
+    let digest = hasher.finalize().as_bytes().to_vec();
+    let exports = Program::derive_exports(&digest, input.item.export_count);
     (digest, exports)
 }
 
