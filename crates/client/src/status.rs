@@ -1,0 +1,93 @@
+//! One view of the whole network, from what each validator says about itself (CE 209).
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    CoreIndex, Epoch, Slot, ValIndex, Validator,
+    messages::{MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
+};
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use crate::{Client, Error, RequestError};
+
+/// One validator's answer to a status request.
+#[derive(Clone, Copy, Debug)]
+pub struct ValidatorStatus {
+    /// What it says about itself, unverified.
+    pub node: NodeStatus,
+    /// The time that the request took, including any handshake.
+    pub latency: Duration,
+    /// How far its clock is provably ahead of the client's; negative if it is behind.
+    pub clock_offset_ms: i64,
+}
+
+/// The answers of all validators.
+#[derive(Debug)]
+pub struct NetworkStatus {
+    /// The slot in which they were asked.
+    pub slot: Slot,
+    /// That slot's epoch, or the last one if the schedule has ended.
+    pub epoch: Arc<Epoch>,
+    /// Each validator's answer, by index.
+    pub validators: Vec<Result<ValidatorStatus, RequestError>>,
+}
+
+impl NetworkStatus {
+    /// Returns the number of validators that answered.
+    pub fn count_live(&self) -> usize {
+        self.validators.iter().flatten().count()
+    }
+
+    /// Returns whether `validator` would sign a package that is anchored at `self.slot`.
+    pub fn is_signing(&self, validator: ValIndex) -> bool {
+        let status =
+            self.validators.get(usize::from(validator)).and_then(|result| result.as_ref().ok());
+        status.is_some_and(|status| {
+            status.node.schedule_end_epoch > self.epoch.index()
+                && status.node.first_signable_anchor.is_some_and(|anchor| anchor <= self.slot)
+        })
+    }
+
+    /// Returns the cores of which fewer than two guarantors are signing.
+    pub fn get_cores_without_pair(&self) -> Vec<CoreIndex> {
+        (0..)
+            .map_while(|core| Some((core, self.epoch.get_guarantors(core, self.slot)?)))
+            .filter(|(_, group)| group.iter().filter(|&&index| self.is_signing(index)).count() < 2)
+            .map(|(core, _)| core)
+            .collect()
+    }
+}
+
+impl Client {
+    /// Asks every validator for its status. It takes a few seconds if any is down.
+    pub async fn fetch_network_status(&self) -> Result<NetworkStatus, Error> {
+        let epoch = self.fetch_latest_epoch().await?;
+        let slot = self.get_current_slot();
+        let requests =
+            epoch.roster().validators.iter().map(|validator| self.time_node_status(validator));
+        let validators = join_all(requests).await;
+        Ok(NetworkStatus { slot, epoch, validators })
+    }
+
+    /// Asks one validator for its status.
+    pub async fn fetch_node_status(
+        &self,
+        validator: &Validator,
+    ) -> Result<NodeStatus, RequestError> {
+        self.send_request(validator, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN).await
+    }
+
+    async fn time_node_status(
+        &self,
+        validator: &Validator,
+    ) -> Result<ValidatorStatus, RequestError> {
+        let (start_ms, start_instant) = (self.clock.now().as_millis() as i64, Instant::now());
+        let node = self.fetch_node_status(validator).await?;
+        let latency = start_instant.elapsed();
+        // The validator read its clock at an unknown time during the request.
+        let node_ms = i64::try_from(node.time_ms).unwrap_or(i64::MAX);
+        let nearest_ms = node_ms.clamp(start_ms, start_ms + latency.as_millis() as i64);
+        Ok(ValidatorStatus { node, latency, clock_offset_ms: node_ms - nearest_ms })
+    }
+}

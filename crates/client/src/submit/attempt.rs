@@ -1,0 +1,137 @@
+//! One package at one guarantor: the upload, and the verification of each status (P5).
+
+use std::{future::pending, time::Duration};
+
+use coreguard_network::{ReceiveHalf, SendHalf, TrafficClass};
+use coreguard_protocol::{
+    Certificate, ReportGuarantee, Validator, VerifiedGuarantee, VerifiedReceipt, codec,
+    messages::{MAX_STATUS_LEN, Progress, Status, kind},
+};
+use coreguard_runtime::{Pool, run_blocking};
+
+use super::AttemptError;
+use crate::{Client, SignedPackage};
+
+/// What a running attempt reports.
+#[derive(Debug)]
+pub(super) enum Update {
+    Connected { round_trip_time: Duration },
+    Progress(Progress),
+    Guaranteed(VerifiedGuarantee),
+}
+
+impl Client {
+    /// Sends `package` to `guarantor` and follows it to its receipt. Dropping the future cancels
+    /// an unfinished upload.
+    pub(super) async fn run_attempt<F: Future<Output = ()>>(
+        &self,
+        guarantor: &Validator,
+        package: &SignedPackage,
+        report_update: impl Fn(Update) -> F,
+    ) -> Result<VerifiedReceipt, AttemptError> {
+        let peer = guarantor.to_peer();
+        let stream =
+            self.endpoint.open(&peer, kind::SUBMIT_AND_WATCH, TrafficClass::Critical).await?;
+        let round_trip_time = self.endpoint.get_peer_state(&peer.id).rtt.unwrap_or_default();
+        report_update(Update::Connected { round_trip_time }).await;
+        let (mut sender, receiver) = stream.split();
+        let upload = async {
+            // A guarantor that has the bundle stops the upload. Any real failure also ends the
+            // other direction, which carries the reason.
+            let _ = upload_package(&mut sender, package).await;
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            result = self.receive_statuses(receiver, package, report_update) => result,
+            never = upload => never,
+        }
+    }
+
+    async fn receive_statuses<F: Future<Output = ()>>(
+        &self,
+        mut receiver: ReceiveHalf,
+        package: &SignedPackage,
+        report_update: impl Fn(Update) -> F,
+    ) -> Result<VerifiedReceipt, AttemptError> {
+        let mut latest_guarantee = None;
+        loop {
+            let message = receiver.receive(MAX_STATUS_LEN).await?;
+            match codec::decode(&message).map_err(AttemptError::from_invalid_status)? {
+                Status::Progress(progress) => report_update(Update::Progress(progress)).await,
+                Status::Guaranteed(guarantee) => {
+                    let guarantee = self.verify_guarantee(package, *guarantee).await?;
+                    latest_guarantee = Some(guarantee.clone());
+                    report_update(Update::Guaranteed(guarantee)).await;
+                }
+                Status::Available(certificate) => {
+                    let guarantee = latest_guarantee.ok_or_else(|| {
+                        AttemptError::from_invalid_status("a certificate precedes the guarantee")
+                    })?;
+                    return self.verify_certificate(guarantee, certificate).await;
+                }
+                Status::Refused(refusal) => return Err(AttemptError::Refused(refusal)),
+            }
+        }
+    }
+
+    async fn verify_guarantee(
+        &self,
+        package: &SignedPackage,
+        guarantee: ReportGuarantee,
+    ) -> Result<VerifiedGuarantee, AttemptError> {
+        // The guarantors of another core could sign any package hash, so the core is compared too.
+        let report = &guarantee.report;
+        if (report.package_spec.hash, report.core_index, report.context.anchor_slot)
+            != (package.hash(), package.core, package.anchor_slot)
+        {
+            return Err(AttemptError::from_invalid_status(
+                "the guarantee is for another package hash, core or anchor slot",
+            ));
+        }
+        let epoch_index = self.parameters().get_epoch_index(guarantee.slot);
+        self.fetch_epoch(epoch_index).await.map_err(AttemptError::from_invalid_status)?;
+        let schedule = self.schedule.clone();
+        run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*schedule, guarantee))
+            .await
+            .map_err(AttemptError::from_invalid_status)
+    }
+
+    async fn verify_certificate(
+        &self,
+        guarantee: VerifiedGuarantee,
+        certificate: Certificate,
+    ) -> Result<VerifiedReceipt, AttemptError> {
+        // Signers may hold their indices from the next epoch on. That is rare, so its record is
+        // fetched only after a failure.
+        let next_epoch = certificate.epoch.saturating_add(1);
+        let lacks_next_epoch = next_epoch >= self.schedule.end_epoch();
+        let verify = || {
+            let (schedule, guarantee, certificate) =
+                (self.schedule.clone(), guarantee.clone(), certificate.clone());
+            run_blocking(Pool::Short, move || {
+                VerifiedReceipt::new(&schedule, guarantee, certificate)
+            })
+        };
+        let mut result = verify().await;
+        if result.is_err() && lacks_next_epoch {
+            // Even a search that fails may have found the certificate's own epoch.
+            let _ = self.fetch_epoch(next_epoch).await;
+            result = verify().await;
+        }
+        result.map_err(AttemptError::from_invalid_status)
+    }
+}
+
+async fn upload_package(
+    sender: &mut SendHalf,
+    package: &SignedPackage,
+) -> coreguard_network::Result<()> {
+    sender.send([&package.core.to_le_bytes()[..], &package.encoded].concat()).await?;
+    sender.begin_message(package.upload_len() - package.encoded.len()).await?;
+    for extrinsic in &package.extrinsics {
+        sender.write(extrinsic.clone()).await?;
+    }
+    sender.finish();
+    Ok(())
+}

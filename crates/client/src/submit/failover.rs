@@ -1,0 +1,297 @@
+//! Decides which guarantors a package is sent to, and when. No I/O: time is an input.
+//!
+//! One attempt is healthy at a time. An attempt that becomes late keeps running, because it may
+//! still finish first, and the next guarantor is started beside it. `journal/failover.md` has the
+//! reasons for the rules and constants.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use coreguard_protocol::{
+    Public, Reason, Refusal,
+    messages::{Progress, Stage},
+};
+use tokio::time::Instant;
+
+use super::{AttemptError, Lateness};
+
+/// Three missed progress messages. The round-trip time is added.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
+/// An upload's rate is judged only after this time and QUIC's slow start.
+const MIN_UPLOAD_SAMPLE_TIME: Duration = Duration::from_millis(450);
+const SLOW_START_ROUND_TRIPS: u32 = 8;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// One guarantor may lie, and two refusals leave no pair that could sign.
+const DECISIVE_REFUSAL_COUNT: usize = 2;
+
+/// What the driver must do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    /// Send the package to this guarantor.
+    Start(Public),
+    /// Report that the attempt is late.
+    ReportLate(Public, Lateness),
+    /// End the attempt, whose upload is too slow to be worth its bandwidth.
+    Cancel(Public),
+    /// End the submission: no group will sign these bytes.
+    Reject(Refusal),
+}
+
+/// The failover state of one package. A guarantor has at most one attempt at a time.
+#[derive(Debug)]
+pub(super) struct Failover {
+    upload_len: usize,
+    stage_timeout: Duration,
+    /// The current guarantors, in order of preference.
+    group: Vec<Public>,
+    attempts: BTreeMap<Public, Attempt>,
+    histories: BTreeMap<Public, History>,
+    pending_actions: VecDeque<Action>,
+    /// Bytes per second of the last upload that was cancelled as too slow.
+    cancelled_upload_rate: Option<f64>,
+    is_guaranteed: bool,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    start_time: Instant,
+    round_trip_time: Duration,
+    last_message_time: Instant,
+    last_advance_time: Instant,
+    progress: Progress,
+    is_late: bool,
+}
+
+/// How a guarantor's earlier attempts ended.
+#[derive(Debug)]
+struct History {
+    failure_count: u32,
+    last_error: AttemptError,
+    /// `None` if a retry would end in the same way.
+    retry_time: Option<Instant>,
+}
+
+impl Failover {
+    pub(super) fn new(upload_len: usize, slot_duration: Duration) -> Self {
+        Self {
+            upload_len,
+            stage_timeout: (slot_duration / 3).max(SILENCE_TIMEOUT),
+            group: Vec::new(),
+            attempts: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            pending_actions: VecDeque::new(),
+            cancelled_upload_rate: None,
+            is_guaranteed: false,
+        }
+    }
+
+    /// Sets the guarantors that new attempts go to. Running attempts continue, because the
+    /// outgoing group may sign for one more slot.
+    pub(super) fn set_group(&mut self, group: Vec<Public>) {
+        self.group = group;
+    }
+
+    pub(super) fn handle_connected(
+        &mut self,
+        now: Instant,
+        key: Public,
+        round_trip_time: Duration,
+    ) {
+        if let Some(attempt) = self.attempts.get_mut(&key) {
+            *attempt = Attempt { round_trip_time, is_late: attempt.is_late, ..Attempt::new(now) };
+        }
+    }
+
+    pub(super) fn handle_progress(&mut self, now: Instant, key: Public, mut progress: Progress) {
+        let Some(attempt) = self.attempts.get_mut(&key) else { return };
+        // Only an upload advances by its count: a second upload would share its bandwidth, whereas
+        // in later stages the other guarantors already have the bundle.
+        let is_upload = progress.stage == Stage::Receiving;
+        progress.count = if is_upload { progress.count.min(self.upload_len as u32) } else { 0 };
+        let slow_rate = is_upload
+            .then(|| {
+                attempt.find_slow_rate(now, progress.count, self.upload_len, self.stage_timeout)
+            })
+            .flatten();
+        attempt.last_message_time = now;
+        if (progress.stage, progress.count) > (attempt.progress.stage, attempt.progress.count) {
+            (attempt.progress, attempt.last_advance_time) = (progress, now);
+        }
+        // If this upload is about as slow as the last one, the builder's own link is the limit.
+        if let Some(rate) = slow_rate
+            && self.cancelled_upload_rate.is_none_or(|cancelled_rate| rate < cancelled_rate / 2.0)
+        {
+            self.cancelled_upload_rate = Some(rate);
+            self.pending_actions.push_back(Action::Cancel(key));
+            self.handle_failure(now, key, AttemptError::SlowUpload);
+        }
+    }
+
+    pub(super) fn handle_guarantee(&mut self, now: Instant, key: Public) {
+        self.is_guaranteed = true;
+        self.handle_progress(now, key, Progress { stage: Stage::Scattering, count: 0 });
+    }
+
+    pub(super) fn handle_failure(&mut self, now: Instant, key: Public, error: AttemptError) {
+        self.attempts.remove(&key);
+        let failure_count = self.histories.get(&key).map_or(0, |history| history.failure_count);
+        let backoff = (MIN_RETRY_DELAY * (1 << failure_count.min(8))).min(MAX_RETRY_DELAY);
+        let retry_time = match &error {
+            AttemptError::Refused(Refusal { reason, .. }) if is_final_for_guarantor(*reason) => {
+                None
+            }
+            AttemptError::Refused(Refusal { retry_after_ms, .. }) => {
+                Some(now + backoff.max(Duration::from_millis((*retry_after_ms).into())))
+            }
+            AttemptError::InvalidStatus(_) => None,
+            AttemptError::Transport(_) | AttemptError::SlowUpload => Some(now + backoff),
+        };
+        let history = History { failure_count: failure_count + 1, last_error: error, retry_time };
+        self.histories.insert(key, history);
+        self.pending_actions.extend(self.find_rejection().map(Action::Reject));
+    }
+
+    /// Returns the next action. Call it until it returns `None`, after each input and at
+    /// [`get_deadline`](Self::get_deadline).
+    pub(super) fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        self.mark_late_attempts(now);
+        self.pending_actions.pop_front().or_else(|| {
+            let (key, _) = (self.get_candidates())
+                .filter(|(_, history)| {
+                    history.is_none_or(|history| history.retry_time <= Some(now))
+                })
+                .min_by_key(|(_, history)| history.map(|history| history.failure_count))?;
+            self.attempts.insert(key, Attempt::new(now));
+            Some(Action::Start(key))
+        })
+    }
+
+    /// Returns when time alone will next cause an action.
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        let timeouts = self
+            .attempts
+            .values()
+            .filter_map(|attempt| Some(attempt.get_timeout(self.stage_timeout)?.0));
+        let retry_times = self.get_candidates().filter_map(|(_, history)| history?.retry_time);
+        timeouts.chain(retry_times).min()
+    }
+
+    /// Returns whether the current group has refused and no attempt is making progress.
+    pub(super) fn is_refused(&self) -> bool {
+        self.needs_attempt() && self.get_group_refusals().next().is_some()
+    }
+
+    /// Returns whether this package cannot have been guaranteed and the current group never will
+    /// sign it, provided that no other submission has sent it.
+    pub(super) fn is_safe_to_reanchor(&self) -> bool {
+        let mut contacted = self.attempts.keys().chain(self.histories.keys());
+        let refusals = self.get_group_refusals();
+        !self.is_guaranteed
+            && contacted.all(|key| self.group.contains(key))
+            && refusals.filter(|refusal| refusal.reason == Reason::AnchoredBeforeStart).count()
+                >= DECISIVE_REFUSAL_COUNT
+    }
+
+    fn needs_attempt(&self) -> bool {
+        self.attempts.values().all(|attempt| attempt.is_late)
+    }
+
+    /// Returns the last refusal of each current guarantor that has no running attempt.
+    fn get_group_refusals(&self) -> impl Iterator<Item = Refusal> {
+        (self.group.iter())
+            .filter(|key| !self.attempts.contains_key(key))
+            .filter_map(|key| self.histories.get(key)?.last_error.get_refusal())
+    }
+
+    /// Returns the guarantors that may be started, now or at their retry time.
+    fn get_candidates(&self) -> impl Iterator<Item = (Public, Option<&History>)> {
+        let needs_attempt = self.needs_attempt();
+        (self.group.iter())
+            .filter(move |key| needs_attempt && !self.attempts.contains_key(key))
+            .map(|key| (*key, self.histories.get(key)))
+            .filter(|(_, history)| history.is_none_or(|history| history.retry_time.is_some()))
+    }
+
+    fn mark_late_attempts(&mut self, now: Instant) {
+        for (key, attempt) in &mut self.attempts {
+            if let Some((deadline, lateness)) = attempt.get_timeout(self.stage_timeout)
+                && deadline <= now
+            {
+                attempt.is_late = true;
+                self.pending_actions.push_back(Action::ReportLate(*key, lateness));
+            }
+        }
+    }
+
+    /// A verified guarantee outweighs any refusal.
+    fn find_rejection(&self) -> Option<Refusal> {
+        let permanent_refusal = (self.histories.values())
+            .filter_map(|history| history.last_error.get_refusal())
+            .filter(|refusal| refusal.reason.is_permanent())
+            .nth(DECISIVE_REFUSAL_COUNT - 1);
+        permanent_refusal.or_else(|| self.find_unknown_root()).filter(|_| !self.is_guaranteed)
+    }
+
+    /// One guarantor may be behind, so every guarantor that answers must agree.
+    fn find_unknown_root(&self) -> Option<Refusal> {
+        let mut refusals = Vec::new();
+        for key in &self.group {
+            refusals.extend(self.histories.get(key)?.last_error.get_refusal());
+        }
+        let is_unanimous = refusals.iter().all(|refusal| refusal.reason == Reason::UnknownRoot);
+        refusals.get(DECISIVE_REFUSAL_COUNT - 1).copied().filter(|_| is_unanimous)
+    }
+}
+
+/// Returns whether the same guarantor would refuse the same bytes again.
+fn is_final_for_guarantor(reason: Reason) -> bool {
+    reason.is_permanent()
+        || matches!(reason, Reason::AnchoredBeforeStart | Reason::ConflictingReport)
+}
+
+impl Attempt {
+    fn new(now: Instant) -> Self {
+        Self {
+            start_time: now,
+            round_trip_time: Duration::ZERO,
+            last_message_time: now,
+            last_advance_time: now,
+            progress: Progress { stage: Stage::Receiving, count: 0 },
+            is_late: false,
+        }
+    }
+
+    /// Returns when the attempt becomes late, unless it already is.
+    fn get_timeout(&self, stage_timeout: Duration) -> Option<(Instant, Lateness)> {
+        let silence = (self.last_message_time + SILENCE_TIMEOUT, Lateness::Silent);
+        let stall =
+            (self.last_advance_time + stage_timeout, Lateness::Stalled(self.progress.stage));
+        let (deadline, lateness) = if silence.0 <= stall.0 { silence } else { stall };
+        (!self.is_late).then_some((deadline + self.round_trip_time, lateness))
+    }
+
+    /// Returns the upload's bytes per second if, at that rate, the rest takes more than `limit`.
+    fn find_slow_rate(
+        &self,
+        now: Instant,
+        received_len: u32,
+        upload_len: usize,
+        limit: Duration,
+    ) -> Option<f64> {
+        let age = now - self.start_time;
+        if self.progress.stage != Stage::Receiving
+            || age < MIN_UPLOAD_SAMPLE_TIME + self.round_trip_time * SLOW_START_ROUND_TRIPS
+        {
+            return None;
+        }
+        // The average understates a rate that is rising, and the last interval one that paused.
+        let recent_len = received_len.saturating_sub(self.progress.count);
+        let recent_rate = f64::from(recent_len) / (now - self.last_advance_time).as_secs_f64();
+        let rate = (f64::from(received_len) / age.as_secs_f64()).max(recent_rate);
+        let remaining_len = (upload_len - received_len as usize) as f64;
+        (remaining_len > rate * limit.as_secs_f64()).then_some(rate)
+    }
+}

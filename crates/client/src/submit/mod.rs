@@ -1,0 +1,153 @@
+//! Submitting packages over CE 200.
+//!
+//! `attempt` talks to one guarantor, `failover` decides which ones to try, `submission` connects
+//! the two for one package, and `fallback` issues the same work as further packages.
+
+mod attempt;
+mod failover;
+mod fallback;
+mod guarantors;
+mod submission;
+
+use std::{fmt::Write, sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    Refusal, ValIndex, VerifiedGuarantee,
+    messages::{Progress, Stage},
+};
+pub(crate) use guarantors::SlowGuarantors;
+
+use crate::{Error, SignedPackage, error::parse_refusal};
+
+/// A callback for the events of a submission. It runs on the executor, so it must not block.
+pub type EventHandler = Arc<dyn Fn(SubmitEvent<'_>) + Send + Sync>;
+
+/// Options of a submission.
+#[derive(Clone)]
+pub struct SubmitOptions {
+    /// When the call gives up. The default, 90 s, outlasts a signing window of JAM's parameters.
+    pub timeout: Duration,
+    /// Receives what happens at each guarantor.
+    pub on_event: Option<EventHandler>,
+}
+
+impl Default for SubmitOptions {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(90), on_event: None }
+    }
+}
+
+/// Something that happened to one package at one guarantor.
+#[derive(Debug)]
+pub struct SubmitEvent<'a> {
+    /// The package. One call of [`submit_work`](crate::Client::submit_work) may issue several.
+    pub package: &'a SignedPackage,
+    /// The guarantor's validator index.
+    pub validator: ValIndex,
+    /// What happened.
+    pub kind: EventKind,
+}
+
+/// What happened in a [`SubmitEvent`].
+#[derive(Clone, Debug)]
+pub enum EventKind {
+    /// An attempt started.
+    Started,
+    /// The guarantor claims this progress, which cannot be verified.
+    Progress(Progress),
+    /// The attempt is late. It continues, and another guarantor is tried beside it.
+    Late(Lateness),
+    /// The guarantor sent a valid guarantee of this package, which does not yet promise durability.
+    Guaranteed(VerifiedGuarantee),
+    /// The attempt ended without a receipt.
+    Failed(AttemptError),
+}
+
+/// Why an attempt is late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lateness {
+    /// The guarantor has stopped sending statuses.
+    Silent,
+    /// The guarantor has stayed in this stage for a third of a slot.
+    Stalled(Stage),
+}
+
+/// Why one guarantor gave no receipt.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AttemptError {
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    #[error(transparent)]
+    Transport(coreguard_network::Error),
+    #[error("sent an invalid status: {0}")]
+    InvalidStatus(String),
+    #[error("the upload was cancelled because it was too slow")]
+    SlowUpload,
+}
+
+impl AttemptError {
+    /// Returns the guarantor's refusal, if it gave one.
+    pub fn get_refusal(&self) -> Option<Refusal> {
+        if let Self::Refused(refusal) = self { Some(*refusal) } else { None }
+    }
+
+    fn from_invalid_status(cause: impl ToString) -> Self {
+        Self::InvalidStatus(cause.to_string())
+    }
+}
+
+impl From<coreguard_network::Error> for AttemptError {
+    fn from(error: coreguard_network::Error) -> Self {
+        parse_refusal(&error).map_or(Self::Transport(error), Self::Refused)
+    }
+}
+
+/// Why a submission gave no receipt. None of these proves that the package was not guaranteed.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    /// Two guarantors gave a reason that a retry of the same bytes would not change.
+    #[error("the guarantors rejected the package: {0}")]
+    Rejected(Refusal),
+    /// [`SubmitOptions::timeout`] passed.
+    #[error(
+        "no receipt within {timeout:?}{}{}",
+        if guarantee.is_some() { ", although the package is guaranteed" } else { "" },
+        format_last_events(last_events)
+    )]
+    Timeout {
+        /// The timeout that passed.
+        timeout: Duration,
+        /// The package's guarantee, if one was seen. Validators may still complete its certificate,
+        /// which [`collect_receipt`](crate::Client::collect_receipt) would then return.
+        guarantee: Option<VerifiedGuarantee>,
+        /// The last event at each guarantor that was tried.
+        last_events: Vec<(ValIndex, EventKind)>,
+    },
+    /// The only attempt of [`submit_to`](crate::Client::submit_to) failed without a refusal.
+    #[error(transparent)]
+    Attempt(AttemptError),
+    /// The core's guarantors could not be determined.
+    #[error(transparent)]
+    Client(#[from] Error),
+}
+
+impl std::fmt::Display for EventKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Started => write!(formatter, "attempt started"),
+            Self::Progress(Progress { stage, .. }) => write!(formatter, "in stage {stage:?}"),
+            Self::Late(Lateness::Silent) => write!(formatter, "sends no status"),
+            Self::Late(Lateness::Stalled(stage)) => write!(formatter, "stalled in stage {stage:?}"),
+            Self::Guaranteed(_) => write!(formatter, "guaranteed"),
+            Self::Failed(error) => write!(formatter, "{error}"),
+        }
+    }
+}
+
+fn format_last_events(last_events: &[(ValIndex, EventKind)]) -> String {
+    last_events.iter().fold(String::new(), |mut text, (validator, kind)| {
+        write!(text, "\n  validator {validator}: {kind}").expect("a String accepts any text");
+        text
+    })
+}
