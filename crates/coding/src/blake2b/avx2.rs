@@ -1,0 +1,112 @@
+//! Four lanes per AVX2 vector.
+
+use std::arch::x86_64::*;
+
+use super::lanes::{BLOCK_LEN, Lanes, Pair, get_block};
+use super::{Prefix, kernel};
+use crate::Hash;
+
+pub const LANE_COUNT: usize = Pair::<Avx2>::COUNT;
+
+/// Hashes up to [`LANE_COUNT`] inputs.
+#[target_feature(enable = "avx2")]
+pub fn hash_batch(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
+    // SAFETY: this function enables the features of `Avx2`.
+    unsafe {
+        if inputs.len() <= Avx2::COUNT {
+            kernel::hash_batch::<Avx2>(prefix, inputs, digests);
+        } else {
+            kernel::hash_batch::<Pair<Avx2>>(prefix, inputs, digests);
+        }
+    }
+}
+
+/// Requires AVX2.
+#[derive(Clone, Copy)]
+struct Avx2(__m256i);
+
+// SAFETY, for every intrinsic below: the caller or `self` guarantees the CPU feature.
+impl Lanes for Avx2 {
+    const COUNT: usize = 4;
+
+    #[inline(always)]
+    unsafe fn splat(word: u64) -> Self {
+        unsafe { Self(_mm256_set1_epi64x(word as i64)) }
+    }
+
+    #[inline(always)]
+    unsafe fn load(words: &[u64]) -> Self {
+        // SAFETY: the slice has 32 bytes.
+        unsafe { Self(_mm256_loadu_si256(words[..4].as_ptr().cast())) }
+    }
+
+    #[inline(always)]
+    unsafe fn load_block(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+        let [a, b, c, d] = &mut [[0; BLOCK_LEN]; 4];
+        let blocks = [
+            get_block(inputs[0], offset, a),
+            get_block(inputs[1], offset, b),
+            get_block(inputs[2], offset, c),
+            get_block(inputs[3], offset, d),
+        ];
+        unsafe {
+            let mut words = [Self::splat(0); 16];
+            for quarter in 0..4 {
+                let mut rows = [_mm256_setzero_si256(); 4];
+                for lane in 0..4 {
+                    // SAFETY: the slice has at least 32 bytes.
+                    rows[lane] = _mm256_loadu_si256(blocks[lane][32 * quarter..].as_ptr().cast());
+                }
+                let columns = transpose_words(rows);
+                for index in 0..4 {
+                    words[4 * quarter + index] = Self(columns[index]);
+                }
+            }
+            words
+        }
+    }
+
+    #[inline(always)]
+    fn store_digests([a, b, c, d]: [Self; 4], digests: &mut [Hash]) {
+        unsafe {
+            let rows = transpose_words([a.0, b.0, c.0, d.0]);
+            for lane in 0..4 {
+                // SAFETY: a digest has 32 bytes.
+                _mm256_storeu_si256(digests[lane].as_mut_ptr().cast(), rows[lane]);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        unsafe { Self(_mm256_add_epi64(self.0, other.0)) }
+    }
+
+    #[inline(always)]
+    fn xor(self, other: Self) -> Self {
+        unsafe { Self(_mm256_xor_si256(self.0, other.0)) }
+    }
+
+    #[inline(always)]
+    fn rotate_right<const BITS: i32>(self) -> Self {
+        // The compiler turns a rotation by whole bytes into one shuffle.
+        unsafe {
+            let left = _mm256_sllv_epi64(self.0, _mm256_set1_epi64x((64 - BITS).into()));
+            Self(_mm256_or_si256(_mm256_srli_epi64::<BITS>(self.0), left))
+        }
+    }
+}
+
+/// Transposes a 4 x 4 matrix of 64-bit words.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn transpose_words([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+    let (even_ab, odd_ab) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
+    let (even_cd, odd_cd) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
+    [
+        _mm256_permute2x128_si256::<0x20>(even_ab, even_cd),
+        _mm256_permute2x128_si256::<0x20>(odd_ab, odd_cd),
+        _mm256_permute2x128_si256::<0x31>(even_ab, even_cd),
+        _mm256_permute2x128_si256::<0x31>(odd_ab, odd_cd),
+    ]
+}

@@ -1,0 +1,133 @@
+//! Unkeyed Blake2b-256 (RFC 7693) over any [`Lanes`] type.
+//!
+//! # Safety
+//! Every `unsafe` function here requires the CPU features of its `L`, and nothing else.
+#![allow(unsafe_op_in_unsafe_fn, reason = "callers and callees share that one requirement")]
+
+use super::Prefix;
+use super::lanes::{BLOCK_LEN, Lanes, MAX_LANE_COUNT};
+use crate::{HASH_LEN, Hash, ZERO_HASH};
+
+const IV: [u64; 8] = [
+    0x6a09_e667_f3bc_c908,
+    0xbb67_ae85_84ca_a73b,
+    0x3c6e_f372_fe94_f82b,
+    0xa54f_f53a_5f1d_36f1,
+    0x510e_527f_ade6_82d1,
+    0x9b05_688c_2b3e_6c1f,
+    0x1f83_d9ab_fb41_bd6b,
+    0x5be0_cd19_137e_2179,
+];
+/// The first parameter word: depth 1, fanout 1, no key, and the digest length.
+const PARAMETERS: u64 = 0x0101_0000 | HASH_LEN as u64;
+const SIGMA: [[u8; 16]; 10] = [
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
+    [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
+    [11, 8, 12, 0, 5, 2, 15, 13, 10, 14, 3, 6, 7, 1, 9, 4],
+    [7, 9, 3, 1, 13, 12, 11, 14, 2, 6, 5, 10, 4, 0, 15, 8],
+    [9, 0, 5, 7, 2, 4, 10, 15, 14, 1, 11, 12, 6, 8, 3, 13],
+    [2, 12, 6, 10, 0, 11, 8, 3, 4, 13, 7, 5, 15, 14, 1, 9],
+    [12, 5, 1, 15, 14, 13, 4, 10, 0, 7, 6, 3, 9, 2, 8, 11],
+    [13, 11, 7, 14, 12, 1, 3, 9, 5, 0, 15, 4, 8, 6, 2, 10],
+    [6, 15, 14, 9, 11, 3, 0, 8, 12, 2, 13, 7, 1, 4, 10, 5],
+    [10, 2, 8, 4, 7, 6, 1, 5, 15, 11, 9, 14, 3, 12, 13, 0],
+];
+
+/// Hashes `prefix ++ input` for up to `L::COUNT` inputs. All lanes run until the longest input
+/// ends, and each digest is read after its own final block.
+#[inline(always)]
+pub unsafe fn hash_batch<L: Lanes>(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
+    let prefix_len = prefix.map_or(0, |prefix| prefix.len());
+    let mut lane_inputs = [inputs[0]; MAX_LANE_COUNT];
+    lane_inputs[..inputs.len()].copy_from_slice(inputs);
+    let mut lens = [0; MAX_LANE_COUNT];
+    for lane in 0..L::COUNT {
+        // A lane with `len` bytes ends in the block for which `start < len.max(1) <= end`.
+        lens[lane] = (prefix_len + lane_inputs[lane].len()) as u64;
+    }
+    let (mut min_len, mut max_len) = (u64::MAX, 1);
+    for &len in &lens[..L::COUNT] {
+        (min_len, max_len) = (min_len.min(len), max_len.max(len));
+    }
+
+    let mut state = initialize_state::<L>();
+    for start in (0..max_len).step_by(BLOCK_LEN) {
+        let end = start + BLOCK_LEN as u64;
+        let mut block = L::load_block(&lane_inputs, start as isize - prefix_len as isize);
+        if let (0, Some(prefix)) = (start, prefix) {
+            block[0] = block[0].xor(L::splat(u32::from_le_bytes(prefix).into()));
+        }
+        let (mut counters, mut final_flags) = ([0; MAX_LANE_COUNT], [0; MAX_LANE_COUNT]);
+        for lane in 0..L::COUNT {
+            counters[lane] = lens[lane].min(end);
+            final_flags[lane] = if lens[lane] <= end { u64::MAX } else { 0 };
+        }
+        compress(&mut state, &block, L::load(&counters), L::load(&final_flags));
+
+        if min_len <= end {
+            let mut lane_digests = [ZERO_HASH; MAX_LANE_COUNT];
+            L::store_digests([state[0], state[1], state[2], state[3]], &mut lane_digests);
+            for (lane, digest) in digests.iter_mut().enumerate() {
+                if lens[lane].max(1) > start {
+                    *digest = lane_digests[lane];
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
+unsafe fn initialize_state<L: Lanes>() -> [L; 8] {
+    let mut state = [L::splat(IV[0] ^ PARAMETERS); 8];
+    for index in 1..8 {
+        state[index] = L::splat(IV[index]);
+    }
+    state
+}
+
+/// The compression function `F`. `counter` is the number of bytes so far, including `block`'s.
+#[inline(always)]
+unsafe fn compress<L: Lanes>(state: &mut [L; 8], block: &[L; 16], counter: L, final_flag: L) {
+    let mut v = [state[0]; 16];
+    for index in 0..8 {
+        v[index] = state[index];
+        v[index + 8] = L::splat(IV[index]);
+    }
+    v[12] = v[12].xor(counter);
+    v[14] = v[14].xor(final_flag);
+    macro_rules! apply_rounds {
+        ($($round:literal)*) => { $(apply_round(&mut v, block, &SIGMA[$round]);)* };
+    }
+    apply_rounds!(0 1 2 3 4 5 6 7 8 9 0 1);
+    for index in 0..8 {
+        state[index] = state[index].xor(v[index]).xor(v[index + 8]);
+    }
+}
+
+#[inline(always)]
+fn apply_round<L: Lanes>(v: &mut [L; 16], block: &[L; 16], sigma: &[u8; 16]) {
+    const COLUMNS: [[usize; 4]; 4] = [[0, 4, 8, 12], [1, 5, 9, 13], [2, 6, 10, 14], [3, 7, 11, 15]];
+    const DIAGONALS: [[usize; 4]; 4] =
+        [[0, 5, 10, 15], [1, 6, 11, 12], [2, 7, 8, 13], [3, 4, 9, 14]];
+    mix_words::<L, 32, 24>(v, COLUMNS, block, &sigma[0..]);
+    mix_words::<L, 16, 63>(v, COLUMNS, block, &sigma[1..]);
+    mix_words::<L, 32, 24>(v, DIAGONALS, block, &sigma[8..]);
+    mix_words::<L, 16, 63>(v, DIAGONALS, block, &sigma[9..]);
+}
+
+/// One half of the mixing function `G`, on four independent groups of words.
+#[inline(always)]
+fn mix_words<L: Lanes, const D_BITS: i32, const B_BITS: i32>(
+    v: &mut [L; 16],
+    groups: [[usize; 4]; 4],
+    block: &[L; 16],
+    sigma: &[u8],
+) {
+    for group in 0..4 {
+        let [a, b, c, d] = groups[group];
+        v[a] = v[a].add(block[usize::from(sigma[2 * group]) % 16]).add(v[b]);
+        v[d] = v[d].xor(v[a]).rotate_right::<D_BITS>();
+        v[c] = v[c].add(v[d]);
+        v[b] = v[b].xor(v[c]).rotate_right::<B_BITS>();
+    }
+}
