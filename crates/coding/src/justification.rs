@@ -1,8 +1,8 @@
 //! JAMNP-S justifications: Merkle co-paths from root to leaf, as
 //! `[0 ++ Hash OR 1 ++ Hash ++ Hash OR 2 ++ Segment Shard]`.
 
-use crate::blake2b::hash_one;
-use crate::merkle::{NODE_PREFIX, walk_path};
+use crate::blake2b::{NODE_PREFIX, hash_one};
+use crate::merkle::walk_path;
 use crate::{Error, HASH_LEN, Hash};
 
 /// An entry's length determines its discriminator: a segment shard's length divides 4104, so it
@@ -85,7 +85,7 @@ impl CoPath<'_> {
             children.clear();
             children.extend_from_slice(left);
             children.extend_from_slice(right);
-            digest = Some(hash_one(NODE_PREFIX, &children));
+            digest = Some(hash_one(Some(NODE_PREFIX), &children));
         }
         digest.expect("a tree of two or more leaves has no empty co-path")
     }

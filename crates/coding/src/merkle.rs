@@ -1,4 +1,4 @@
-//! The Gray Paper's binary Merkle tree `N` and its trace `T`, hashed level by level.
+//! The Gray Paper's binary Merkle tree `N` and its trace `T`.
 //!
 //! A node over `n > 1` leaves is `hash("node" ++ left ++ right)`, where `left` covers the first
 //! `ceil(n / 2)`. A node over one leaf is that leaf, unhashed. Every level is therefore complete
@@ -6,10 +6,8 @@
 
 use std::ops::Range;
 
-use crate::blake2b::{Prefix, hash_into};
+use crate::blake2b::{NODE_PREFIX, TreeStep, hash_into, hash_trees};
 use crate::{HASH_LEN, Hash, ZERO_HASH};
-
-pub(crate) const NODE_PREFIX: Prefix = Some(*b"node");
 
 /// One edge of the path from the root to a leaf.
 #[derive(Clone, Copy)]
@@ -89,43 +87,51 @@ impl<Leaves: AsRef<[u8]>> Tree<Leaves> {
 
 /// Returns the root of each of the concatenated trees, which have `leaf_count >= 2` leaves each.
 pub(crate) fn compute_roots(trees: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
-    // Enough trees to fill the lanes on nearly every level, few enough to stay in the cache.
-    const BATCH_LEAF_COUNT: usize = 4096;
+    let mut program = Vec::with_capacity(leaf_count - 1);
+    append_tree_steps(&mut program, 0..leaf_count, leaf_len);
     let tree_len = leaf_len * leaf_count;
-    let mut roots = Vec::with_capacity(trees.len() / tree_len);
-    for batch in trees.chunks(BATCH_LEAF_COUNT.div_ceil(leaf_count) * tree_len) {
-        let tree_count = batch.len() / tree_len;
-        roots.extend(&hash_levels(batch, leaf_len, leaf_count)[tree_count..2 * tree_count]);
-    }
+    let mut roots = hash_trees(trees, tree_len, &program);
+    let remaining_trees = trees.chunks_exact(tree_len).skip(roots.len());
+    roots.extend(remaining_trees.map(|tree| Tree::new(tree, leaf_len).root()));
     roots
 }
 
-/// Hashes `k` concatenated trees of `leaf_count >= 2` leaves. In the result, the roots are at
-/// `k..2 * k` and the children of node `i` are `2 * i` and `2 * i + 1`.
-fn hash_levels(trees: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
-    let tree_count = trees.len() / (leaf_len * leaf_count);
+/// Appends the nodes over two or more `leaves` in post-order.
+fn append_tree_steps(program: &mut Vec<TreeStep>, leaves: Range<usize>, leaf_len: usize) {
+    let mut step = TreeStep { digest_count: 0, leaf_offset: leaves.end * leaf_len, leaves_len: 0 };
+    // The left child is never smaller than the right, so unhashed leaves end the preimage.
+    for child in split_leaves(&leaves) {
+        if child.len() == 1 {
+            step.leaf_offset -= leaf_len;
+            step.leaves_len += leaf_len;
+        } else {
+            append_tree_steps(program, child, leaf_len);
+            step.digest_count += 1;
+        }
+    }
+    program.push(step);
+}
+
+/// Hashes one tree of `leaf_count >= 2` leaves level by level, and returns its nodes in heap order.
+fn hash_levels(leaves: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
     let mut bottom = Vec::from_iter(std::iter::once(0..leaf_count));
     while bottom[0].len() > 2 {
-        bottom = bottom.iter().flat_map(split_leaves).collect();
+        bottom = bottom.iter().map(split_leaves).collect::<Vec<_>>().into_flattened();
     }
-    let bottom_leaves: Vec<&[u8]> = trees
-        .chunks_exact(leaf_len * leaf_count)
-        .flat_map(|tree| {
-            bottom.iter().map(|node| &tree[node.start * leaf_len..node.end * leaf_len])
-        })
-        .collect();
+    let bottom_leaves: Vec<_> =
+        bottom.iter().map(|node| &leaves[node.start * leaf_len..node.end * leaf_len]).collect();
     let mut width = bottom_leaves.len();
     let mut nodes = vec![ZERO_HASH; 2 * width];
 
     if leaf_count.is_power_of_two() {
-        hash_into(NODE_PREFIX, bottom_leaves, &mut nodes[width..]);
+        hash_into(Some(NODE_PREFIX), bottom_leaves, &mut nodes[width..]);
     } else {
         hash_uneven_levels(&bottom_leaves, leaf_len, &mut nodes);
         width /= 2;
     }
-    while width > tree_count {
+    while width > 1 {
         let (parents, children) = nodes[width / 2..2 * width].split_at_mut(width / 2);
-        hash_into(NODE_PREFIX, children.as_flattened().chunks_exact(2 * HASH_LEN), parents);
+        hash_into(Some(NODE_PREFIX), children.as_flattened().chunks_exact(2 * HASH_LEN), parents);
         width /= 2;
     }
     nodes
@@ -138,7 +144,7 @@ fn hash_uneven_levels(bottom_leaves: &[&[u8]], leaf_len: usize, nodes: &mut [Has
     let pairs: Vec<_> =
         bottom_leaves.iter().copied().filter(|node| node.len() > leaf_len).collect();
     let mut pair_digests = vec![ZERO_HASH; pairs.len()];
-    hash_into(NODE_PREFIX, pairs, &mut pair_digests);
+    hash_into(Some(NODE_PREFIX), pairs, &mut pair_digests);
 
     let single_count = width - pair_digests.len();
     let mut messages = Vec::with_capacity(single_count * leaf_len + pair_digests.len() * HASH_LEN);
@@ -155,5 +161,5 @@ fn hash_uneven_levels(bottom_leaves: &[&[u8]], leaf_len: usize, nodes: &mut [Has
     }
     offsets.push(messages.len());
     let siblings = offsets.windows(3).step_by(2).map(|bounds| &messages[bounds[0]..bounds[2]]);
-    hash_into(NODE_PREFIX, siblings, parents);
+    hash_into(Some(NODE_PREFIX), siblings, parents);
 }

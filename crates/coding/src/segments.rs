@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::blake2b::{Prefix, hash_into};
+use crate::blake2b::{NODE_PREFIX, hash_into};
 use crate::error::{check_len, count_items};
-use crate::merkle::{NODE_PREFIX, Tree};
+use crate::merkle::Tree;
 use crate::{Error, HASH_LEN, Hash, SEGMENT_LEN, ZERO_HASH};
 
 /// The number of exports that one proof page covers.
@@ -18,7 +18,7 @@ pub const SEGMENTS_PER_PAGE: usize = 1 << PAGE_DEPTH;
 const PAGE_DEPTH: usize = 6;
 /// An import names its segment with 15 bits.
 const MAX_DEPTH: usize = 15;
-const LEAF_PREFIX: Prefix = Some(*b"leaf");
+const LEAF_PREFIX: [u8; 4] = *b"leaf";
 
 /// Returns the number of proof pages. Page `p` is coded as segment `export_count + p`.
 pub fn count_proof_pages(export_count: usize) -> usize {
@@ -45,7 +45,7 @@ impl Exports {
             return Err(Error::TooManyExports { actual: count, limit: 1 << MAX_DEPTH });
         }
         let mut leaves = vec![ZERO_HASH; count.next_power_of_two()];
-        hash_into(LEAF_PREFIX, segments.chunks_exact(SEGMENT_LEN), &mut leaves[..count]);
+        hash_into(Some(LEAF_PREFIX), segments.chunks_exact(SEGMENT_LEN), &mut leaves[..count]);
         Ok(Self { segments, tree: Arc::new(Tree::new(leaves.into_flattened(), HASH_LEN)) })
     }
 
@@ -163,7 +163,7 @@ pub fn verify_segments(claims: &[SegmentClaim]) -> Vec<bool> {
         claims.iter().enumerate().filter(|(_, claim)| claim.is_well_formed()).collect();
     pending.sort_by_key(|(_, claim)| std::cmp::Reverse(claim.proof.len()));
     let mut nodes = vec![ZERO_HASH; pending.len()];
-    hash_into(LEAF_PREFIX, pending.iter().map(|(_, claim)| claim.segment), &mut nodes);
+    hash_into(Some(LEAF_PREFIX), pending.iter().map(|(_, claim)| claim.segment), &mut nodes);
 
     let mut children = Vec::with_capacity(pending.len());
     for height in 0..pending.first().map_or(0, |(_, claim)| claim.proof.len()) {
@@ -173,7 +173,7 @@ pub fn verify_segments(claims: &[SegmentClaim]) -> Vec<bool> {
             Some(if claim.index >> height & 1 == 0 { [node, sibling] } else { [sibling, node] })
         }));
         let parents = &mut nodes[..children.len()];
-        hash_into(NODE_PREFIX, children.iter().map(|pair| pair.as_flattened()), parents);
+        hash_into(Some(NODE_PREFIX), children.iter().map(|pair| pair.as_flattened()), parents);
     }
 
     let mut results = vec![false; claims.len()];

@@ -1,9 +1,10 @@
 //! Four lanes per AVX2 vector.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
-use super::lanes::{BLOCK_LEN, Lanes, Pair, get_block};
-use super::{Prefix, kernel};
+use super::lanes::{Block, Lanes, Pair};
+use super::{Prefix, TreeStep, kernel};
 use crate::Hash;
 
 pub const LANE_COUNT: usize = Pair::<Avx2>::COUNT;
@@ -19,6 +20,13 @@ pub fn hash_batch(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
             kernel::hash_batch::<Pair<Avx2>>(prefix, inputs, digests);
         }
     }
+}
+
+/// Hashes exactly [`LANE_COUNT`] trees.
+#[target_feature(enable = "avx2")]
+pub fn hash_trees(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
+    // SAFETY: this function enables the features of `Avx2`.
+    unsafe { kernel::hash_trees::<Pair<Avx2>>(trees, program, roots) }
 }
 
 /// Requires AVX2.
@@ -41,14 +49,7 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn load_block(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
-        let [a, b, c, d] = &mut [[0; BLOCK_LEN]; 4];
-        let blocks = [
-            get_block(inputs[0], offset, a),
-            get_block(inputs[1], offset, b),
-            get_block(inputs[2], offset, c),
-            get_block(inputs[3], offset, d),
-        ];
+    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
         unsafe {
             let mut words = [Self::splat(0); 16];
             for quarter in 0..4 {
@@ -94,6 +95,27 @@ impl Lanes for Avx2 {
             let left = _mm256_sllv_epi64(self.0, _mm256_set1_epi64x((64 - BITS).into()));
             Self(_mm256_or_si256(_mm256_srli_epi64::<BITS>(self.0), left))
         }
+    }
+
+    #[inline(always)]
+    fn funnel_shift(self, next: Self) -> Self {
+        unsafe {
+            Self(_mm256_or_si256(_mm256_srli_epi64::<32>(self.0), _mm256_slli_epi64::<32>(next.0)))
+        }
+    }
+
+    #[inline(always)]
+    fn apply_barrier(self) -> Self {
+        #[inline]
+        #[target_feature(enable = "avx2")]
+        fn pass_through(mut vector: __m256i) -> __m256i {
+            // SAFETY: the block has no instructions.
+            unsafe {
+                asm!("/* {} */", inout(ymm_reg) vector, options(nomem, nostack, preserves_flags))
+            };
+            vector
+        }
+        unsafe { Self(pass_through(self.0)) }
     }
 }
 

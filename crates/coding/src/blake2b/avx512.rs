@@ -1,9 +1,10 @@
 //! Eight lanes per AVX-512 vector.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
-use super::lanes::{Lanes, Pair};
-use super::{Prefix, kernel};
+use super::lanes::{Block, Lanes, Pair};
+use super::{Prefix, TreeStep, kernel};
 use crate::Hash;
 
 pub const LANE_COUNT: usize = Pair::<Avx512>::COUNT;
@@ -19,6 +20,13 @@ pub fn hash_batch(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
             kernel::hash_batch::<Pair<Avx512>>(prefix, inputs, digests);
         }
     }
+}
+
+/// Hashes exactly [`LANE_COUNT`] trees.
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn hash_trees(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
+    // SAFETY: this function enables the features of `Avx512`.
+    unsafe { kernel::hash_trees::<Pair<Avx512>>(trees, program, roots) }
 }
 
 /// Requires AVX-512F and AVX-512BW.
@@ -41,18 +49,30 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn load_block(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
         unsafe {
             let mut words = [Self::splat(0); 16];
-            for half in 0..2 {
-                let mut rows = [_mm512_setzero_si512(); 8];
+            for (half, words) in words.as_chunks_mut().0.iter_mut().enumerate() {
                 for lane in 0..8 {
-                    rows[lane] = load_masked(inputs[lane], offset + 64 * half as isize);
+                    // SAFETY: the slice has at least 64 bytes.
+                    words[lane] =
+                        Self(_mm512_loadu_si512(blocks[lane][64 * half..].as_ptr().cast()));
                 }
-                let columns = transpose_words(rows);
-                for index in 0..8 {
-                    words[8 * half + index] = Self(columns[index]);
+                *words = transpose_words(*words);
+            }
+            words
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn load_padded_blocks(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+        unsafe {
+            let mut words = [Self::splat(0); 16];
+            for (half, words) in words.as_chunks_mut().0.iter_mut().enumerate() {
+                for lane in 0..8 {
+                    words[lane] = Self(load_masked(inputs[lane], offset + 64 * half as isize));
                 }
+                *words = transpose_words(*words);
             }
             words
         }
@@ -61,11 +81,11 @@ impl Lanes for Avx512 {
     #[inline(always)]
     fn store_digests([a, b, c, d]: [Self; 4], digests: &mut [Hash]) {
         unsafe {
-            let rows = transpose_words([a.0, b.0, c.0, d.0, a.0, b.0, c.0, d.0]);
+            let rows = transpose_words([a, b, c, d, a, b, c, d]);
             for lane in 0..8 {
                 // SAFETY: a digest has 32 bytes.
                 let digest = digests[lane].as_mut_ptr().cast();
-                _mm256_storeu_si256(digest, _mm512_castsi512_si256(rows[lane]));
+                _mm256_storeu_si256(digest, _mm512_castsi512_si256(rows[lane].0));
             }
         }
     }
@@ -84,14 +104,45 @@ impl Lanes for Avx512 {
     fn rotate_right<const BITS: i32>(self) -> Self {
         unsafe { Self(_mm512_ror_epi64::<BITS>(self.0)) }
     }
+
+    #[inline(always)]
+    fn funnel_shift(self, next: Self) -> Self {
+        unsafe {
+            Self(_mm512_or_si512(_mm512_srli_epi64::<32>(self.0), _mm512_slli_epi64::<32>(next.0)))
+        }
+    }
+
+    #[inline(always)]
+    fn apply_barrier(self) -> Self {
+        #[inline]
+        #[target_feature(enable = "avx512f")]
+        fn pass_through(mut vector: __m512i) -> __m512i {
+            // SAFETY: the block has no instructions.
+            unsafe {
+                asm!("/* {} */", inout(zmm_reg) vector, options(nomem, nostack, preserves_flags))
+            };
+            vector
+        }
+        unsafe { Self(pass_through(self.0)) }
+    }
 }
 
 /// Loads bytes `offset..offset + 64` of `input`, with zeros for those outside it.
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
 fn load_masked(input: &[u8], offset: isize) -> __m512i {
-    let mask_below = |end: isize| u64::MAX.unbounded_shr((64 - end.clamp(0, 64)) as u32);
-    let mask = mask_below(input.len() as isize - offset) & !mask_below(-offset);
+    /// Entry `n` selects the first `n` bytes.
+    static MASKS: [u64; 65] = {
+        let mut masks = [0; 65];
+        let mut len = 1;
+        while len <= 64 {
+            masks[len] = u64::MAX >> (64 - len);
+            len += 1;
+        }
+        masks
+    };
+    let (start, end) = ((-offset).clamp(0, 64), (input.len() as isize - offset).clamp(0, 64));
+    let mask = MASKS[end as usize] & !MASKS[start as usize];
     // SAFETY: the mask selects only bytes of `input`, and masked-out bytes are not accessed.
     unsafe { _mm512_maskz_loadu_epi8(mask, input.as_ptr().wrapping_offset(offset).cast()) }
 }
@@ -99,20 +150,20 @@ fn load_masked(input: &[u8], offset: isize) -> __m512i {
 /// Transposes an 8 x 8 matrix of 64-bit words.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn transpose_words(rows: [__m512i; 8]) -> [__m512i; 8] {
+fn transpose_words(rows: [Avx512; 8]) -> [Avx512; 8] {
     let (mut pairs, mut quads, mut columns) = (rows, rows, rows);
     for i in [0, 2, 4, 6] {
-        pairs[i] = _mm512_unpacklo_epi64(rows[i], rows[i + 1]);
-        pairs[i + 1] = _mm512_unpackhi_epi64(rows[i], rows[i + 1]);
+        pairs[i] = Avx512(_mm512_unpacklo_epi64(rows[i].0, rows[i + 1].0));
+        pairs[i + 1] = Avx512(_mm512_unpackhi_epi64(rows[i].0, rows[i + 1].0));
     }
     // 0x88 selects the even 128-bit lanes of both operands, and 0xdd the odd ones.
     for i in [0, 1, 4, 5] {
-        quads[i] = _mm512_shuffle_i64x2::<0x88>(pairs[i], pairs[i + 2]);
-        quads[i + 2] = _mm512_shuffle_i64x2::<0xdd>(pairs[i], pairs[i + 2]);
+        quads[i] = Avx512(_mm512_shuffle_i64x2::<0x88>(pairs[i].0, pairs[i + 2].0));
+        quads[i + 2] = Avx512(_mm512_shuffle_i64x2::<0xdd>(pairs[i].0, pairs[i + 2].0));
     }
     for i in [0, 1, 2, 3] {
-        columns[i] = _mm512_shuffle_i64x2::<0x88>(quads[i], quads[i + 4]);
-        columns[i + 4] = _mm512_shuffle_i64x2::<0xdd>(quads[i], quads[i + 4]);
+        columns[i] = Avx512(_mm512_shuffle_i64x2::<0x88>(quads[i].0, quads[i + 4].0));
+        columns[i + 4] = Avx512(_mm512_shuffle_i64x2::<0xdd>(quads[i].0, quads[i + 4].0));
     }
     columns
 }

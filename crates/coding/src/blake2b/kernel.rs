@@ -4,8 +4,8 @@
 //! Every `unsafe` function here requires the CPU features of its `L`, and nothing else.
 #![allow(unsafe_op_in_unsafe_fn, reason = "callers and callees share that one requirement")]
 
-use super::Prefix;
-use super::lanes::{BLOCK_LEN, Lanes, MAX_LANE_COUNT};
+use super::lanes::{BLOCK_LEN, Lanes, MAX_LANE_COUNT, ZERO_BLOCK};
+use super::{NODE_PREFIX, Prefix, TreeStep};
 use crate::{HASH_LEN, Hash, ZERO_HASH};
 
 const IV: [u64; 8] = [
@@ -20,7 +20,7 @@ const IV: [u64; 8] = [
 ];
 /// The first parameter word: depth 1, fanout 1, no key, and the digest length.
 const PARAMETERS: u64 = 0x0101_0000 | HASH_LEN as u64;
-const SIGMA: [[u8; 16]; 10] = [
+const SIGMA: [[u8; 16]; 12] = [
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
     [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
     [11, 8, 12, 0, 5, 2, 15, 13, 10, 14, 3, 6, 7, 1, 9, 4],
@@ -31,6 +31,8 @@ const SIGMA: [[u8; 16]; 10] = [
     [13, 11, 7, 14, 12, 1, 3, 9, 5, 0, 15, 4, 8, 6, 2, 10],
     [6, 15, 14, 9, 11, 3, 0, 8, 12, 2, 13, 7, 1, 4, 10, 5],
     [10, 2, 8, 4, 7, 6, 1, 5, 15, 11, 9, 14, 3, 12, 13, 0],
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
+    [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
 ];
 
 /// Hashes `prefix ++ input` for up to `L::COUNT` inputs. All lanes run until the longest input
@@ -39,41 +41,115 @@ const SIGMA: [[u8; 16]; 10] = [
 pub unsafe fn hash_batch<L: Lanes>(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
     let prefix_len = prefix.map_or(0, |prefix| prefix.len());
     let mut lane_inputs = [inputs[0]; MAX_LANE_COUNT];
-    lane_inputs[..inputs.len()].copy_from_slice(inputs);
-    let mut lens = [0; MAX_LANE_COUNT];
+    let (mut min_len, mut max_len) = (usize::MAX, 1);
     for lane in 0..L::COUNT {
-        // A lane with `len` bytes ends in the block for which `start < len.max(1) <= end`.
-        lens[lane] = (prefix_len + lane_inputs[lane].len()) as u64;
-    }
-    let (mut min_len, mut max_len) = (u64::MAX, 1);
-    for &len in &lens[..L::COUNT] {
+        lane_inputs[lane] = inputs[lane.min(inputs.len() - 1)];
+        let len = prefix_len + lane_inputs[lane].len();
         (min_len, max_len) = (min_len.min(len), max_len.max(len));
     }
 
     let mut state = initialize_state::<L>();
     for start in (0..max_len).step_by(BLOCK_LEN) {
-        let end = start + BLOCK_LEN as u64;
-        let mut block = L::load_block(&lane_inputs, start as isize - prefix_len as isize);
+        let end = start + BLOCK_LEN;
+        let mut block = load_message::<L>(&lane_inputs, prefix_len, start, min_len);
         if let (0, Some(prefix)) = (start, prefix) {
             block[0] = block[0].xor(L::splat(u32::from_le_bytes(prefix).into()));
         }
-        let (mut counters, mut final_flags) = ([0; MAX_LANE_COUNT], [0; MAX_LANE_COUNT]);
-        for lane in 0..L::COUNT {
-            counters[lane] = lens[lane].min(end);
-            final_flags[lane] = if lens[lane] <= end { u64::MAX } else { 0 };
-        }
-        compress(&mut state, &block, L::load(&counters), L::load(&final_flags));
+        let (counter, final_flag) = if end < min_len || min_len == max_len {
+            splat_counter(end, max_len)
+        } else {
+            let (mut counters, mut final_flags) = ([0; MAX_LANE_COUNT], [0; MAX_LANE_COUNT]);
+            for lane in 0..L::COUNT {
+                (counters[lane], final_flags[lane]) =
+                    splat_counter(end, prefix_len + lane_inputs[lane].len());
+            }
+            (L::load(&counters), L::load(&final_flags))
+        };
+        compress(&mut state, &block, counter, final_flag);
 
-        if min_len <= end {
+        if min_len == max_len && min_len <= end && digests.len() == L::COUNT {
+            L::store_digests(truncate_state(&state), digests);
+        } else if min_len <= end {
             let mut lane_digests = [ZERO_HASH; MAX_LANE_COUNT];
-            L::store_digests([state[0], state[1], state[2], state[3]], &mut lane_digests);
+            L::store_digests(truncate_state(&state), &mut lane_digests);
             for (lane, digest) in digests.iter_mut().enumerate() {
-                if lens[lane].max(1) > start {
+                if start == 0 || start < prefix_len + lane_inputs[lane].len() {
                     *digest = lane_digests[lane];
                 }
             }
         }
     }
+}
+
+/// Runs `program` on `L::COUNT` concatenated trees, one per lane. Digests stay in their lanes
+/// from one level to the next, so only leaves are transposed.
+#[inline(always)]
+pub unsafe fn hash_trees<L: Lanes>(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
+    let tree_len = trees.len() / L::COUNT;
+    let mut stack: Vec<[L; 4]> = Vec::with_capacity(16);
+    for step in program {
+        let mut inputs = [trees; MAX_LANE_COUNT];
+        for lane in 0..L::COUNT {
+            inputs[lane] = &trees[lane * tree_len + step.leaf_offset..][..step.leaves_len];
+        }
+        let header_len = NODE_PREFIX.len() + step.digest_count * HASH_LEN;
+        let len = header_len + step.leaves_len;
+        let mut state = initialize_state::<L>();
+        for start in (0..len).step_by(BLOCK_LEN) {
+            let mut block = match step.leaves_len {
+                0 => [L::splat(0); 16],
+                _ => load_message::<L>(&inputs, header_len, start, len),
+            };
+            if start == 0 {
+                let children_start = stack.len() - step.digest_count;
+                // The 4-byte prefix offsets every digest word by half a message word.
+                let mut previous = L::splat(u64::from(u32::from_le_bytes(NODE_PREFIX)) << 32);
+                let words = stack[children_start..].as_flattened();
+                for (index, &word) in words.iter().enumerate() {
+                    block[index] = previous.funnel_shift(word);
+                    previous = word;
+                }
+                block[words.len()] = block[words.len()].xor(previous.funnel_shift(L::splat(0)));
+                stack.truncate(children_start);
+            }
+            let (counter, final_flag) = splat_counter(start + BLOCK_LEN, len);
+            compress(&mut state, &block, counter, final_flag);
+        }
+        stack.push(truncate_state(&state));
+    }
+    L::store_digests(stack[0], roots);
+}
+
+/// Loads the block at `start` of each message `header ++ input`, with zeros for the header.
+/// Every message has at least `min_len` bytes.
+#[inline(always)]
+unsafe fn load_message<L: Lanes>(
+    inputs: &[&[u8]; MAX_LANE_COUNT],
+    header_len: usize,
+    start: usize,
+    min_len: usize,
+) -> [L; 16] {
+    if start < header_len || min_len < start + BLOCK_LEN {
+        return L::load_padded_blocks(inputs, start as isize - header_len as isize);
+    }
+    let mut blocks = [&ZERO_BLOCK; MAX_LANE_COUNT];
+    for lane in 0..L::COUNT {
+        blocks[lane] = inputs[lane][start - header_len..]
+            .first_chunk()
+            .expect("the block ends before `min_len`");
+    }
+    L::load_blocks(&blocks)
+}
+
+/// Returns the byte counter and the final-block flag for the block that ends at `end`.
+#[inline(always)]
+unsafe fn splat_counter<L: Lanes>(end: usize, message_len: usize) -> (L, L) {
+    (L::splat(end.min(message_len) as u64), L::splat(if message_len <= end { u64::MAX } else { 0 }))
+}
+
+#[inline(always)]
+fn truncate_state<L: Lanes>(state: &[L; 8]) -> [L; 4] {
+    [state[0], state[1], state[2], state[3]]
 }
 
 #[inline(always)]
@@ -95,10 +171,16 @@ unsafe fn compress<L: Lanes>(state: &mut [L; 8], block: &[L; 16], counter: L, fi
     }
     v[12] = v[12].xor(counter);
     v[14] = v[14].xor(final_flag);
-    macro_rules! apply_rounds {
-        ($($round:literal)*) => { $(apply_round(&mut v, block, &SIGMA[$round]);)* };
+    if L::COUNT == 1 {
+        macro_rules! apply_rounds {
+            ($($round:literal)*) => { $(apply_round(&mut v, block, &SIGMA[$round]);)* };
+        }
+        apply_rounds!(0 1 2 3 4 5 6 7 8 9 10 11);
+    } else {
+        for sigma in std::hint::black_box(&SIGMA[..]) {
+            apply_round(&mut v, block, sigma);
+        }
     }
-    apply_rounds!(0 1 2 3 4 5 6 7 8 9 0 1);
     for index in 0..8 {
         state[index] = state[index].xor(v[index]).xor(v[index + 8]);
     }
@@ -125,7 +207,7 @@ fn mix_words<L: Lanes, const D_BITS: i32, const B_BITS: i32>(
 ) {
     for group in 0..4 {
         let [a, b, c, d] = groups[group];
-        v[a] = v[a].add(block[usize::from(sigma[2 * group]) % 16]).add(v[b]);
+        v[a] = v[a].add(block[usize::from(sigma[2 * group]) % 16]).apply_barrier().add(v[b]);
         v[d] = v[d].xor(v[a]).rotate_right::<D_BITS>();
         v[c] = v[c].add(v[d]);
         v[b] = v[b].xor(v[c]).rotate_right::<B_BITS>();

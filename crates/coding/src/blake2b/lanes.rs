@@ -3,10 +3,15 @@
 //! Everything is `#[inline(always)]` and free of closures, so that it is compiled inside the
 //! `#[target_feature]` function that calls it.
 
+use std::arch::asm;
+
 use crate::Hash;
 
 pub const BLOCK_LEN: usize = 128;
 pub const MAX_LANE_COUNT: usize = 16;
+pub const ZERO_BLOCK: Block = [0; BLOCK_LEN];
+
+pub type Block = [u8; BLOCK_LEN];
 
 /// `COUNT` independent 64-bit words.
 ///
@@ -21,9 +26,25 @@ pub trait Lanes: Copy {
     /// Loads `words[..COUNT]`.
     unsafe fn load(words: &[u64]) -> Self;
 
-    /// Loads bytes `offset..offset + BLOCK_LEN` of `inputs[i]` into lane `i` as little-endian
-    /// words. Bytes outside an input are zero, and `offset` is above `-64`.
-    unsafe fn load_block(inputs: &[&[u8]], offset: isize) -> [Self; 16];
+    /// Loads `blocks[i]` into lane `i` as little-endian words.
+    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16];
+
+    /// Loads bytes `offset..offset + BLOCK_LEN` of `inputs[i]` into lane `i`, with zeros for the
+    /// bytes outside an input. `offset` is above `-BLOCK_LEN`.
+    #[inline(always)]
+    unsafe fn load_padded_blocks(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+        let padding_len = offset.min(0).unsigned_abs();
+        let mut buffers = [ZERO_BLOCK; MAX_LANE_COUNT];
+        let mut blocks = [&ZERO_BLOCK; MAX_LANE_COUNT];
+        for (lane, buffer) in buffers[..Self::COUNT].iter_mut().enumerate() {
+            let remainder = inputs[lane].get(offset.max(0) as usize..).unwrap_or_default();
+            let len = remainder.len().min(BLOCK_LEN - padding_len);
+            buffer[padding_len..][..len].copy_from_slice(&remainder[..len]);
+            blocks[lane] = buffer;
+        }
+        // SAFETY: the caller guarantees the CPU features.
+        unsafe { Self::load_blocks(&blocks) }
+    }
 
     /// Writes lane `i` of `words` to `digests[i]`.
     fn store_digests(words: [Self; 4], digests: &mut [Hash]);
@@ -34,24 +55,13 @@ pub trait Lanes: Copy {
 
     /// `BITS` is 16, 24, 32 or 63.
     fn rotate_right<const BITS: i32>(self) -> Self;
-}
 
-/// Returns bytes `offset..offset + BLOCK_LEN` of `input`. If some are outside `input`, copies
-/// the others to `zeroed_block`.
-#[inline(always)]
-pub fn get_block<'a>(
-    input: &'a [u8],
-    offset: isize,
-    zeroed_block: &'a mut [u8; BLOCK_LEN],
-) -> &'a [u8; BLOCK_LEN] {
-    let padding_len = offset.min(0).unsigned_abs();
-    let remainder = input.get(offset.max(0) as usize..).unwrap_or_default();
-    if let (0, Some(block)) = (padding_len, remainder.first_chunk()) {
-        return block;
-    }
-    let len = remainder.len().min(BLOCK_LEN - padding_len);
-    zeroed_block[padding_len..][..len].copy_from_slice(&remainder[..len]);
-    zeroed_block
+    /// Returns `self >> 32 | next << 32`: the word that starts four bytes into `self`.
+    fn funnel_shift(self, next: Self) -> Self;
+
+    /// An optimization barrier: returns `self` through an empty assembly block, which the
+    /// compiler can neither look through nor reorder with other barriers.
+    fn apply_barrier(self) -> Self;
 }
 
 impl Lanes for u64 {
@@ -68,11 +78,9 @@ impl Lanes for u64 {
     }
 
     #[inline(always)]
-    unsafe fn load_block(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
-        let mut zeroed_block = [0; BLOCK_LEN];
-        let block = get_block(inputs[0], offset, &mut zeroed_block);
+    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
         let mut words = [0; 16];
-        for (word, bytes) in words.iter_mut().zip(block.as_chunks().0) {
+        for (word, bytes) in words.iter_mut().zip(blocks[0].as_chunks().0) {
             *word = u64::from_le_bytes(*bytes);
         }
         words
@@ -96,6 +104,18 @@ impl Lanes for u64 {
     #[inline(always)]
     fn rotate_right<const BITS: i32>(self) -> Self {
         u64::rotate_right(self, BITS as u32)
+    }
+
+    #[inline(always)]
+    fn funnel_shift(self, next: Self) -> Self {
+        self >> 32 | next << 32
+    }
+
+    #[inline(always)]
+    fn apply_barrier(mut self) -> Self {
+        // SAFETY: the block has no instructions.
+        unsafe { asm!("/* {} */", inout(reg) self, options(nomem, nostack, preserves_flags)) };
+        self
     }
 }
 
@@ -121,15 +141,18 @@ impl<L: Lanes> Lanes for Pair<L> {
     }
 
     #[inline(always)]
-    unsafe fn load_block(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
         // SAFETY: `Pair<L>` requires the features of `L`.
-        let (low, high) =
-            unsafe { (L::load_block(inputs, offset), L::load_block(&inputs[L::COUNT..], offset)) };
-        let mut words = [Self(low[0], high[0]); 16];
-        for index in 1..16 {
-            words[index] = Self(low[index], high[index]);
+        unsafe { zip_words(L::load_blocks(blocks), L::load_blocks(&blocks[L::COUNT..])) }
+    }
+
+    #[inline(always)]
+    unsafe fn load_padded_blocks(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+        // SAFETY: `Pair<L>` requires the features of `L`.
+        unsafe {
+            let low = L::load_padded_blocks(inputs, offset);
+            zip_words(low, L::load_padded_blocks(&inputs[L::COUNT..], offset))
         }
-        words
     }
 
     #[inline(always)]
@@ -152,4 +175,24 @@ impl<L: Lanes> Lanes for Pair<L> {
     fn rotate_right<const BITS: i32>(self) -> Self {
         Self(self.0.rotate_right::<BITS>(), self.1.rotate_right::<BITS>())
     }
+
+    #[inline(always)]
+    fn funnel_shift(self, next: Self) -> Self {
+        Self(self.0.funnel_shift(next.0), self.1.funnel_shift(next.1))
+    }
+
+    #[inline(always)]
+    fn apply_barrier(self) -> Self {
+        Self(self.0.apply_barrier(), self.1.apply_barrier())
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn zip_words<L: Lanes>(low: [L; 16], high: [L; 16]) -> [Pair<L>; 16] {
+    let mut words = [Pair(low[0], high[0]); 16];
+    for index in 1..16 {
+        words[index] = Pair(low[index], high[index]);
+    }
+    words
 }

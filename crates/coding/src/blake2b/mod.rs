@@ -20,6 +20,17 @@ use lanes::{BLOCK_LEN, MAX_LANE_COUNT};
 /// A domain separator that precedes every message of a batch.
 pub(crate) type Prefix = Option<[u8; 4]>;
 
+/// The prefix of a Merkle node's preimage.
+pub(crate) const NODE_PREFIX: [u8; 4] = *b"node";
+
+/// One instruction of a stack machine that hashes a tree: pops `digest_count` digests, and pushes
+/// `hash("node" ++ digests ++ tree[leaf_offset..][..leaves_len])`.
+pub(crate) struct TreeStep {
+    pub digest_count: usize,
+    pub leaf_offset: usize,
+    pub leaves_len: usize,
+}
+
 /// Returns the Blake2b-256 digest of each input. The inputs can have any lengths.
 pub fn hash_many(inputs: &[&[u8]]) -> Vec<Hash> {
     let mut order: Vec<usize> = (0..inputs.len()).collect();
@@ -59,16 +70,9 @@ pub(crate) fn hash_into<'a>(
     digests: &mut [Hash],
 ) {
     let level = SimdLevel::get_current();
-    let lane_count = match level {
-        #[cfg(target_arch = "x86_64")]
-        SimdLevel::Avx512 => avx512::LANE_COUNT,
-        #[cfg(target_arch = "x86_64")]
-        SimdLevel::Avx2 => avx2::LANE_COUNT,
-        SimdLevel::Portable => 1,
-    };
     let mut inputs = inputs.into_iter();
     let mut batch: [&[u8]; MAX_LANE_COUNT] = Default::default();
-    for digests in digests.chunks_mut(lane_count) {
+    for digests in digests.chunks_mut(count_lanes(level)) {
         let batch = &mut batch[..digests.len()];
         batch.fill_with(|| inputs.next().expect("every digest has an input"));
         match level {
@@ -84,6 +88,37 @@ pub(crate) fn hash_into<'a>(
             },
             _ => hash_scalar(prefix, batch, digests),
         }
+    }
+}
+
+/// Runs `program` on each of the concatenated `tree_len`-byte trees, and returns their roots.
+/// Stops at the last multiple of the lane count, leaving the other trees to the caller.
+pub(crate) fn hash_trees(trees: &[u8], tree_len: usize, program: &[TreeStep]) -> Vec<Hash> {
+    let level = SimdLevel::get_current();
+    let lane_count = count_lanes(level);
+    let mut roots = vec![ZERO_HASH; trees.len() / tree_len / lane_count * lane_count];
+    for (trees, roots) in trees.chunks(lane_count * tree_len).zip(roots.chunks_mut(lane_count)) {
+        // SAFETY: the CPU supports the current level, and `u64` lanes need no CPU feature.
+        unsafe {
+            match level {
+                #[cfg(target_arch = "x86_64")]
+                SimdLevel::Avx512 => avx512::hash_trees(trees, program, roots),
+                #[cfg(target_arch = "x86_64")]
+                SimdLevel::Avx2 => avx2::hash_trees(trees, program, roots),
+                SimdLevel::Portable => kernel::hash_trees::<u64>(trees, program, roots),
+            }
+        }
+    }
+    roots
+}
+
+fn count_lanes(level: SimdLevel) -> usize {
+    match level {
+        #[cfg(target_arch = "x86_64")]
+        SimdLevel::Avx512 => avx512::LANE_COUNT,
+        #[cfg(target_arch = "x86_64")]
+        SimdLevel::Avx2 => avx2::LANE_COUNT,
+        SimdLevel::Portable => 1,
     }
 }
 
