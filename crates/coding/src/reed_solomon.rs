@@ -1,4 +1,9 @@
-//! Runs the library's low-rate Reed-Solomon code over JAM's shard layout.
+//! Low-rate Reed-Solomon over GF(2^16), on the library's SIMD transforms.
+//!
+//! With `K` the recovery threshold rounded up to a power of two, a codeword is a polynomial of
+//! degree below `K`. Its values are the original shards at the first points, zeros up to `K`, and
+//! the parity shards from `K` on. A *coset* is an aligned run of `K` points, which one additive FFT
+//! covers.
 //!
 //! A JAM shard is a sequence of little-endian 16-bit words, whereas the library works on 64-byte
 //! chunks of 32 low bytes and then 32 high bytes. Every word position is an independent codeword,
@@ -8,34 +13,41 @@ use std::ops::Range;
 
 #[cfg(target_arch = "x86_64")]
 use commonware_cryptography::reed_solomon::engine::{Avx2, Scalar};
-use commonware_cryptography::reed_solomon::engine::{DefaultEngine, Engine, ShardsRefMut};
-use commonware_cryptography::reed_solomon::rate::{LowRateDecoder, RateDecoder};
+use commonware_cryptography::reed_solomon::engine::{
+    DefaultEngine, Engine, GF_MODULUS, ShardsRefMut, tables, utils,
+};
 
 use crate::{Code, SimdLevel};
 
 pub(crate) const WORD_LEN: usize = 2;
 const CHUNK_LEN: usize = 64;
-/// Target size in bytes of one column block across all rows of a transform.
-const WORKING_SET_LEN: usize = 512 * 1024;
+/// Target size in bytes of one column block of one coset. Coding holds two.
+const COSET_BLOCK_LEN: usize = 256 * 1024;
 
 type Chunk = [u8; CHUNK_LEN];
 
-/// Calls `$function` with the current SIMD level's engine as its first argument.
-macro_rules! call_with_engine {
-    ($function:ident($($argument:expr),*)) => {
-        match SimdLevel::get_current() {
-            #[cfg(target_arch = "x86_64")]
-            SimdLevel::Avx2 => $function(Avx2::new(), $($argument),*),
-            #[cfg(target_arch = "x86_64")]
-            SimdLevel::Portable => $function(Scalar::new(), $($argument),*),
-            _ => $function(DefaultEngine::new(), $($argument),*),
-        }
-    };
-}
-
-/// Writes the concatenated parity shards of the equal-length `originals` to `parity`.
+/// Writes the concatenated parity shards of the equal-length, non-empty `originals` to `parity`.
 pub(crate) fn encode_parity(code: Code, originals: &[&[u8]], parity: &mut [u8]) {
-    call_with_engine!(encode_blocks(code, originals, parity));
+    let engine = create_engine();
+    let shard_len = originals[0].len();
+    let coset_size = code.recovery_threshold().next_power_of_two();
+    for_each_block(coset_size, shard_len, |columns, coefficients, values| {
+        let mut rows = view_rows(coefficients, coset_size);
+        for (row, original) in originals.iter().enumerate() {
+            deinterleave_words(&original[columns.clone()], &mut rows[row]);
+        }
+        rows.zero(originals.len()..);
+        engine.ifft(&mut rows, 0, coset_size, originals.len(), 0);
+
+        for (coset, shards) in (1..).zip(parity.chunks_mut(coset_size * shard_len)) {
+            values.copy_from_slice(coefficients);
+            let mut rows = view_rows(values, coset_size);
+            engine.fft(&mut rows, 0, coset_size, shards.len() / shard_len, coset * coset_size);
+            for (row, shard) in shards.chunks_exact_mut(shard_len).enumerate() {
+                interleave_words(&rows[row], &mut shard[columns.clone()]);
+            }
+        }
+    });
 }
 
 /// Returns the concatenated original shards, given exactly `recovery_threshold` equal-length
@@ -44,111 +56,179 @@ pub(crate) fn decode_originals(code: Code, shards: &[(usize, &[u8])]) -> Vec<u8>
     let original_count = code.recovery_threshold();
     let shard_len = shards[0].1.len();
     let mut originals = vec![0; original_count * shard_len];
-    let present_count = shards.partition_point(|&(index, _)| index < original_count);
-    for &(index, shard) in &shards[..present_count] {
+    let mut missing = vec![true; original_count];
+    for &(index, shard) in shards.iter().take_while(|&&(index, _)| index < original_count) {
         originals[index * shard_len..][..shard_len].copy_from_slice(shard);
+        missing[index] = false;
     }
-    if present_count < original_count && shard_len > 0 {
-        call_with_engine!(restore_blocks(code, shards, &mut originals))
-            .expect("`Code` validated the counts, indices and lengths");
+    let missing: Vec<_> = (0..original_count).filter(|&index| missing[index]).collect();
+    if !missing.is_empty() && shard_len > 0 {
+        restore_originals(shards, &missing, &mut originals);
     }
     originals
 }
 
-/// Interpolates the originals, zero-extended to a power of two, and evaluates the polynomial on
-/// each following coset. This is `LowRateEncoder` without its copies and unaligned buffer.
-fn encode_blocks(engine: impl Engine, code: Code, originals: &[&[u8]], parity: &mut [u8]) {
-    let shard_len = originals[0].len();
-    let coset_size = code.recovery_threshold().next_power_of_two();
-    let block_len = choose_block_len(shard_len, 2 * coset_size);
+/// Writes the `missing` rows of `originals`.
+///
+/// Let `f` be the codeword and `L` the locator polynomial, which vanishes at every unknown point.
+/// Then `F = f L` is known everywhere, and `f = F' / L'` at the missing points. The library's
+/// decoder transforms the whole domain to get `F'`. But if `P_i` interpolates `F` on coset `i`,
+/// then at the missing points of coset 0, `F' = P_0' + sum(P_i / i)` over `i > 0`: in the Cantor
+/// basis, coset 0's vanishing polynomial has derivative 1 and takes the value `i` on coset `i`.
+/// So one `K`-point inverse transform per occupied coset and one forward transform suffice.
+fn restore_originals(shards: &[(usize, &[u8])], missing: &[usize], originals: &mut [u8]) {
+    let engine = create_engine();
+    let log = &tables::get_exp_log().log;
+    let (original_count, shard_len) = (shards.len(), shards[0].1.len());
+    let coset_size = original_count.next_power_of_two();
+    let zero_points = original_count..coset_size;
+    let get_point = |index| if index < original_count { index } else { index + zero_points.len() };
+    let shards: Vec<_> = shards.iter().map(|&(index, shard)| (get_point(index), shard)).collect();
+    let domain_size = (shards[original_count - 1].0 + 1).next_power_of_two();
+    let known_points = shards.iter().map(|&(point, _)| point).chain(zero_points.clone());
+    let inverse_locator_logs = sum_difference_logs(known_points, domain_size);
+
+    for_each_block(coset_size, shard_len, |columns, derivative, coefficients| {
+        derivative.fill([0; CHUNK_LEN]);
+        for coset_shards in shards.chunk_by(|a, b| a.0 / coset_size == b.0 / coset_size) {
+            let coset = coset_shards[0].0 / coset_size;
+            let divisor_log = if coset == 0 { 0 } else { log[coset] };
+            coefficients.fill([0; CHUNK_LEN]);
+            let mut rows = view_rows(coefficients, coset_size);
+            let mut row_count = 0;
+            for &(point, shard) in coset_shards {
+                let row = point - coset * coset_size;
+                let total_log = u32::from(inverse_locator_logs[point]) + u32::from(divisor_log);
+                deinterleave_words(&shard[columns.clone()], &mut rows[row]);
+                engine.mul(&mut rows[row], GF_MODULUS - (total_log % u32::from(GF_MODULUS)) as u16);
+                row_count = row + 1;
+            }
+            engine.ifft(&mut rows, 0, coset_size, row_count, coset * coset_size);
+            if coset == 0 {
+                add_derivative(derivative, coefficients, coset_size);
+            } else {
+                utils::xor(derivative, coefficients);
+            }
+        }
+        let mut rows = view_rows(derivative, coset_size);
+        engine.fft(&mut rows, 0, coset_size, original_count, 0);
+        for &row in missing {
+            engine.mul(&mut rows[row], inverse_locator_logs[row]);
+            interleave_words(&rows[row], &mut originals[row * shard_len..][columns.clone()]);
+        }
+    });
+}
+
+/// Adds the formal derivative of a polynomial with `row_count` coefficient rows to `sum`. In the
+/// FFT's basis, it moves each coefficient to every index that differs by clearing one bit.
+fn add_derivative(sum: &mut [Chunk], coefficients: &[Chunk], row_count: usize) {
+    if row_count > 1 {
+        let (low_sum, high_sum) = sum.split_at_mut(sum.len() / 2);
+        let (low, high) = coefficients.split_at(low_sum.len());
+        utils::xor(low_sum, high);
+        add_derivative(low_sum, low, row_count / 2);
+        add_derivative(high_sum, high, row_count / 2);
+    }
+}
+
+/// Returns, for each `x` below the power of two `domain_size`, the logarithm of the product of
+/// `x - p` over the `known_points` `p != x`. The product over the whole domain is 1, so this is
+/// `1 / L(x)` for a known `x` and `1 / L'(x)` for any other.
+fn sum_difference_logs(known_points: impl Iterator<Item = usize>, domain_size: usize) -> Vec<u16> {
+    // Subtraction is XOR, so the sums are a convolution, which the Walsh transform diagonalizes.
+    // With `domain_size <= 2^11`, no intermediate value exceeds 2^27.
+    let reduce = |value: i32| value.rem_euclid(GF_MODULUS.into());
+    let mut sums = vec![0; domain_size];
+    known_points.for_each(|point| sums[point] = 1);
+    // The table's entry for `log(0)` is the modulus, which removes the term for `p == x`.
+    let mut logs: Vec<i32> =
+        tables::get_exp_log().log[..domain_size].iter().map(|&log| log.into()).collect();
+    apply_walsh_transform(&mut sums);
+    apply_walsh_transform(&mut logs);
+    for (sum, log) in sums.iter_mut().zip(logs) {
+        *sum = reduce(*sum * reduce(log));
+    }
+    apply_walsh_transform(&mut sums);
+    // Modulo 2^16 - 1, the normalizing division by `domain_size` is a rotation.
+    sums.into_iter().map(|sum| (reduce(sum) as u16).rotate_right(domain_size.ilog2())).collect()
+}
+
+/// Every pass has the same shape (Pease's ordering), so that all of them vectorize.
+fn apply_walsh_transform(values: &mut Vec<i32>) {
+    let mut output = vec![0; values.len()];
+    for _ in 0..values.len().ilog2() {
+        let (sums, differences) = output.split_at_mut(values.len() / 2);
+        for (([a, b], sum), difference) in values.as_chunks().0.iter().zip(sums).zip(differences) {
+            (*sum, *difference) = (a + b, a - b);
+        }
+        std::mem::swap(values, &mut output);
+    }
+}
+
+fn create_engine() -> Box<dyn Engine> {
+    match SimdLevel::get_current() {
+        #[cfg(target_arch = "x86_64")]
+        SimdLevel::Avx2 => Box::new(Avx2::new()),
+        #[cfg(target_arch = "x86_64")]
+        SimdLevel::Portable => Box::new(Scalar::new()),
+        _ => Box::new(DefaultEngine::new()),
+    }
+}
+
+/// Splits `0..shard_len` into near-equal column ranges. Calls `process_block` with each range and
+/// two cache-aligned buffers of `coset_size` rows of that width, whose contents are unspecified.
+fn for_each_block(
+    coset_size: usize,
+    shard_len: usize,
+    mut process_block: impl FnMut(Range<usize>, &mut [Chunk], &mut [Chunk]),
+) {
+    let block_count = shard_len.div_ceil(COSET_BLOCK_LEN / coset_size);
+    // An odd number of chunks per row spreads a butterfly's rows over the cache sets.
+    let block_len = (shard_len.div_ceil(block_count).div_ceil(CHUNK_LEN) | 1) * CHUNK_LEN;
+    let block_len = block_len.min(shard_len.next_multiple_of(CHUNK_LEN));
     let mut buffer = vec![0; 2 * coset_size * block_len + CHUNK_LEN];
     let alignment_offset = buffer.as_ptr().align_offset(CHUNK_LEN);
     let chunks = buffer[alignment_offset..].as_chunks_mut().0;
-
-    for columns in split_columns(shard_len, block_len) {
-        let row_width = columns.len().div_ceil(CHUNK_LEN);
-        let (coefficients, values) = chunks.split_at_mut(coset_size * row_width);
-        let mut rows = ShardsRefMut::new(coset_size, row_width, coefficients);
-        for (row, original) in originals.iter().enumerate() {
-            deinterleave_words(&original[columns.clone()], &mut rows[row]);
-        }
-        rows.zero(originals.len()..);
-        engine.ifft(&mut rows, 0, coset_size, originals.len(), 0);
-
-        for (coset, shards) in parity.chunks_mut(coset_size * shard_len).enumerate() {
-            values[..coefficients.len()].copy_from_slice(coefficients);
-            let mut rows = ShardsRefMut::new(coset_size, row_width, values);
-            let first_point = (coset + 1) * coset_size;
-            engine.fft(&mut rows, 0, coset_size, shards.len() / shard_len, first_point);
-            for (row, shard) in shards.chunks_exact_mut(shard_len).enumerate() {
-                interleave_words(&rows[row], &mut shard[columns.clone()]);
-            }
-        }
+    for start in (0..shard_len).step_by(block_len) {
+        let columns = start..shard_len.min(start + block_len);
+        let chunk_count = coset_size * columns.len().div_ceil(CHUNK_LEN);
+        let (first, second) = chunks[..2 * chunk_count].split_at_mut(chunk_count);
+        process_block(columns, first, second);
     }
 }
 
-/// Writes the original shards that are missing from `shards` to their rows of `originals`.
-fn restore_blocks(
-    engine: impl Engine,
-    code: Code,
-    shards: &[(usize, &[u8])],
-    originals: &mut [u8],
-) -> Result<(), commonware_cryptography::reed_solomon::Error> {
-    let original_count = code.recovery_threshold();
-    // The transform only has to reach the highest index that is present.
-    let parity_count = shards[original_count - 1].0 + 1 - original_count;
-    let shard_len = shards[0].1.len();
-    let row_count = (original_count.next_power_of_two() + parity_count).next_power_of_two();
-    let block_len = choose_block_len(shard_len, row_count);
-    let mut decoder = LowRateDecoder::new(original_count, parity_count, block_len, engine, None)?;
-    let mut row = vec![[0; CHUNK_LEN]; block_len / CHUNK_LEN];
-
-    for columns in split_columns(shard_len, block_len) {
-        for &(index, shard) in shards {
-            deinterleave_words(&shard[columns.clone()], &mut row);
-            match index.checked_sub(original_count) {
-                None => decoder.add_original_shard(index, row.as_flattened())?,
-                Some(parity_index) => {
-                    decoder.add_recovery_shard(parity_index, row.as_flattened())?
-                }
-            }
-        }
-        let result = decoder.decode(false)?.expect("an original shard is missing");
-        for (index, restored) in result.original_iter() {
-            let original = &mut originals[index * shard_len..][columns.clone()];
-            interleave_words(restored.as_chunks().0, original);
-        }
-    }
-    Ok(())
-}
-
-/// Returns a whole number of chunks, in bytes, that splits `shard_len` into near-equal blocks.
-fn choose_block_len(shard_len: usize, row_count: usize) -> usize {
-    let block_count = shard_len.div_ceil(WORKING_SET_LEN / row_count).max(1);
-    shard_len.div_ceil(block_count).max(1).next_multiple_of(CHUNK_LEN)
-}
-
-fn split_columns(shard_len: usize, block_len: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..shard_len).step_by(block_len).map(move |start| start..shard_len.min(start + block_len))
+fn view_rows(chunks: &mut [Chunk], row_count: usize) -> ShardsRefMut<'_> {
+    ShardsRefMut::new(row_count, chunks.len() / row_count, chunks)
 }
 
 /// Converts little-endian `words` to chunks. Columns past the end of `words` keep their values.
 fn deinterleave_words(words: &[u8], chunks: &mut [Chunk]) {
-    for (words, chunk) in words.chunks(CHUNK_LEN).zip(chunks) {
-        let (low_bytes, high_bytes) = chunk.split_at_mut(CHUNK_LEN / 2);
-        for ((word, low), high) in words.as_chunks().0.iter().zip(low_bytes).zip(high_bytes) {
-            [*low, *high] = *word;
+    #[inline(always)]
+    fn convert_chunk(words: &[u8], chunk: &mut Chunk) {
+        for (index, &word) in words.as_chunks().0.iter().enumerate() {
+            let word = u16::from_le_bytes(word);
+            (chunk[index], chunk[CHUNK_LEN / 2 + index]) = (word as u8, (word >> 8) as u8);
         }
+    }
+    // Whole chunks have their own loop, because a constant length lets the compiler vectorize.
+    let (whole, remainder) = words.as_chunks::<CHUNK_LEN>();
+    whole.iter().zip(&mut *chunks).for_each(|(words, chunk)| convert_chunk(words, chunk));
+    if let Some(chunk) = chunks.get_mut(whole.len()) {
+        convert_chunk(remainder, chunk);
     }
 }
 
 /// The inverse of [`deinterleave_words`].
 fn interleave_words(chunks: &[Chunk], words: &mut [u8]) {
-    for (words, chunk) in words.chunks_mut(CHUNK_LEN).zip(chunks) {
-        let (low_bytes, high_bytes) = chunk.split_at(CHUNK_LEN / 2);
-        for ((word, low), high) in words.as_chunks_mut().0.iter_mut().zip(low_bytes).zip(high_bytes)
-        {
-            *word = [*low, *high];
+    #[inline(always)]
+    fn convert_chunk(chunk: &Chunk, words: &mut [u8]) {
+        for (index, word) in words.as_chunks_mut().0.iter_mut().enumerate() {
+            *word = [chunk[index], chunk[CHUNK_LEN / 2 + index]];
         }
+    }
+    let (whole, remainder) = words.as_chunks_mut::<CHUNK_LEN>();
+    chunks.iter().zip(&mut *whole).for_each(|(chunk, words)| convert_chunk(chunk, words));
+    if let Some(chunk) = chunks.get(whole.len()) {
+        convert_chunk(chunk, remainder);
     }
 }
