@@ -4,7 +4,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::lanes::{Block, Lanes, Pair};
-use super::{Prefix, TreeStep, kernel};
+use super::{Prefix, TreeStep, avx512_rounds, kernel};
 use crate::Hash;
 
 pub const LANE_COUNT: usize = Pair::<Avx512>::COUNT;
@@ -31,7 +31,8 @@ pub fn hash_trees(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
 
 /// Requires AVX-512F and AVX-512BW.
 #[derive(Clone, Copy)]
-struct Avx512(__m512i);
+#[repr(transparent)]
+pub struct Avx512(__m512i);
 
 // SAFETY, for every intrinsic below: the caller or `self` guarantees the CPU features.
 impl Lanes for Avx512 {
@@ -124,6 +125,11 @@ impl Lanes for Avx512 {
             vector
         }
         unsafe { Self(pass_through(self.0)) }
+    }
+
+    #[inline(always)]
+    fn apply_paired_rounds(v: &mut [Pair<Self>; 16], block: &[Pair<Self>; 16]) {
+        unsafe { avx512_rounds::apply_rounds(v, block) }
     }
 }
 

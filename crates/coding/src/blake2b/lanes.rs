@@ -3,8 +3,7 @@
 //! Everything is `#[inline(always)]` and free of closures, so that it is compiled inside the
 //! `#[target_feature]` function that calls it.
 
-use std::arch::asm;
-
+use super::kernel;
 use crate::Hash;
 
 pub const BLOCK_LEN: usize = 128;
@@ -59,9 +58,24 @@ pub trait Lanes: Copy {
     /// Returns `self >> 32 | next << 32`: the word that starts four bytes into `self`.
     fn funnel_shift(self, next: Self) -> Self;
 
-    /// An optimization barrier: returns `self` through an empty assembly block, which the
-    /// compiler can neither look through nor reorder with other barriers.
-    fn apply_barrier(self) -> Self;
+    /// Returns `self`, hiding its derivation from the optimizer where that is worthwhile.
+    #[inline(always)]
+    fn apply_barrier(self) -> Self {
+        self
+    }
+
+    /// Applies Blake2b's rounds to the working state `v`.
+    #[inline(always)]
+    fn apply_rounds(v: &mut [Self; 16], block: &[Self; 16]) {
+        kernel::apply_rounds(v, block);
+    }
+
+    /// [`Lanes::apply_rounds`] for a pair of these vectors.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    fn apply_paired_rounds(v: &mut [Pair<Self>; 16], block: &[Pair<Self>; 16]) {
+        kernel::apply_rounds(v, block);
+    }
 }
 
 impl Lanes for u64 {
@@ -112,16 +126,15 @@ impl Lanes for u64 {
     }
 
     #[inline(always)]
-    fn apply_barrier(mut self) -> Self {
-        // SAFETY: the block has no instructions.
-        unsafe { asm!("/* {} */", inout(reg) self, options(nomem, nostack, preserves_flags)) };
-        self
+    fn apply_rounds(v: &mut [Self; 16], block: &[Self; 16]) {
+        kernel::apply_unrolled_rounds(v, block);
     }
 }
 
 /// Two vectors whose dependency chains overlap, for CPUs on which one is bound by latency.
 #[cfg(target_arch = "x86_64")]
 #[derive(Clone, Copy)]
+#[repr(C)]
 pub struct Pair<L>(L, L);
 
 #[cfg(target_arch = "x86_64")]
@@ -184,6 +197,11 @@ impl<L: Lanes> Lanes for Pair<L> {
     #[inline(always)]
     fn apply_barrier(self) -> Self {
         Self(self.0.apply_barrier(), self.1.apply_barrier())
+    }
+
+    #[inline(always)]
+    fn apply_rounds(v: &mut [Self; 16], block: &[Self; 16]) {
+        L::apply_paired_rounds(v, block);
     }
 }
 
