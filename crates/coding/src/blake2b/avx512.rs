@@ -4,7 +4,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::lanes::{Block, Lanes, Pair};
-use super::{Prefix, TreeStep, avx512_rounds, kernel};
+use super::{Prefix, TreeStep, kernel};
 use crate::Hash;
 
 pub const LANE_COUNT: usize = Pair::<Avx512>::COUNT;
@@ -31,8 +31,7 @@ pub fn hash_trees(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
 
 /// Requires AVX-512F and AVX-512BW.
 #[derive(Clone, Copy)]
-#[repr(transparent)]
-pub struct Avx512(__m512i);
+struct Avx512(__m512i);
 
 // SAFETY, for every intrinsic below: the caller or `self` guarantees the CPU features.
 impl Lanes for Avx512 {
@@ -70,10 +69,13 @@ impl Lanes for Avx512 {
         unsafe {
             let mut words = [Self::splat(0); 16];
             for (half, words) in words.as_chunks_mut().0.iter_mut().enumerate() {
-                for lane in 0..8 {
-                    words[lane] = Self(load_masked(inputs[lane], offset + 64 * half as isize));
+                let offset = offset + 64 * half as isize;
+                if inputs[..8].iter().any(|input| input.len() as isize > offset) {
+                    for lane in 0..8 {
+                        words[lane] = Self(load_masked(inputs[lane], offset));
+                    }
+                    *words = transpose_words(*words);
                 }
-                *words = transpose_words(*words);
             }
             words
         }
@@ -125,11 +127,6 @@ impl Lanes for Avx512 {
             vector
         }
         unsafe { Self(pass_through(self.0)) }
-    }
-
-    #[inline(always)]
-    fn apply_paired_rounds(v: &mut [Pair<Self>; 16], block: &[Pair<Self>; 16]) {
-        unsafe { avx512_rounds::apply_rounds(v, block) }
     }
 }
 

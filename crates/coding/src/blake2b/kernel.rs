@@ -20,7 +20,7 @@ const IV: [u64; 8] = [
 ];
 /// The first parameter word: depth 1, fanout 1, no key, and the digest length.
 const PARAMETERS: u64 = 0x0101_0000 | HASH_LEN as u64;
-pub const SIGMA: [[u8; 16]; 12] = [
+const SIGMA: [[u8; 16]; 12] = [
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
     [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
     [11, 8, 12, 0, 5, 2, 15, 13, 10, 14, 3, 6, 7, 1, 9, 4],
@@ -171,27 +171,21 @@ unsafe fn compress<L: Lanes>(state: &mut [L; 8], block: &[L; 16], counter: L, fi
     }
     v[12] = v[12].xor(counter);
     v[14] = v[14].xor(final_flag);
-    L::apply_rounds(&mut v, block);
+    if L::COUNT == 1 {
+        // Constant message indices leave the scalar registers to the working state.
+        macro_rules! apply_rounds {
+            ($($round:literal)*) => { $(apply_round(&mut v, block, &SIGMA[$round]);)* };
+        }
+        apply_rounds!(0 1 2 3 4 5 6 7 8 9 10 11);
+    } else {
+        // `black_box` keeps this a loop: 20 KB of unrolled vector code runs slower.
+        for sigma in std::hint::black_box(&SIGMA[..]) {
+            apply_round(&mut v, block, sigma);
+        }
+    }
     for index in 0..8 {
         state[index] = state[index].xor(v[index]).xor(v[index + 8]);
     }
-}
-
-/// Applies all rounds as a loop. Unrolled vector code overflows the CPU's instruction caches.
-#[inline(always)]
-pub fn apply_rounds<L: Lanes>(v: &mut [L; 16], block: &[L; 16]) {
-    for sigma in std::hint::black_box(&SIGMA[..]) {
-        apply_round(v, block, sigma);
-    }
-}
-
-/// Applies all rounds with constant message indices, which leaves scalar registers to the state.
-#[inline(always)]
-pub fn apply_unrolled_rounds<L: Lanes>(v: &mut [L; 16], block: &[L; 16]) {
-    macro_rules! unroll {
-        ($($round:literal)*) => { $(apply_round(v, block, &SIGMA[$round]);)* };
-    }
-    unroll!(0 1 2 3 4 5 6 7 8 9 10 11);
 }
 
 #[inline(always)]

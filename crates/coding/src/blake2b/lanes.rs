@@ -1,9 +1,8 @@
 //! The vector operations that Blake2b needs, with the scalar and the interleaved implementation.
 //!
-//! Everything is `#[inline(always)]` and free of closures, so that it is compiled inside the
-//! `#[target_feature]` function that calls it.
+//! Everything is `#[inline(always)]`, and no closure contains an intrinsic, so that all vector code
+//! is compiled inside the `#[target_feature]` function that calls it.
 
-use super::kernel;
 use crate::Hash;
 
 pub const BLOCK_LEN: usize = 128;
@@ -58,23 +57,11 @@ pub trait Lanes: Copy {
     /// Returns `self >> 32 | next << 32`: the word that starts four bytes into `self`.
     fn funnel_shift(self, next: Self) -> Self;
 
-    /// Returns `self`, hiding its derivation from the optimizer where that is worthwhile.
+    /// Returns `self`. Vectors pass through an empty assembly block, which the optimizer cannot
+    /// look through.
     #[inline(always)]
     fn apply_barrier(self) -> Self {
         self
-    }
-
-    /// Applies Blake2b's rounds to the working state `v`.
-    #[inline(always)]
-    fn apply_rounds(v: &mut [Self; 16], block: &[Self; 16]) {
-        kernel::apply_rounds(v, block);
-    }
-
-    /// [`Lanes::apply_rounds`] for a pair of these vectors.
-    #[cfg(target_arch = "x86_64")]
-    #[inline(always)]
-    fn apply_paired_rounds(v: &mut [Pair<Self>; 16], block: &[Pair<Self>; 16]) {
-        kernel::apply_rounds(v, block);
     }
 }
 
@@ -124,17 +111,11 @@ impl Lanes for u64 {
     fn funnel_shift(self, next: Self) -> Self {
         self >> 32 | next << 32
     }
-
-    #[inline(always)]
-    fn apply_rounds(v: &mut [Self; 16], block: &[Self; 16]) {
-        kernel::apply_unrolled_rounds(v, block);
-    }
 }
 
 /// Two vectors whose dependency chains overlap, for CPUs on which one is bound by latency.
 #[cfg(target_arch = "x86_64")]
 #[derive(Clone, Copy)]
-#[repr(C)]
 pub struct Pair<L>(L, L);
 
 #[cfg(target_arch = "x86_64")]
@@ -197,11 +178,6 @@ impl<L: Lanes> Lanes for Pair<L> {
     #[inline(always)]
     fn apply_barrier(self) -> Self {
         Self(self.0.apply_barrier(), self.1.apply_barrier())
-    }
-
-    #[inline(always)]
-    fn apply_rounds(v: &mut [Self; 16], block: &[Self; 16]) {
-        L::apply_paired_rounds(v, block);
     }
 }
 

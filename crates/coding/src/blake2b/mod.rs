@@ -4,13 +4,12 @@
 //! idle. [`kernel`] is written once over the [`Lanes`](lanes::Lanes) trait and instantiated for a
 //! scalar, one vector and two interleaved vectors; this module picks the narrowest that fits.
 #![allow(unsafe_code, reason = "SIMD intrinsics")]
+#![allow(clippy::needless_range_loop, reason = "loops of constant length unroll into registers")]
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
-#[cfg(target_arch = "x86_64")]
-mod avx512_rounds;
 mod kernel;
 mod lanes;
 
