@@ -1,0 +1,267 @@
+//! Bundles and whole shards, which are verified against the erasure root (CE 137, 138, 147).
+
+use bytes::Bytes;
+use coreguard_coding::{
+    Commitment, EncodedPackage, Exports, Shard, count_proof_pages, verify_bundle_shard,
+};
+use coreguard_protocol::{
+    SEGMENT_LEN, VerifiedGuarantee, codec,
+    messages::{MAX_JUSTIFICATION_LEN, ShardRequest, kind},
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::future::try_join;
+
+use crate::{
+    Error, FetchOptions, Recovery, Source, exchange,
+    gather::{Failure, race_with_fallback},
+    peers::Holder,
+    recovery::Fetch,
+    send_request,
+};
+
+/// The data from two sources, the decoder's output, and all shards of the re-encoding.
+const COPY_COUNT: usize = 6;
+
+/// A bundle and exports that re-encode to their erasure root.
+struct Rebuilt {
+    bundle: Bytes,
+    exports: Exports,
+    encoded: EncodedPackage,
+}
+
+impl Recovery {
+    /// Returns the bundle of `guarantee`. Every reader gets the same bytes, or every reader gets
+    /// [`Error::InvalidEncoding`]. That check needs the exports, so they are downloaded too.
+    pub async fn fetch_bundle(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        options: FetchOptions,
+    ) -> Result<Bytes, Error> {
+        Ok(self.fetch_package(guarantee, options).await?.0)
+    }
+
+    /// As [`Self::fetch_bundle`], and also returns the exports.
+    pub async fn fetch_package(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        options: FetchOptions,
+    ) -> Result<(Bytes, Exports), Error> {
+        self.check_retention(guarantee)?;
+        let rebuilt = self.rebuild_package(guarantee, Fetch::start(options)).await?;
+        Ok((rebuilt.bundle, rebuilt.exports))
+    }
+
+    /// Returns the verified shard `shard_index` of `guarantee` from another holder of that index or,
+    /// if the source allows, a guarantor's cache. Each is asked once.
+    pub async fn copy_shard(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        shard_index: u16,
+        options: FetchOptions,
+    ) -> Result<Shard, Error> {
+        self.check_shard(guarantee, shard_index)?;
+        let (parameters, fetch) = (self.parameters(), Fetch::start(options));
+        let validator = parameters.get_shard_holder(guarantee.core(), shard_index);
+        let mut holders = self.rank_assurers(self.get_guarantee_epoch(guarantee))?;
+        holders.retain(|holder| holder.validator == validator);
+        if fetch.source == Source::Any {
+            let guarantors = self.rank_guarantors(guarantee);
+            holders.retain(|holder| guarantors.iter().all(|other| other.id != holder.id));
+            holders.extend(guarantors);
+        }
+        holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
+        holders.sort_by_key(|holder| holder.latency);
+
+        let commitment = guarantee.get_commitment(parameters);
+        let shard_len = commitment.code.bundle_shard_len(get_data_len(&commitment));
+        let _permit = self.reserve_bytes(holders.len() * shard_len, fetch).await?;
+        let candidates = self.plan_single_request(holders, shard_len);
+        let request = |holder| self.request_shard(holder, commitment, shard_index, fetch);
+        let shard = self.collect(candidates, fetch.deadline, request).await.into_values().next();
+        let package = guarantee.package_hash();
+        shard.ok_or(Error::Unavailable { package, actual: 0, required: 1 })
+    }
+
+    /// Returns shard `shard_index` of `guarantee` by rebuilding the package, which downloads R
+    /// times as much as [`Self::copy_shard`].
+    pub async fn reconstruct_shard(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        shard_index: u16,
+        options: FetchOptions,
+    ) -> Result<Shard, Error> {
+        self.check_shard(guarantee, shard_index)?;
+        let encoded = self.rebuild_package(guarantee, Fetch::start(options)).await?.encoded;
+        let shard = encoded.get_shard(shard_index).expect("shard_index was checked");
+        // Copies release the buffers that hold all other shards.
+        Ok(Shard {
+            bundle_shard: Bytes::copy_from_slice(&shard.bundle_shard),
+            segment_shards: Bytes::copy_from_slice(&shard.segment_shards),
+            justification: shard.justification,
+        })
+    }
+
+    fn check_shard(&self, guarantee: &VerifiedGuarantee, index: u16) -> Result<(), Error> {
+        let shard_count = self.parameters().validator_count;
+        if index >= shard_count {
+            return Err(Error::ShardIndexOutOfRange { index, shard_count });
+        }
+        self.check_retention(guarantee)
+    }
+
+    async fn rebuild_package(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        fetch: Fetch,
+    ) -> Result<Rebuilt, Error> {
+        let commitment = guarantee.get_commitment(self.parameters());
+        let data_len = get_data_len(&commitment);
+        let _permit = self.reserve_memory(data_len, COPY_COUNT, fetch).await?;
+        let from_shards = async {
+            let bundle = self.decode_bundle(guarantee, fetch);
+            Ok((bundle.await?, None))
+        };
+        let bundle = async {
+            if fetch.source == Source::Shards {
+                return from_shards.await;
+            }
+            let candidates = self.plan_single_request(self.rank_guarantors(guarantee), data_len);
+            let delay = candidates.get_fallback_delay();
+            let request = |holder| self.request_bundle(holder, commitment, fetch);
+            let from_guarantor = async {
+                let replies = self.collect(candidates, fetch.deadline, request).await;
+                replies.into_values().next().map(|(bundle, holder)| (bundle, Some(holder)))
+            };
+            race_with_fallback(from_guarantor, delay, from_shards).await
+        };
+        let ((bundle, guarantor), exports) =
+            try_join(bundle, self.download_exports(guarantee, fetch)).await?;
+
+        let result = check_encoding(guarantee, commitment, bundle, exports.clone(), fetch).await;
+        let (Err(_), Some(guarantor)) = (&result, guarantor) else { return result };
+        // Only verified shards can tell a false bundle from an invalid encoding.
+        let bundle = self.decode_bundle(guarantee, fetch).await?;
+        let rebuilt = check_encoding(guarantee, commitment, bundle, exports, fetch).await?;
+        self.record_bad_reply(guarantor.id);
+        Ok(rebuilt)
+    }
+
+    /// Decodes the bundle from shards that each verify against the erasure root.
+    async fn decode_bundle(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        fetch: Fetch,
+    ) -> Result<Bytes, Error> {
+        let commitment = guarantee.get_commitment(self.parameters());
+        let (code, bundle_len) = (commitment.code, commitment.bundle_len);
+        let required = code.recovery_threshold();
+        let holders = self.rank_assurers(self.get_guarantee_epoch(guarantee))?;
+        let candidates =
+            self.plan_assurer_requests(holders, required, code.bundle_shard_len(bundle_len));
+        let request = |holder: Holder| {
+            let index = self.parameters().get_shard_index(guarantee.core(), holder.validator);
+            self.request_bundle_shard(holder, commitment, index, fetch)
+        };
+        let shards = self.collect(candidates, fetch.deadline, request).await;
+        if shards.len() < required {
+            let package = guarantee.package_hash();
+            return Err(Error::Unavailable { package, actual: shards.len(), required });
+        }
+        let decode = move || {
+            let shards: Vec<_> = shards.values().map(|(index, data)| (*index, &data[..])).collect();
+            code.decode(&shards).expect("verified shards have distinct indices and one length")
+        };
+        let padded_bundle = run_blocking(fetch.select_pool(Pool::Short), decode).await;
+        Ok(Bytes::from(padded_bundle).slice(..bundle_len))
+    }
+
+    async fn request_bundle(
+        &self,
+        holder: Holder,
+        commitment: Commitment,
+        fetch: Fetch,
+    ) -> Result<(Bytes, Holder), Failure> {
+        let (endpoint, len) = (&self.inner.endpoint, commitment.bundle_len);
+        let request = codec::encode(&commitment.erasure_root);
+        let bundle =
+            exchange(endpoint, &holder.to_peer(), kind::GET_BUNDLE, fetch.class, request, len)
+                .await?;
+        if bundle.len() == len { Ok((bundle, holder)) } else { Err(Failure::Invalid) }
+    }
+
+    async fn request_bundle_shard(
+        &self,
+        holder: Holder,
+        commitment: Commitment,
+        shard_index: u16,
+        fetch: Fetch,
+    ) -> Result<(u16, Bytes), Failure> {
+        let (endpoint, request) = (&self.inner.endpoint, encode_request(&commitment, shard_index));
+        let mut stream =
+            send_request(endpoint, &holder.to_peer(), kind::GET_BUNDLE_SHARD, fetch.class, request)
+                .await?;
+        let shard = stream.receive(commitment.code.bundle_shard_len(commitment.bundle_len)).await?;
+        let justification = stream.receive(MAX_JUSTIFICATION_LEN).await?;
+        stream.receive_end().await?;
+        run_blocking(fetch.select_pool(Pool::Short), move || {
+            verify_bundle_shard(&commitment, shard_index, &shard, &justification)?;
+            Ok((shard_index, shard))
+        })
+        .await
+    }
+
+    async fn request_shard(
+        &self,
+        holder: Holder,
+        commitment: Commitment,
+        shard_index: u16,
+        fetch: Fetch,
+    ) -> Result<Shard, Failure> {
+        let (endpoint, request) = (&self.inner.endpoint, encode_request(&commitment, shard_index));
+        let mut stream =
+            send_request(endpoint, &holder.to_peer(), kind::GET_SHARD, fetch.class, request)
+                .await?;
+        let max_len = commitment.code.bundle_shard_len(get_data_len(&commitment));
+        let shard = Shard {
+            bundle_shard: stream.receive(max_len).await?,
+            segment_shards: stream.receive(max_len).await?,
+            justification: stream.receive(MAX_JUSTIFICATION_LEN).await?,
+        };
+        stream.receive_end().await?;
+        run_blocking(fetch.select_pool(Pool::Short), move || {
+            shard.verify(&commitment, shard_index)?;
+            Ok(shard)
+        })
+        .await
+    }
+}
+
+/// Re-encodes a bundle of the committed length and verified `exports`, by the rule that
+/// [`coreguard_coding::verify_encoding`] explains, and keeps the shards.
+async fn check_encoding(
+    guarantee: &VerifiedGuarantee,
+    commitment: Commitment,
+    bundle: Bytes,
+    exports: Exports,
+    fetch: Fetch,
+) -> Result<Rebuilt, Error> {
+    let package = guarantee.package_hash();
+    run_blocking(fetch.select_pool(Pool::Long), move || {
+        let encoded = EncodedPackage::encode(commitment.code, &bundle, &exports);
+        if encoded.erasure_root() != commitment.erasure_root {
+            return Err(Error::InvalidEncoding { package });
+        }
+        Ok(Rebuilt { bundle, exports, encoded })
+    })
+    .await
+}
+
+fn encode_request(commitment: &Commitment, shard_index: u16) -> Bytes {
+    codec::encode(&ShardRequest { erasure_root: commitment.erasure_root.into(), shard_index })
+}
+
+/// Returns the length of all that is erasure-coded: the bundle, the exports and their proof pages.
+fn get_data_len(commitment: &Commitment) -> usize {
+    let segment_count = commitment.export_count + count_proof_pages(commitment.export_count);
+    commitment.bundle_len + segment_count * SEGMENT_LEN
+}

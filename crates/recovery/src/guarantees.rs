@@ -1,0 +1,246 @@
+//! Finds guarantees by report hash, package hash or segments root: locally, then with CE 205.
+//!
+//! Peers are asked in waves of doubling size. A certified package is known to at least half of the
+//! live validators, so the first waves find it; the later ones find a package whose shards are
+//! still being pushed.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    EpochIndex, GuaranteeError, ValIndex, VerifiedGuarantee, codec,
+    messages::{
+        GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_KEYS, MAX_GUARANTEE_LEN,
+        MAX_GUARANTEES_PER_KEY, kind,
+    },
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Error, Recovery, gather::Failure, peers::Holder, send_request};
+
+/// When each wave starts, in milliseconds, and how many peers it asks.
+const WAVES: [(u64, usize); 7] =
+    [(0, 3), (60, 6), (200, 12), (450, 16), (800, 24), (1_500, 48), (2_500, 96)];
+/// From this time on, a key that enough peers do not know is reported as unknown.
+const UNKNOWN_DELAY: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// At most half of the live validators lack a certified package, so this many all do with
+/// probability 2^-32.
+const MAX_REQUIRED_DENIAL_COUNT: usize = 32;
+/// The rest of a longer reply is not read. The next wave asks for those keys again.
+const MAX_REPLY_LEN: usize = 1 << 20;
+const MAX_LOOKUP_LEN: usize = MAX_GUARANTEES_PER_KEY * MAX_GUARANTEE_LEN;
+
+/// The state of the search for one key.
+struct Search {
+    key: GuaranteeKey,
+    guarantees: Vec<VerifiedGuarantee>,
+    /// Whether one of `guarantees` is retained. An expired one may have a newer equivalent.
+    is_resolved: bool,
+    /// The synced validators that know no retained guarantee.
+    deniers: BTreeSet<ValIndex>,
+    has_unsynced_reply: bool,
+    /// The epoch of a guarantee that could not be verified for lack of its schedule record.
+    unknown_epoch: Option<EpochIndex>,
+}
+
+impl Recovery {
+    /// Returns the verified guarantees that match each of `keys`; none means that the key is
+    /// unknown. It returns at once if all are stored locally, and after a second if one is unknown.
+    pub async fn find_guarantees(
+        &self,
+        keys: &[GuaranteeKey],
+        class: TrafficClass,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        let chunks = keys.chunks(MAX_GUARANTEE_KEYS).map(|keys| self.search(keys, class));
+        Ok(try_join_all(chunks).await?.concat())
+    }
+
+    async fn search(
+        &self,
+        keys: &[GuaranteeKey],
+        class: TrafficClass,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        let mut searches: Vec<_> = keys.iter().copied().map(Search::new).collect();
+        self.search_locally(&mut searches).await;
+        if !searches.iter().all(|search| search.is_resolved) {
+            self.search_peers(&mut searches, class).await?;
+        }
+        Ok(searches.into_iter().map(|search| search.guarantees).collect())
+    }
+
+    async fn search_locally(&self, searches: &mut [Search]) {
+        let Some(local) = self.inner.local.clone() else { return };
+        let keys = get_unresolved_keys(searches);
+        let find = move |(position, key)| (position, local.find_guarantees(key));
+        let job = move || keys.into_iter().map(find).collect::<Vec<_>>();
+        for (position, guarantees) in run_blocking(Pool::Short, job).await {
+            guarantees.into_iter().for_each(|found| self.add_found(&mut searches[position], found));
+        }
+    }
+
+    async fn search_peers(
+        &self,
+        searches: &mut [Search],
+        class: TrafficClass,
+    ) -> Result<(), Error> {
+        let (parameters, started_at) = (self.parameters(), Instant::now());
+        let mut holders =
+            self.rank_validators(&*self.get_latest_epoch()?, 0..parameters.validator_count);
+        holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
+        // If more validators lack a guarantee than are outside a quorum, it has no certificate.
+        let outside_quorum_count = usize::from(parameters.validator_count) - parameters.quorum();
+        let required_denial_count = (outside_quorum_count + 1).min(MAX_REQUIRED_DENIAL_COUNT);
+        let is_settled =
+            |search: &Search| search.is_resolved || search.deniers.len() >= required_denial_count;
+
+        let mut rotation = holders.iter().copied().cycle();
+        let mut waves = WAVES.iter().peekable();
+        let mut requests = FuturesUnordered::new();
+        while !searches.iter().all(|search| search.is_resolved) {
+            let can_conclude = searches.iter().all(is_settled);
+            let end_time = started_at + if can_conclude { UNKNOWN_DELAY } else { TIMEOUT };
+            let wave_time = (waves.peek())
+                .map_or(end_time, |(offset_ms, _)| started_at + Duration::from_millis(*offset_ms));
+            tokio::select! {
+                biased;
+                Some((holder, reply)) = requests.next() => {
+                    if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
+                        self.record_bad_reply(holder.id);
+                    }
+                }
+                () = sleep_until(end_time) => {
+                    self.search_locally(searches).await;
+                    break;
+                }
+                () = sleep_until(wave_time) => {
+                    let Some(&(offset_ms, peer_count)) = waves.next() else { continue };
+                    if offset_ms > 0 {
+                        self.search_locally(searches).await;
+                    }
+                    let keys = get_unresolved_keys(searches);
+                    let peer_count = if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
+                    self.update_stats(|stats| stats.request_count += peer_count as u64);
+                    requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
+                        let reply = self.request_lookups(holder, keys.clone(), class);
+                        async move { (holder, reply.await) }
+                    }));
+                }
+            }
+        }
+        for search in searches.iter().filter(|search| search.guarantees.is_empty()) {
+            match search.unknown_epoch {
+                Some(epoch) => return Err(Error::UnknownEpoch(epoch)),
+                None if is_settled(search) => {}
+                None if search.has_unsynced_reply => return Err(Error::NotSynced),
+                None => return Err(Error::Unreachable),
+            }
+        }
+        Ok(())
+    }
+
+    async fn request_lookups(
+        &self,
+        holder: Holder,
+        keys: Vec<(usize, GuaranteeKey)>,
+        class: TrafficClass,
+    ) -> Result<Vec<(usize, GuaranteeLookup)>, Failure> {
+        let request = codec::encode_sequence(keys.iter().map(|(_, key)| key));
+        let endpoint = &self.inner.endpoint;
+        let mut stream =
+            send_request(endpoint, &holder.to_peer(), kind::FIND_GUARANTEES, class, request)
+                .await?;
+        let (mut lookups, mut reply_len) = (Vec::new(), 0);
+        for (position, _) in keys {
+            let message = stream.receive(MAX_LOOKUP_LEN).await?;
+            lookups.push((position, codec::decode(&message)?));
+            reply_len += message.len();
+            if reply_len > MAX_REPLY_LEN {
+                return Ok(lookups);
+            }
+        }
+        stream.receive_end().await?;
+        Ok(lookups)
+    }
+
+    async fn add_lookups(
+        &self,
+        searches: &mut [Search],
+        holder: Holder,
+        reply: Result<Vec<(usize, GuaranteeLookup)>, Failure>,
+    ) -> Result<(), Failure> {
+        let (mut positions, mut unverified) = (Vec::new(), Vec::new());
+        for (position, lookup) in reply? {
+            let search = &mut searches[position];
+            match lookup {
+                _ if search.is_resolved => {}
+                GuaranteeLookup::Found(found) if found.len() > MAX_GUARANTEES_PER_KEY => {
+                    return Err(Failure::Invalid);
+                }
+                GuaranteeLookup::Found(found) => {
+                    positions.extend(found.iter().map(|_| position));
+                    unverified.extend(found);
+                }
+                GuaranteeLookup::Unknown => drop(search.deniers.insert(holder.validator)),
+                GuaranteeLookup::NotSynced => search.has_unsynced_reply = true,
+            }
+        }
+        if unverified.is_empty() {
+            return Ok(());
+        }
+        let chain = self.inner.chain.clone();
+        let verify = move || VerifiedGuarantee::verify_all(&*chain, unverified);
+        let current_epoch = self.parameters().get_epoch_index(self.get_slot());
+        for (position, result) in positions.into_iter().zip(run_blocking(Pool::Short, verify).await)
+        {
+            let search = &mut searches[position];
+            match result {
+                Ok(guarantee) if is_match(search.key, &guarantee) => {
+                    self.add_found(search, guarantee);
+                    search.deniers.insert(holder.validator);
+                }
+                Err(GuaranteeError::UnknownEpoch(epoch)) if epoch <= current_epoch => {
+                    search.unknown_epoch = Some(epoch);
+                }
+                _ => return Err(Failure::Invalid),
+            }
+        }
+        Ok(())
+    }
+
+    fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {
+        search.is_resolved |= self.check_retention(&guarantee).is_ok();
+        if search.guarantees.iter().all(|known| known.report_hash() != guarantee.report_hash()) {
+            search.guarantees.push(guarantee);
+        }
+    }
+}
+
+impl Search {
+    fn new(key: GuaranteeKey) -> Self {
+        Self {
+            key,
+            guarantees: Vec::new(),
+            is_resolved: false,
+            deniers: BTreeSet::new(),
+            has_unsynced_reply: false,
+            unknown_epoch: None,
+        }
+    }
+}
+
+/// Returns each unresolved key with its position in `searches`.
+fn get_unresolved_keys(searches: &[Search]) -> Vec<(usize, GuaranteeKey)> {
+    let unresolved = searches.iter().enumerate().filter(|(_, search)| !search.is_resolved);
+    unresolved.map(|(position, search)| (position, search.key)).collect()
+}
+
+fn is_match(key: GuaranteeKey, guarantee: &VerifiedGuarantee) -> bool {
+    match key {
+        GuaranteeKey::Report(hash) => hash == guarantee.report_hash(),
+        GuaranteeKey::Package(hash) => hash == guarantee.package_hash(),
+        GuaranteeKey::SegmentsRoot(root) => root == guarantee.segments_root(),
+    }
+}

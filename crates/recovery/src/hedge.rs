@@ -1,0 +1,219 @@
+//! Decides how many peers to ask, and when. A state machine without I/O.
+//!
+//! A fetch needs replies from any `deficit` more of its candidates. It keeps enough *timely*
+//! requests in flight to expect that many. A request stops being timely after a soft timeout that
+//! follows this fetch's own replies, so no history is needed; it stays open, and a late reply counts.
+//!
+//! The module is public for the `hedging` benchmark.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::time::Instant;
+
+/// The most requests that one call starts, so that early replies can make later requests needless.
+const BATCH_LEN: usize = 64;
+/// The part of a soft timeout that covers scheduling and the peer's disk.
+const SERVICE_TIME: Duration = Duration::from_millis(5);
+/// Added to the soft timeout while there are too few replies to judge by.
+const COLD_ALLOWANCE: Duration = Duration::from_millis(30);
+/// Extra replies may occupy the link for this long, plus half a round trip.
+const EXTRA_TRANSFER_TIME: Duration = Duration::from_millis(16);
+const HARD_TIMEOUT: Duration = Duration::from_secs(3);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// How many requests beyond the deficit are sent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Policy {
+    /// Enough for a third of the peers to be silent, as far as that is cheap, and more when
+    /// requests are overdue.
+    Adaptive,
+    /// One request at a time per missing reply. An overdue request gets a second one beside it.
+    Staggered,
+    /// This multiple of the deficit. A request is replaced after a failure or a hard timeout only.
+    Fixed(f64),
+}
+
+/// What is known about a fetch before it starts.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    /// How many requests beyond the deficit are sent.
+    pub policy: Policy,
+    /// The number of replies that complete the fetch.
+    pub required_count: usize,
+    /// The time for which one request and its reply occupy the local link.
+    pub transfer_time: Duration,
+    /// The expected round-trip time of the slowest required candidate.
+    pub round_trip: Duration,
+    /// How often a candidate that fails is asked.
+    pub max_attempt_count: u32,
+}
+
+/// The requests of one fetch. Candidates are identified by rank, best first.
+#[derive(Debug)]
+pub struct Hedge {
+    plan: Plan,
+    /// How often each candidate was asked.
+    attempt_counts: Vec<u32>,
+    /// The best candidate that was never asked.
+    next_candidate: usize,
+    /// Candidates that failed, in order of the time at which each may be asked again.
+    retries: VecDeque<(Instant, usize)>,
+    /// Requests in flight, in order of their start.
+    pending: Vec<(Instant, usize)>,
+    /// Successful requests, in order of latency.
+    replies: Vec<(Duration, usize)>,
+    failure_count: usize,
+}
+
+impl Hedge {
+    /// Creates the state of a fetch from `candidate_count` peers.
+    pub fn new(plan: Plan, candidate_count: usize) -> Self {
+        Self {
+            plan,
+            attempt_counts: vec![0; candidate_count],
+            next_candidate: 0,
+            retries: VecDeque::new(),
+            pending: Vec::new(),
+            replies: Vec::new(),
+            failure_count: 0,
+        }
+    }
+
+    /// Returns the candidates to ask now, given that `deficit` replies are missing. After a
+    /// non-empty result the caller reports the replies that have arrived, and calls this again.
+    pub fn start_requests(&mut self, now: Instant, deficit: usize) -> Vec<usize> {
+        let overdue_count = self.count_overdue(now);
+        let timely_count = self.pending.len() - overdue_count;
+        let count = self.get_target(deficit, overdue_count).saturating_sub(timely_count);
+        let candidates: Vec<_> =
+            std::iter::from_fn(|| self.take_candidate(now)).take(count.min(BATCH_LEN)).collect();
+        for &candidate in &candidates {
+            self.attempt_counts[candidate] += 1;
+            self.pending.push((now, candidate));
+        }
+        candidates
+    }
+
+    /// Records that `candidate` sent all that was asked of it.
+    pub fn record_success(&mut self, now: Instant, candidate: usize) {
+        let reply = (now - self.remove_pending(candidate), candidate);
+        self.replies.insert(self.replies.partition_point(|other| *other < reply), reply);
+    }
+
+    /// Records that `candidate` failed. With `min_retry_delay`, it may be asked again once no
+    /// other candidate is left: its shard may still be on its way to it.
+    pub fn record_failure(
+        &mut self,
+        now: Instant,
+        candidate: usize,
+        min_retry_delay: Option<Duration>,
+    ) {
+        self.remove_pending(candidate);
+        self.failure_count += 1;
+        let attempt_count = self.attempt_counts[candidate];
+        if let Some(min_delay) = min_retry_delay
+            && attempt_count < self.plan.max_attempt_count
+        {
+            let backoff = FIRST_RETRY_DELAY * (1 << (attempt_count - 1));
+            let retry = (now + backoff.max(min_delay.min(HARD_TIMEOUT)), candidate);
+            self.retries.insert(self.retries.partition_point(|other| *other < retry), retry);
+        }
+    }
+
+    /// Returns when [`Self::start_requests`] may next return a candidate, if nothing arrives first.
+    pub fn get_wake_time(&self, now: Instant) -> Option<Instant> {
+        let oldest_timely = self.pending.get(self.count_overdue(now));
+        let expiry = oldest_timely.map(|(started_at, _)| *started_at + self.get_soft_timeout());
+        let retry_time = self.retries.iter().map(|(time, _)| *time).find(|time| *time > now);
+        expiry.into_iter().chain(retry_time).min()
+    }
+
+    /// Returns whether no request is in flight and none can be started.
+    pub fn is_exhausted(&self) -> bool {
+        self.next_candidate == self.attempt_counts.len()
+            && self.retries.is_empty()
+            && self.pending.is_empty()
+    }
+
+    /// Returns by how much each candidate was slower than the median reply. An unanswered request
+    /// gives a lower bound, and is left out if that is zero.
+    pub fn get_delays(&self, now: Instant) -> impl Iterator<Item = (usize, Duration)> {
+        let median = self.get_latency_percentile(50).unwrap_or(self.get_expected_latency());
+        let ages = self.pending.iter().map(move |&(started_at, peer)| (now - started_at, peer));
+        (self.replies.iter().copied().chain(ages.filter(move |(age, _)| *age > median)))
+            .map(move |(latency, candidate)| (candidate, latency.saturating_sub(median)))
+    }
+
+    /// Returns the number of timely requests to keep in flight.
+    fn get_target(&self, deficit: usize, overdue_count: usize) -> usize {
+        let deficit = deficit as f64;
+        let target = match self.plan.policy {
+            Policy::Fixed(factor) => deficit * factor,
+            Policy::Staggered => deficit,
+            Policy::Adaptive => {
+                // With a third of the peers silent, 1.5 x deficit requests suffice on average.
+                // The square root term is about three standard deviations.
+                let tolerant_target = 1.5 * deficit + 2.0 * deficit.sqrt();
+                let affordable_count = (EXTRA_TRANSFER_TIME + self.plan.round_trip / 2)
+                    .div_duration_f64(self.plan.transfer_time);
+                let observed_target = deficit / self.estimate_success_rate(overdue_count) * 1.0625;
+                tolerant_target.min(deficit + affordable_count).max(observed_target)
+            }
+        };
+        target.ceil() as usize
+    }
+
+    fn estimate_success_rate(&self, overdue_count: usize) -> f64 {
+        // If almost nobody has answered, the local link or CPU is the likelier cause.
+        if !self.has_enough_replies() {
+            return 1.0;
+        }
+        let request_count = self.replies.len() + self.failure_count + self.pending.len();
+        (1.0 - (self.failure_count + overdue_count) as f64 / request_count as f64).max(1.0 / 3.0)
+    }
+
+    /// While replies keep arriving, their 90th percentile keeps pace with the requests' age, so
+    /// nothing is overdue. It stops growing when only silent peers are left.
+    fn get_soft_timeout(&self) -> Duration {
+        if let Policy::Fixed(_) = self.plan.policy {
+            return HARD_TIMEOUT;
+        }
+        let expected_latency = self.get_expected_latency();
+        match self.get_latency_percentile(90) {
+            Some(latency) if self.has_enough_replies() => expected_latency.max(latency * 5 / 4),
+            _ => expected_latency * 2 + COLD_ALLOWANCE,
+        }
+    }
+
+    fn get_expected_latency(&self) -> Duration {
+        let Plan { round_trip, transfer_time, required_count, .. } = self.plan;
+        SERVICE_TIME + round_trip * 5 / 4 + transfer_time * required_count as u32
+    }
+
+    fn has_enough_replies(&self) -> bool {
+        self.replies.len() > self.plan.required_count / 4
+    }
+
+    fn get_latency_percentile(&self, percent: usize) -> Option<Duration> {
+        self.replies.get(self.replies.len() * percent / 100).map(|(latency, _)| *latency)
+    }
+
+    fn count_overdue(&self, now: Instant) -> usize {
+        let soft_timeout = self.get_soft_timeout();
+        self.pending.partition_point(|(started_at, _)| *started_at + soft_timeout <= now)
+    }
+
+    fn take_candidate(&mut self, now: Instant) -> Option<usize> {
+        if self.next_candidate < self.attempt_counts.len() {
+            self.next_candidate += 1;
+            return Some(self.next_candidate - 1);
+        }
+        self.retries.pop_front_if(|(time, _)| *time <= now).map(|(_, candidate)| candidate)
+    }
+
+    /// Returns the request's start time.
+    fn remove_pending(&mut self, candidate: usize) -> Instant {
+        let position = self.pending.iter().position(|(_, other)| *other == candidate);
+        self.pending.remove(position.expect("each started request is recorded once")).0
+    }
+}

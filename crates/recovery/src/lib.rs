@@ -1,0 +1,24 @@
+//! Fetches guarantees, segments, bundles and shards from validators, and verifies them.
+//!
+//! One [`Recovery`] serves a guarantor's imports, a validator's repair and a client's reads. It
+//! tries the cheapest source first: the local cache, then the exporting package's guarantors, then
+//! the assurers' shards. A slower source starts on a soft timeout, and late replies still count.
+//! `docs/recovery.md` describes the policy.
+
+mod bundle;
+mod certificate;
+mod error;
+mod exchange;
+mod gather;
+mod guarantees;
+pub mod hedge;
+mod peers;
+mod recovery;
+mod segments;
+mod types;
+
+pub use error::Error;
+pub use exchange::{exchange, find_refusal, send_request, to_refusal};
+pub use recovery::Recovery;
+pub use segments::{ProvenSegment, SegmentSelection};
+pub use types::{FetchOptions, LocalSource, RecoveryConfig, Source, Stats};

@@ -1,0 +1,162 @@
+//! Who holds a package's data, and in which order to ask them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use coreguard_network::PeerAddr;
+use coreguard_protocol::{
+    Epoch, EpochIndex, PeerDetails, PeerId, Public, ValIndex, VerifiedGuarantee,
+};
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+
+use crate::{Error, Recovery, Stats};
+
+/// Assumed for a peer without a connection, which needs a handshake first.
+const UNCONNECTED_LATENCY: Duration = Duration::from_millis(150);
+const UNREACHABLE_LATENCY: Duration = Duration::from_secs(5);
+const BAD_RESPONDER_LATENCY: Duration = Duration::from_secs(10);
+/// How long a bad responder is asked last.
+const BAD_RESPONDER_PERIOD: Duration = Duration::from_secs(600);
+const DELAY_HALF_LIFE: Duration = Duration::from_secs(60);
+/// Peers whose latencies differ by less are asked in random order, which spreads the load.
+const LATENCY_RESOLUTION: Duration = Duration::from_millis(4);
+const REPORTED_SLOW_PEER_COUNT: usize = 10;
+
+/// A key that holds, or held, a validator index.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Holder {
+    pub validator: ValIndex,
+    pub id: PeerId,
+    address: PeerAddr,
+    /// The connection's round-trip time, or an assumption.
+    pub round_trip: Duration,
+    /// The round-trip time plus the penalties from earlier fetches.
+    pub latency: Duration,
+}
+
+impl Holder {
+    pub fn to_peer(self) -> PeerDetails {
+        PeerDetails { id: self.id, addr: self.address }
+    }
+}
+
+/// What earlier fetches showed about peers. It has at most one entry per key of the schedule.
+#[derive(Default)]
+pub(crate) struct PeerHistory {
+    /// A delay beyond the median reply, and when it was observed.
+    delays: BTreeMap<Public, (Duration, Instant)>,
+    bad_reply_times: BTreeMap<Public, Instant>,
+}
+
+impl PeerHistory {
+    pub fn record_delay(&mut self, now: Instant, peer: PeerId, delay: Duration) {
+        if delay < LATENCY_RESOLUTION {
+            self.delays.remove(&peer.0);
+        } else {
+            self.delays.insert(peer.0, (delay, now));
+        }
+    }
+
+    pub fn record_bad_reply(&mut self, now: Instant, peer: PeerId) {
+        self.bad_reply_times.insert(peer.0, now);
+    }
+
+    /// Fills in the lists of peers.
+    pub fn add_to_stats(&mut self, now: Instant, stats: &mut Stats) {
+        self.remove_expired(now);
+        stats.bad_responders = self.bad_reply_times.keys().copied().map(PeerId).collect();
+        let peers = &mut stats.slowest_peers;
+        peers.extend(self.delays.iter().map(|(key, entry)| (PeerId(*key), decay(*entry, now))));
+        peers.retain(|(peer, _)| !self.bad_reply_times.contains_key(&peer.0));
+        peers.sort_by_key(|(_, delay)| std::cmp::Reverse(*delay));
+        peers.truncate(REPORTED_SLOW_PEER_COUNT);
+    }
+
+    fn remove_expired(&mut self, now: Instant) {
+        self.delays.retain(|_, entry| decay(*entry, now) >= LATENCY_RESOLUTION);
+        self.bad_reply_times.retain(|_, time| now < *time + BAD_RESPONDER_PERIOD);
+    }
+
+    fn get_penalty(&self, now: Instant, peer: PeerId) -> Duration {
+        match self.bad_reply_times.get(&peer.0) {
+            Some(time) if now < *time + BAD_RESPONDER_PERIOD => BAD_RESPONDER_LATENCY,
+            _ => self.delays.get(&peer.0).map_or(Duration::ZERO, |entry| decay(*entry, now)),
+        }
+    }
+}
+
+fn decay((delay, observed_at): (Duration, Instant), now: Instant) -> Duration {
+    delay.mul_f64((-(now - observed_at).div_duration_f64(DELAY_HALF_LIFE)).exp2())
+}
+
+impl Recovery {
+    /// Returns the current epoch or, if the schedule has ended, its last one: reads sign nothing.
+    pub(crate) fn get_latest_epoch(&self) -> Result<Arc<Epoch>, Error> {
+        let chain = &self.inner.chain;
+        let current = self.parameters().get_epoch_index(self.get_slot());
+        if let Some(epoch) = chain.get_epoch(current) {
+            return Ok(epoch);
+        }
+        let (mut known, mut unknown) = (0, current);
+        while known + 1 < unknown {
+            let middle = known.midpoint(unknown);
+            *(if chain.get_epoch(middle).is_some() { &mut known } else { &mut unknown }) = middle;
+        }
+        chain.get_epoch(known).ok_or(Error::UnknownEpoch(current))
+    }
+
+    /// Returns the assurers of a package guaranteed in `guarantee_epoch`: the current holders
+    /// first, then the keys that they replaced, which serve until their successors have caught up.
+    pub(crate) fn rank_assurers(&self, guarantee_epoch: EpochIndex) -> Result<Vec<Holder>, Error> {
+        let latest = self.get_latest_epoch()?;
+        let validators = 0..self.parameters().validator_count;
+        let mut holders = self.rank_validators(&latest, validators.clone());
+        let mut former_keys = BTreeSet::new();
+        let previous_epoch = latest.index().saturating_sub(1).max(guarantee_epoch);
+        for index in [previous_epoch, guarantee_epoch] {
+            let Some(epoch) = self.inner.chain.get_epoch(index) else { continue };
+            let replaced = validators.clone().filter(|&validator| {
+                let key = epoch.get_validator(validator).ed25519;
+                key != latest.get_validator(validator).ed25519 && former_keys.insert(key)
+            });
+            holders.extend(self.rank_validators(&epoch, replaced));
+        }
+        Ok(holders)
+    }
+
+    /// Returns the group that guaranteed a package. The member whose signature is not in the
+    /// guarantee is included, because it has usually computed the same data.
+    pub(crate) fn rank_guarantors(&self, guarantee: &VerifiedGuarantee) -> Vec<Holder> {
+        let Some(epoch) = self.inner.chain.get_epoch_at(guarantee.slot()) else {
+            return Vec::new();
+        };
+        let group = epoch.get_guarantors(guarantee.core(), guarantee.slot());
+        self.rank_validators(&epoch, group.into_iter().flatten())
+    }
+
+    /// Returns `validators` of `epoch` in order of expected latency.
+    pub(crate) fn rank_validators(
+        &self,
+        epoch: &Epoch,
+        validators: impl Iterator<Item = ValIndex>,
+    ) -> Vec<Holder> {
+        let now = Instant::now();
+        let mut state = self.inner.state.lock();
+        let to_holder = |validator| {
+            let peer = epoch.get_validator(validator).to_peer();
+            let connection = self.inner.endpoint.get_peer_state(&peer.id);
+            let round_trip = connection.rtt.unwrap_or(UNCONNECTED_LATENCY);
+            let base = if connection.is_unreachable { UNREACHABLE_LATENCY } else { round_trip };
+            let latency = base + state.history.get_penalty(now, peer.id);
+            Holder { validator, id: peer.id, address: peer.addr, round_trip, latency }
+        };
+        let mut holders: Vec<_> = validators.map(to_holder).collect();
+        holders.shuffle(&mut state.rng);
+        holders.sort_by_key(|holder| holder.latency.as_millis() / LATENCY_RESOLUTION.as_millis());
+        holders
+    }
+}

@@ -1,0 +1,164 @@
+//! The handle that all fetches share: peers' history, counters and the memory limit.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_protocol::{ChainView, EpochIndex, Parameters, PeerId, Slot, VerifiedGuarantee};
+use coreguard_runtime::{ByteBudget, BytePermit, Clock, Pool};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, timeout_at};
+
+use crate::{
+    Error, FetchOptions, LocalSource, RecoveryConfig, Source, Stats, peers::PeerHistory,
+    segments::SharedDownloads,
+};
+
+/// The memory of one request besides its messages.
+const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
+/// A fetch is small if this many of its size fit the memory reserved for small fetches.
+const MIN_SMALL_FETCH_COUNT: usize = 16;
+/// Longer timeouts are shortened, so that a deadline never overflows.
+const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
+
+/// Fetches and verifies data from validators. Clones share all state.
+///
+/// Dropping a method's future cancels its requests.
+#[derive(Clone)]
+pub struct Recovery {
+    pub(crate) inner: Arc<Inner>,
+}
+
+pub(crate) struct Inner {
+    pub endpoint: Endpoint,
+    pub chain: Arc<dyn ChainView>,
+    pub local: Option<Arc<dyn LocalSource>>,
+    pub config: RecoveryConfig,
+    pub state: Mutex<State>,
+    pub downloads: SharedDownloads,
+    clock: Arc<dyn Clock>,
+    /// Separate budgets, so that a queue of large fetches delays no small one.
+    small_budget: ByteBudget,
+    large_budget: ByteBudget,
+}
+
+pub(crate) struct State {
+    pub history: PeerHistory,
+    pub stats: Stats,
+    pub rng: ChaCha8Rng,
+}
+
+/// A running fetch's options.
+#[derive(Clone, Copy)]
+pub(crate) struct Fetch {
+    pub source: Source,
+    pub class: TrafficClass,
+    pub timeout: Duration,
+    pub deadline: Instant,
+}
+
+impl Fetch {
+    pub fn start(FetchOptions { source, class, timeout }: FetchOptions) -> Self {
+        Self { source, class, timeout, deadline: Instant::now() + timeout.min(MAX_TIMEOUT) }
+    }
+
+    /// Returns `usual_pool`, unless the fetch is background work.
+    pub fn select_pool(&self, usual_pool: Pool) -> Pool {
+        if self.class == TrafficClass::Background { Pool::Background } else { usual_pool }
+    }
+}
+
+impl Recovery {
+    /// Creates the component. A client has no `local` source.
+    pub fn new(
+        endpoint: Endpoint,
+        chain: Arc<dyn ChainView>,
+        clock: Arc<dyn Clock>,
+        local: Option<Arc<dyn LocalSource>>,
+        config: RecoveryConfig,
+    ) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(config.seed);
+        let state = State { history: PeerHistory::default(), stats: Stats::default(), rng };
+        let small_limit = config.memory_limit_bytes / 4;
+        let inner = Inner {
+            endpoint,
+            chain,
+            local,
+            config,
+            state: Mutex::new(state),
+            downloads: SharedDownloads::default(),
+            clock,
+            small_budget: ByteBudget::new(small_limit),
+            large_budget: ByteBudget::new(config.memory_limit_bytes - small_limit),
+        };
+        Self { inner: Arc::new(inner) }
+    }
+
+    /// Returns the counters, the bad responders and the slowest peers.
+    pub fn get_stats(&self) -> Stats {
+        let mut state = self.inner.state.lock();
+        let mut stats = state.stats.clone();
+        state.history.add_to_stats(Instant::now(), &mut stats);
+        stats
+    }
+
+    pub(crate) fn parameters(&self) -> &Parameters {
+        self.inner.chain.parameters()
+    }
+
+    pub(crate) fn get_slot(&self) -> Slot {
+        self.parameters().get_slot(self.inner.clock.now())
+    }
+
+    pub(crate) fn get_guarantee_epoch(&self, guarantee: &VerifiedGuarantee) -> EpochIndex {
+        self.parameters().get_epoch_index(guarantee.slot())
+    }
+
+    pub(crate) fn check_retention(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
+        if guarantee.is_expired(self.parameters(), self.get_slot()) {
+            let expiry_slot = self.parameters().get_expiry_slot(guarantee.anchor_slot());
+            return Err(Error::Expired { package: guarantee.package_hash(), expiry_slot });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_transfer_time(&self, byte_count: usize) -> Duration {
+        Duration::from_nanos(8_000 * byte_count as u64) / self.inner.config.link_mbit.max(1)
+    }
+
+    pub(crate) fn update_stats(&self, update: impl FnOnce(&mut Stats)) {
+        update(&mut self.inner.state.lock().stats);
+    }
+
+    pub(crate) fn record_bad_reply(&self, peer: PeerId) {
+        tracing::debug!(%peer, "a reply failed verification");
+        let mut state = self.inner.state.lock();
+        state.stats.bad_reply_count += 1;
+        state.history.record_bad_reply(Instant::now(), peer);
+    }
+
+    /// Waits for the memory to rebuild `data_len` bytes: a shard from every validator, and
+    /// `copy_count` copies of the data.
+    pub(crate) async fn reserve_memory(
+        &self,
+        data_len: usize,
+        copy_count: usize,
+        fetch: Fetch,
+    ) -> Result<BytePermit, Error> {
+        let code = self.parameters().code();
+        let request_len = code.bundle_shard_len(data_len) + REQUEST_OVERHEAD_BYTES;
+        self.reserve_bytes(code.shard_count() * request_len + copy_count * data_len, fetch).await
+    }
+
+    pub(crate) async fn reserve_bytes(
+        &self,
+        byte_count: usize,
+        fetch: Fetch,
+    ) -> Result<BytePermit, Error> {
+        let Inner { small_budget, large_budget, config, .. } = &*self.inner;
+        let is_small = byte_count * MIN_SMALL_FETCH_COUNT <= config.memory_limit_bytes / 4;
+        let permit = if is_small { small_budget } else { large_budget }.acquire(byte_count);
+        timeout_at(fetch.deadline, permit).await.map_err(|_| Error::Overloaded(fetch.timeout))
+    }
+}

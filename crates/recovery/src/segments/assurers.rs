@@ -1,0 +1,252 @@
+//! Segments decoded from the assurers' shards (CE 207 and 140).
+//!
+//! The first round sends one request per assurer for all packages and trusts the replies. Segments
+//! that then fail against their root are fetched again, and each responder must afterwards prove
+//! the shards that it sent for a random few of them. That exposes a peer that alters many shards,
+//! and settles the probed segments in any case, so every round makes progress.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use coreguard_coding::verify_segment_shard;
+use coreguard_protocol::{
+    SEGMENT_LEN, ValIndex,
+    codec::{self, Encode},
+    messages::{MAX_JUSTIFICATION_LEN, ShardRequest, kind},
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{FutureExt, future::BoxFuture};
+use rand::seq::IteratorRandom;
+use tokio::time::Instant;
+
+use super::{
+    SegmentId, Segments, Selections,
+    decoding::{Query, Rows, decode_queries},
+};
+use crate::{
+    Error, Recovery, exchange,
+    gather::{Collector, Failure},
+    peers::Holder,
+    recovery::Fetch,
+    send_request,
+};
+
+/// The segments that a round probes, besides their proof pages.
+const PROBED_SEGMENT_COUNT: usize = 4;
+/// The usual length of a CE 140 justification at 1,023 validators.
+const PROOF_LEN: usize = 700;
+/// How long a root's first guarantee is tried before the next. It doubles with each round.
+const FIRST_ALTERNATIVE_DELAY: Duration = Duration::from_millis(500);
+
+/// For some of a round's queries, by position, the row of one assurer if it holds the shard.
+type Reply = Vec<(usize, Option<Bytes>)>;
+
+impl Recovery {
+    pub(super) async fn decode_from_assurers(
+        &self,
+        mut missing: Selections,
+        fetch: Fetch,
+    ) -> Result<Segments, Error> {
+        let code = self.parameters().code();
+        let required = code.recovery_threshold();
+        let mut segments = Segments::new();
+        let (mut has_mismatch, mut alternative_delay) = (false, FIRST_ALTERNATIVE_DELAY);
+        while !missing.0.is_empty() {
+            let probes = if has_mismatch { self.choose_probes(&missing) } else { Vec::new() };
+            let queries: Arc<[Query]> = (missing.0.iter())
+                .map(|selection| {
+                    let own = probes.iter().filter(|(root, _)| *root == selection.root());
+                    let probed_exports: Vec<_> = own.map(|(_, index)| *index).collect();
+                    Query::new(selection, &probed_exports, has_mismatch)
+                })
+                .collect();
+            let has_alternative = missing.0.iter().any(|selection| selection.guarantees.len() > 1);
+            let mut deadline = fetch.deadline;
+            if has_alternative {
+                let transfer_time = self.get_transfer_time(missing.count_segments() * SEGMENT_LEN);
+                deadline = deadline.min(Instant::now() + alternative_delay + 3 * transfer_time);
+                alternative_delay *= 2;
+            }
+            let rows = self.gather_rows(queries.clone(), fetch, deadline).await?;
+            let row_counts: Vec<_> = rows.iter().map(Rows::len).collect();
+            let decode = move || decode_queries(code, &queries, &rows);
+            let mut decoded = run_blocking(fetch.select_pool(Pool::Short), decode).await;
+
+            for (selection, actual) in missing.0.iter_mut().zip(row_counts) {
+                let (root, package) = (selection.root(), selection.guarantees[0].package_hash());
+                let is_wrong = |id: &SegmentId| id.0 == root && !decoded.contains_key(id);
+                if actual < required {
+                    if !has_alternative || Instant::now() >= fetch.deadline {
+                        return Err(Error::Unavailable { package, actual, required });
+                    }
+                    selection.guarantees.rotate_left(1);
+                } else if probes.iter().any(is_wrong) {
+                    // Shards that were all proven decode to a segment that is not under the root.
+                    if selection.guarantees.len() == 1 {
+                        return Err(Error::InvalidEncoding { package });
+                    }
+                    selection.guarantees.remove(0);
+                } else {
+                    has_mismatch |= selection.indices.iter().any(|&index| is_wrong(&(root, index)));
+                }
+            }
+            self.update_stats(|stats| stats.shard_segment_count += decoded.len() as u64);
+            missing = missing.subtract(&decoded);
+            segments.append(&mut decoded);
+        }
+        Ok(segments)
+    }
+
+    fn choose_probes(&self, missing: &Selections) -> Vec<SegmentId> {
+        let ids = (missing.0.iter())
+            .flat_map(|selection| selection.indices.iter().map(|&index| (selection.root(), index)));
+        ids.choose_multiple(&mut self.inner.state.lock().rng, PROBED_SEGMENT_COUNT)
+    }
+
+    async fn gather_rows(
+        &self,
+        queries: Arc<[Query]>,
+        fetch: Fetch,
+        deadline: Instant,
+    ) -> Result<Vec<Rows>, Error> {
+        let code = self.parameters().code();
+        let get_message_len = |query: &Query| {
+            size_of::<ShardRequest>()
+                + query.coded_indices.len() * (size_of::<u16>() + code.segment_shard_len())
+                + query.probed_indices.len() * PROOF_LEN
+        };
+        let message_len = queries.iter().map(get_message_len).sum();
+        let epochs = queries.iter().map(|query| self.get_guarantee_epoch(&query.guarantee));
+        let holders = self.rank_assurers(epochs.min().unwrap_or_default())?;
+        let candidates =
+            self.plan_assurer_requests(holders, code.recovery_threshold(), message_len);
+        let rows = vec![Rows::new(); queries.len()];
+        let mut round = Round { recovery: self, queries, rows, fetch };
+        self.gather(candidates, &mut round, deadline).await;
+        Ok(round.rows)
+    }
+
+    /// Asks `holder` for its rows of the queries at `positions`.
+    async fn request_rows(
+        &self,
+        holder: Holder,
+        queries: Arc<[Query]>,
+        positions: Vec<usize>,
+        fetch: Fetch,
+    ) -> Result<Reply, Failure> {
+        let shard_len = self.parameters().code().segment_shard_len();
+        let get_row_len = |position: usize| queries[position].coded_indices.len() * shard_len;
+        let request = codec::encode_sequence(positions.iter().map(|&position| {
+            let query = &queries[position];
+            self.to_request(query, holder.validator, &query.coded_indices)
+        }));
+        let max_len = positions.iter().map(|&position| 1 + get_row_len(position)).sum();
+        let (endpoint, kind) = (&self.inner.endpoint, kind::GET_HELD_SEGMENT_SHARDS);
+        let mut message =
+            exchange(endpoint, &holder.to_peer(), kind, fetch.class, request, max_len).await?;
+        let parse_row = |position| match (message.try_get_u8(), get_row_len(position)) {
+            (Ok(0), _) => Ok((position, None)),
+            (Ok(1), len) if len <= message.len() => Ok((position, Some(message.split_to(len)))),
+            _ => Err(Failure::Invalid),
+        };
+        let reply = positions.into_iter().map(parse_row).collect::<Result<Reply, _>>()?;
+        if !message.is_empty() {
+            return Err(Failure::Invalid);
+        }
+        self.check_probes(holder, &queries, &reply, fetch).await?;
+        Ok(reply)
+    }
+
+    /// Has `holder` prove the probed shards of `reply`. It learns which they are only now.
+    async fn check_probes(
+        &self,
+        holder: Holder,
+        queries: &[Query],
+        reply: &Reply,
+        fetch: Fetch,
+    ) -> Result<(), Failure> {
+        let probed: Vec<_> = (reply.iter())
+            .filter_map(|(position, row)| Some((&queries[*position], row.as_ref()?)))
+            .filter(|(query, _)| !query.probed_indices.is_empty())
+            .collect();
+        if probed.is_empty() {
+            return Ok(());
+        }
+        let request = codec::encode_sequence(
+            (probed.iter())
+                .map(|(query, _)| self.to_request(query, holder.validator, &query.probed_indices)),
+        );
+        self.update_stats(|stats| stats.request_count += 1);
+        let (endpoint, kind) = (&self.inner.endpoint, kind::GET_JUSTIFIED_SEGMENT_SHARDS);
+        let mut stream =
+            send_request(endpoint, &holder.to_peer(), kind, fetch.class, request).await?;
+        let (parameters, mut claims) = (self.parameters(), Vec::new());
+        let shard_len = parameters.code().segment_shard_len();
+        // The shards to prove are those of the earlier reply, so the repeated ones are not needed.
+        stream.receive(2 * PROBED_SEGMENT_COUNT * shard_len).await?;
+        for (query, row) in probed {
+            let commitment = query.guarantee.get_commitment(parameters);
+            let shard_index = parameters.get_shard_index(query.guarantee.core(), holder.validator);
+            for &index in &query.probed_indices {
+                let offset = query.get_position(index) * shard_len;
+                let proof = stream.receive(MAX_JUSTIFICATION_LEN).await?;
+                let shard = row.slice(offset..offset + shard_len);
+                claims.push((commitment, shard_index, index, shard, proof));
+            }
+        }
+        stream.receive_end().await?;
+        let verify = move || {
+            claims.iter().try_for_each(|(commitment, shard_index, index, shard, proof)| {
+                verify_segment_shard(commitment, *shard_index, *index, shard, proof)
+            })
+        };
+        Ok(run_blocking(fetch.select_pool(Pool::Short), verify).await?)
+    }
+
+    /// Returns a `SegmentShardsRequest` that borrows its `indices`.
+    fn to_request(&self, query: &Query, validator: ValIndex, indices: &[u16]) -> impl Encode {
+        let shard_index = self.parameters().get_shard_index(query.guarantee.core(), validator);
+        (ShardRequest { erasure_root: query.guarantee.erasure_root(), shard_index }, indices)
+    }
+}
+
+/// The rows that one round has received for each query.
+struct Round<'a> {
+    recovery: &'a Recovery,
+    queries: Arc<[Query]>,
+    rows: Vec<Rows>,
+    fetch: Fetch,
+}
+
+impl<'a> Collector for Round<'a> {
+    type Reply = Reply;
+    type Request = BoxFuture<'a, Result<Reply, Failure>>;
+
+    fn get_deficit(&self) -> usize {
+        let fewest_row_count = self.rows.iter().map(Rows::len).min();
+        fewest_row_count.map_or(0, |count| self.recovery.parameters().recovery_threshold() - count)
+    }
+
+    fn start_request(&self, holder: Holder) -> Self::Request {
+        let required = self.recovery.parameters().recovery_threshold();
+        let positions = (0..self.rows.len()).filter(|&index| self.rows[index].len() < required);
+        (self.recovery.request_rows(holder, self.queries.clone(), positions.collect(), self.fetch))
+            .boxed()
+    }
+
+    fn add_reply(&mut self, holder: Holder, reply: Reply) -> bool {
+        let parameters = self.recovery.parameters();
+        let (required, mut is_complete) = (parameters.recovery_threshold(), true);
+        for (position, row) in reply {
+            let (rows, core) = (&mut self.rows[position], self.queries[position].guarantee.core());
+            match row {
+                _ if rows.len() == required => {}
+                Some(row) => {
+                    drop(rows.insert(parameters.get_shard_index(core, holder.validator), row))
+                }
+                None => is_complete = false,
+            }
+        }
+        is_complete
+    }
+}

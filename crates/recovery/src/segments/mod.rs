@@ -1,0 +1,205 @@
+//! Exported segments, from the cheapest source that has them.
+
+mod assurers;
+mod decoding;
+mod guarantors;
+mod proven;
+mod sharing;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use bytes::Bytes;
+use coreguard_coding::Exports;
+use coreguard_protocol::{
+    SEGMENT_LEN, SegmentTreeRoot, VerifiedGuarantee, messages::MAX_REQUESTED_SEGMENTS,
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::future::join_all;
+use parking_lot::Mutex;
+pub use proven::ProvenSegment;
+pub(crate) use sharing::SharedDownloads;
+use tokio::time::timeout_at;
+
+use crate::{Error, FetchOptions, Recovery, Source, gather::race_with_fallback, recovery::Fetch};
+
+/// The segments from guarantors, the decoder's input and output, and the proof pages.
+const COPY_COUNT: usize = 4;
+
+/// Some exports of one segments root.
+#[derive(Clone, Debug)]
+pub struct SegmentSelection {
+    /// All known guarantees with that root: at least one. They may have different erasure roots.
+    pub guarantees: Vec<VerifiedGuarantee>,
+    /// The indices among the exports, in any order and possibly repeated.
+    pub indices: Vec<u16>,
+}
+
+impl SegmentSelection {
+    /// The selection must have a guarantee.
+    fn root(&self) -> SegmentTreeRoot {
+        self.guarantees[0].segments_root()
+    }
+}
+
+type SegmentId = (SegmentTreeRoot, u16);
+type Segments = BTreeMap<SegmentId, ProvenSegment>;
+
+/// Selections with distinct roots, ascending indices, and retained guarantees, newest first.
+#[derive(Clone)]
+struct Selections(Vec<SegmentSelection>);
+
+impl Selections {
+    fn filter(&self, mut is_kept: impl FnMut(SegmentId) -> bool) -> Self {
+        let mut selections = self.0.clone();
+        selections.retain_mut(|selection| {
+            let root = selection.root();
+            selection.indices.retain(|&index| is_kept((root, index)));
+            !selection.indices.is_empty()
+        });
+        Self(selections)
+    }
+
+    fn subtract(&self, segments: &Segments) -> Self {
+        self.filter(|id| !segments.contains_key(&id))
+    }
+
+    fn count_segments(&self) -> usize {
+        self.0.iter().map(|selection| selection.indices.len()).sum()
+    }
+}
+
+impl Recovery {
+    /// Returns the segments of each of `selections` in the order of its indices, with their proofs.
+    /// It takes at most 3,072 distinct segments.
+    pub async fn fetch_segments(
+        &self,
+        selections: &[SegmentSelection],
+        options: FetchOptions,
+    ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
+        let fetch = Fetch::start(options);
+        let mut missing = self.normalize_selections(selections)?;
+        let mut segments = Segments::new();
+        for selection in &missing.0 {
+            let Some(exports) = self.get_cached_exports(selection.root(), fetch) else { continue };
+            segments.extend(ProvenSegment::select(&exports, &selection.indices));
+        }
+        self.update_stats(|stats| stats.cache_segment_count += segments.len() as u64);
+
+        // A further pass takes over the segments of a concurrent fetch that failed.
+        loop {
+            missing = missing.subtract(&segments);
+            if missing.0.is_empty() {
+                break;
+            }
+            let (claim, other_downloads) = self.inner.downloads.claim(&missing, fetch);
+            if !claim.selections.0.is_empty() {
+                let data_len = claim.selections.count_segments() * SEGMENT_LEN;
+                let _permit = self.reserve_memory(data_len, COPY_COUNT, fetch).await?;
+                let downloaded = self.download_segments(&claim.selections, fetch).await?;
+                claim.publish(&downloaded);
+                segments.extend(downloaded);
+            }
+            let shared = timeout_at(fetch.deadline, join_all(other_downloads)).await;
+            let shared = shared.map_err(|_| Error::Overloaded(fetch.timeout))?;
+            for downloaded in shared.iter().flatten() {
+                segments.extend(downloaded.iter().map(|(id, segment)| (*id, segment.clone())));
+            }
+        }
+        let select = |selection: &SegmentSelection| {
+            let get_segment = |&index| segments[&(selection.root(), index)].clone();
+            selection.indices.iter().map(get_segment).collect()
+        };
+        Ok(selections.iter().map(select).collect())
+    }
+
+    /// Returns all exports of `guarantee`. The caller has reserved the memory.
+    pub(crate) async fn download_exports(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        fetch: Fetch,
+    ) -> Result<Exports, Error> {
+        let (root, export_count) = (guarantee.segments_root(), guarantee.export_count());
+        let exports = match self.get_cached_exports(root, fetch) {
+            Some(exports) => exports,
+            None => {
+                let (guarantees, indices) = (vec![guarantee.clone()], (0..export_count).collect());
+                let selections =
+                    self.normalize_selections(&[SegmentSelection { guarantees, indices }])?;
+                let segments = self.download_segments(&selections, fetch).await?;
+                run_blocking(fetch.select_pool(Pool::Short), move || {
+                    let parts: Vec<&[u8]> = segments.values().map(|s| &s.data()[..]).collect();
+                    Exports::new(Bytes::from(parts.concat())).expect("the segments are verified")
+                })
+                .await
+            }
+        };
+        // The report may understate the number of leaves under its root.
+        if exports.root() != root.0 || exports.count() != usize::from(export_count) {
+            return Err(Error::InvalidEncoding { package: guarantee.package_hash() });
+        }
+        Ok(exports)
+    }
+
+    fn get_cached_exports(&self, root: SegmentTreeRoot, fetch: Fetch) -> Option<Exports> {
+        self.inner.local.as_ref().filter(|_| fetch.source == Source::Any)?.get_exports(&root)
+    }
+
+    async fn download_segments(
+        &self,
+        selections: &Selections,
+        fetch: Fetch,
+    ) -> Result<Segments, Error> {
+        if fetch.source == Source::Shards {
+            return self.decode_from_assurers(selections.clone(), fetch).await;
+        }
+        let received = Mutex::new(Segments::new());
+        let (from_guarantors, delay) = self.plan_guarantor_requests(selections, &received, fetch);
+        let from_guarantors = async { from_guarantors.await.then(Segments::new) };
+        let from_assurers = async {
+            let missing = selections.subtract(&received.lock());
+            self.decode_from_assurers(missing, fetch).await
+        };
+        let mut segments = race_with_fallback(from_guarantors, delay, from_assurers).await?;
+        segments.append(&mut received.into_inner());
+        Ok(segments)
+    }
+
+    /// Checks `selections`, merges those with the same root, and drops unusable guarantees.
+    fn normalize_selections(&self, selections: &[SegmentSelection]) -> Result<Selections, Error> {
+        let mut by_root = BTreeMap::<_, (Vec<VerifiedGuarantee>, BTreeSet<u16>)>::new();
+        for selection in selections.iter().filter(|selection| !selection.indices.is_empty()) {
+            let root = selection.guarantees.first().ok_or(Error::NoGuarantee)?.segments_root();
+            let (guarantees, indices) = by_root.entry(root).or_default();
+            let matching = selection.guarantees.iter().filter(|g| g.segments_root() == root);
+            guarantees.extend(matching.cloned());
+            indices.extend(&selection.indices);
+        }
+        let normalize = |(mut guarantees, indices): (Vec<VerifiedGuarantee>, BTreeSet<u16>)| {
+            let index = *indices.last().expect("empty selections were skipped");
+            let check_guarantee = |guarantee: &VerifiedGuarantee| {
+                let export_count = guarantee.export_count();
+                if index >= export_count {
+                    return Err(Error::SegmentIndexOutOfRange { index, export_count });
+                }
+                self.check_retention(guarantee)
+            };
+            guarantees.sort_by_key(|g| (Reverse(g.anchor_slot()), g.report_hash()));
+            guarantees.dedup_by_key(|guarantee| guarantee.report_hash());
+            let newest_result = check_guarantee(&guarantees[0]);
+            guarantees.retain(|guarantee| check_guarantee(guarantee).is_ok());
+            if guarantees.is_empty() {
+                newest_result?;
+            }
+            Ok(SegmentSelection { guarantees, indices: indices.into_iter().collect() })
+        };
+        let selections =
+            Selections(by_root.into_values().map(normalize).collect::<Result<_, _>>()?);
+        match selections.count_segments() {
+            count if count > MAX_REQUESTED_SEGMENTS => Err(Error::TooManySegments(count)),
+            _ => Ok(selections),
+        }
+    }
+}
