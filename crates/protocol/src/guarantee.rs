@@ -49,6 +49,15 @@ pub fn get_guarantee_message(report_hash: WorkReportHash) -> Vec<u8> {
     Message::Guarantee(report_hash).using_encoded(<[u8]>::to_vec)
 }
 
+/// Returns whether `report` and the data that it commits to are within the Gray Paper's limits.
+pub fn is_within_limits(report: &WorkReport) -> bool {
+    let spec = &report.package_spec;
+    u32::from(spec.exports_count) <= jam_types::max_exports()
+        && (1..=max_bundle_size()).contains(&(spec.len as usize))
+        && report.dep_count() <= jam_types::max_dependencies()
+        && report.check_size()
+}
+
 /// A guarantee whose signers were current and whose signatures are valid. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct VerifiedGuarantee {
@@ -107,12 +116,7 @@ impl VerifiedGuarantee {
         if report.context.anchor.0 != chain.network().id() {
             return Err(GuaranteeError::WrongNetwork);
         }
-        if spec.erasure_shards != parameters.validator_count
-            || u32::from(spec.exports_count) > jam_types::max_exports()
-            || !(1..=max_bundle_size()).contains(&(spec.len as usize))
-            || report.dep_count() > jam_types::max_dependencies()
-            || !report.check_size()
-        {
+        if spec.erasure_shards != parameters.validator_count || !is_within_limits(report) {
             return Err(GuaranteeError::Limits);
         }
         // JAM does not sign the slot, so only the window ties it to the report.

@@ -1,7 +1,7 @@
 //! Messages with which validators and clients catch up.
 
 use crate::{
-    CoreIndex, EpochIndex, Slot, WorkReportHash,
+    CoreIndex, EpochIndex, Slot, VerifiedGuarantee, WorkReportHash,
     codec::{Decode, Encode},
 };
 
@@ -36,6 +36,12 @@ pub struct NodeStatus {
 pub struct ListPosition {
     pub anchor_slot: Slot,
     pub report_hash: WorkReportHash,
+}
+
+impl From<&VerifiedGuarantee> for ListPosition {
+    fn from(guarantee: &VerifiedGuarantee) -> Self {
+        Self { anchor_slot: guarantee.anchor_slot(), report_hash: guarantee.report_hash() }
+    }
 }
 
 /// Asks for the guarantees anchored from `first_slot` up to, and excluding, `end_slot`.

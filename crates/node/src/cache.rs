@@ -1,0 +1,88 @@
+//! The bundles and exports of recently signed packages. It saves time; no promise depends on it.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use coreguard_coding::{Code, EncodedPackage, Exports};
+use coreguard_protocol::{ErasureRoot, SegmentTreeRoot};
+use coreguard_runtime::{Pool, run_blocking};
+use parking_lot::Mutex;
+
+/// Bounds the linear searches. A guarantor signs one or two packages per slot.
+const MAX_PACKAGE_COUNT: usize = 1_024;
+/// Shards take three times the space of their data, so few encodings are kept.
+const MAX_ENCODING_COUNT: usize = 2;
+
+pub struct PackageCache {
+    capacity_bytes: usize,
+    /// Newest first.
+    packages: Mutex<VecDeque<Arc<CachedPackage>>>,
+    /// Keeps encodings alive between the requests of validators that repair the same package.
+    recent_encodings: Mutex<VecDeque<Arc<EncodedPackage>>>,
+}
+
+struct CachedPackage {
+    erasure_root: ErasureRoot,
+    bundle: Bytes,
+    exports: Exports,
+    /// Locked during encoding, so that concurrent requests encode once.
+    shards: tokio::sync::Mutex<Weak<EncodedPackage>>,
+}
+
+impl PackageCache {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { capacity_bytes, packages: Mutex::default(), recent_encodings: Mutex::default() }
+    }
+
+    pub fn insert(&self, bundle: Bytes, exports: Exports, shards: &Arc<EncodedPackage>) {
+        let erasure_root = shards.erasure_root().into();
+        let shards = Arc::downgrade(shards).into();
+        let mut packages = self.packages.lock();
+        packages.retain(|package| package.erasure_root != erasure_root);
+        packages.push_front(Arc::new(CachedPackage { erasure_root, bundle, exports, shards }));
+        let mut total_bytes = 0;
+        let fitting_packages = packages.iter().take_while(|package| {
+            total_bytes += package.bundle.len() + package.exports.data().len();
+            total_bytes <= self.capacity_bytes
+        });
+        let retained_count = fitting_packages.take(MAX_PACKAGE_COUNT).count();
+        packages.truncate(retained_count);
+    }
+
+    pub fn get_bundle(&self, erasure_root: ErasureRoot) -> Option<Bytes> {
+        Some(self.find(|package| package.erasure_root == erasure_root)?.bundle.clone())
+    }
+
+    pub fn get_exports(&self, segments_root: &SegmentTreeRoot) -> Option<Exports> {
+        Some(self.find(|package| package.exports.root() == segments_root.0)?.exports.clone())
+    }
+
+    /// Returns the package's shards, and encodes them again if they were dropped.
+    pub async fn get_shards(&self, code: Code, erasure_root: ErasureRoot) -> Option<Arc<EncodedPackage>> {
+        let package = self.find(|package| package.erasure_root == erasure_root)?;
+        let mut weak_shards = package.shards.lock().await;
+        if let Some(shards) = weak_shards.upgrade() {
+            return Some(shards);
+        }
+        let (bundle, exports) = (package.bundle.clone(), package.exports.clone());
+        let encode = move || Arc::new(EncodedPackage::encode(code, &bundle, &exports));
+        let shards = run_blocking(Pool::Background, encode).await;
+        *weak_shards = Arc::downgrade(&shards);
+        let mut recent_encodings = self.recent_encodings.lock();
+        recent_encodings.push_front(shards.clone());
+        recent_encodings.truncate(MAX_ENCODING_COUNT);
+        Some(shards)
+    }
+
+    /// Drops the oldest kept encoding. Calling it once per slot frees them all when repair ends.
+    pub fn release_encoding(&self) {
+        self.recent_encodings.lock().pop_back();
+    }
+
+    fn find(&self, is_match: impl Fn(&CachedPackage) -> bool) -> Option<Arc<CachedPackage>> {
+        self.packages.lock().iter().find(|package| is_match(package)).cloned()
+    }
+}

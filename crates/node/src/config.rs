@@ -1,0 +1,102 @@
+//! `config.toml`.
+
+use std::{
+    fs, io,
+    net::SocketAddr,
+    num::{NonZeroU32, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+use coreguard_protocol::{Public, hex::Hex};
+use serde::{Deserialize, Serialize};
+use serde_with::serde_as;
+
+/// A validator's configuration file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's `network.json`.
+    pub network_file: PathBuf,
+    /// The validator's secret seed.
+    pub key_file: PathBuf,
+    /// Where shards and the signing log are stored.
+    pub data_directory: PathBuf,
+    /// The UDP address to bind. The default is the validator's address in `network_file`.
+    pub listen_address: Option<SocketAddr>,
+    /// Threads of the async executor.
+    pub worker_threads: Option<NonZeroUsize>,
+    /// Limits and policies.
+    #[serde(default)]
+    pub settings: Settings,
+}
+
+/// Why a configuration file is unusable.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ConfigError {
+    #[error("cannot read {path}")]
+    Read { path: PathBuf, source: io::Error },
+    #[error("{path} is invalid")]
+    Parse { path: PathBuf, source: toml::de::Error },
+}
+
+impl Config {
+    /// Reads the file at `path`. Relative paths in it are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|source| ConfigError::Read { path: path.into(), source })?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|source| ConfigError::Parse { path: path.into(), source })?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for file in [&mut config.network_file, &mut config.key_file, &mut config.data_directory] {
+            *file = directory.join(&file);
+        }
+        Ok(config)
+    }
+}
+
+/// A validator's limits and policies. None of them can make it break a promise.
+#[serde_as]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Settings {
+    /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
+    pub link_mbit: NonZeroU32,
+    /// The download rate in Mbit/s that backfill and repair may use.
+    pub repair_mbit: NonZeroU32,
+    /// Memory in MiB for the bundles and shards of packages being guaranteed.
+    pub package_memory_mib: NonZeroU32,
+    /// Memory in MiB for the bundles and exports of packages that this validator signed.
+    pub cache_mib: u32,
+    /// Where imported segments come from.
+    pub import_path: ImportPath,
+    /// Whether a fetch asks more assurers than it needs. Disable it only as an experimental control.
+    pub is_hedging_enabled: bool,
+    /// Builder keys that are refused even while the schedule authorizes them.
+    #[serde_as(as = "Vec<Hex>")]
+    pub denied_builders: Vec<Public>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            link_mbit: const { NonZeroU32::new(500).expect("500 is not zero") },
+            repair_mbit: const { NonZeroU32::new(100).expect("100 is not zero") },
+            package_memory_mib: const { NonZeroU32::new(1_024).expect("1,024 is not zero") },
+            cache_mib: 256,
+            import_path: ImportPath::Any,
+            is_hedging_enabled: true,
+            denied_builders: Vec::new(),
+        }
+    }
+}
+
+/// Where a guarantor gets imported segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ImportPath {
+    /// The cheapest source that answers: the local cache, the exporter's signers, or assurers.
+    #[default]
+    Any,
+    /// Always assurers. This measures the path that remains when signers are gone.
+    Shards,
+}

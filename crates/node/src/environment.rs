@@ -1,0 +1,41 @@
+//! What a node takes from its host. Tests replace or wrap each part.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use coreguard_network::{Interceptor, bind_socket, quinn::AsyncUdpSocket};
+use coreguard_refine::{BuiltinRefiner, Refiner};
+use coreguard_runtime::{Clock, SystemClock};
+use coreguard_store::{FileSystem, OsFileSystem};
+
+/// A node's socket, clock, disk and programs.
+#[derive(Clone)]
+pub struct Environment {
+    /// Carries all QUIC traffic.
+    pub socket: Arc<dyn AsyncUdpSocket>,
+    /// Determines the current slot.
+    pub clock: Arc<dyn Clock>,
+    /// Holds the data directory.
+    pub file_system: Arc<dyn FileSystem>,
+    /// Runs work items.
+    pub refiner: Arc<dyn Refiner>,
+    /// Observes outgoing messages.
+    pub interceptor: Option<Arc<dyn Interceptor>>,
+}
+
+impl Environment {
+    /// Returns the operating system's clock and files, the built-in programs and `socket`.
+    pub fn new(socket: Arc<dyn AsyncUdpSocket>) -> Self {
+        Self {
+            socket,
+            clock: Arc::new(SystemClock),
+            file_system: Arc::new(OsFileSystem),
+            refiner: Arc::new(BuiltinRefiner),
+            interceptor: None,
+        }
+    }
+
+    /// Returns [`Environment::new`] with a socket bound to `address`. It needs a Tokio runtime.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        bind_socket(address).map(Self::new)
+    }
+}

@@ -1,0 +1,62 @@
+//! What a node announces to local subscribers.
+
+use std::time::Duration;
+
+use coreguard_protocol::{CoreIndex, Refusal, Slot, VerifiedGuarantee, WorkPackageHash};
+use serde::{Deserialize, Serialize};
+
+/// Something that happened on this validator.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum Event {
+    /// A guarantee, or this validator's shard of it, became durable. It may be announced again.
+    #[allow(missing_docs)]
+    Stored { guarantee: VerifiedGuarantee, has_shard: bool },
+    /// This validator finished its work as a guarantor of a package.
+    PackageFinished(Box<Timeline>),
+}
+
+/// A point on a package's path through one guarantor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Milestone {
+    /// Imported roots and prerequisites are matched to guarantees.
+    Resolved,
+    /// The extrinsics, or the shared bundle, have arrived.
+    Received,
+    /// The imported segments have arrived. Only a lead fetches them.
+    Imported,
+    /// The bundle is verified.
+    Verified,
+    /// Refine has ended.
+    Refined,
+    /// Erasure coding has ended.
+    Encoded,
+    /// The report is in the signing log and signed.
+    Signed,
+    /// Two signatures match.
+    Guaranteed,
+    /// A quorum has assured.
+    Assured,
+    /// Every validator has assured.
+    Scattered,
+}
+
+/// When one package reached each [`Milestone`] on this validator.
+#[derive(Clone, Debug)]
+pub struct Timeline {
+    /// The package.
+    pub package_hash: WorkPackageHash,
+    /// Its core.
+    pub core: CoreIndex,
+    /// Its anchor slot.
+    pub anchor_slot: Slot,
+    /// Whether it first came from a builder, not from a co-guarantor.
+    pub is_lead: bool,
+    /// The time of admission since the Unix epoch.
+    pub admission_time: Duration,
+    /// The milestones reached, in order, with the time since admission.
+    pub milestones: Vec<(Milestone, Duration)>,
+    /// The first reason for which work on the package failed, if it did not reach a quorum.
+    pub refusal: Option<Refusal>,
+}

@@ -1,0 +1,131 @@
+//! The assurances of one job.
+//!
+//! They are verified only when a builder waits for the certificate, which spares two of the three
+//! guarantors a thousand signature checks per package.
+
+use coreguard_protocol::{Assurance, Signature, ValIndex};
+
+use super::{Guarantor, job::Job};
+use crate::Milestone;
+
+/// How an assurance arrived, in ascending order of trust.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Provenance {
+    /// From this co-guarantor.
+    Forwarded(ValIndex),
+    /// From its signer, in reply to a push.
+    Collected,
+    Verified,
+}
+
+pub struct AssuranceSet {
+    entries: Vec<Option<(Signature, Provenance)>>,
+    len: usize,
+    /// What this guarantor collected itself, in order of arrival, for forwarding.
+    collected: Vec<Assurance>,
+    /// Co-guarantors that forwarded an invalid assurance, and whose word no longer saves a push.
+    distrusted: Vec<ValIndex>,
+}
+
+impl AssuranceSet {
+    pub fn new(validator_count: ValIndex) -> Self {
+        Self { entries: vec![None; validator_count.into()], len: 0, collected: Vec::new(), distrusted: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn contains(&self, validator: ValIndex) -> bool {
+        self.entries[usize::from(validator)].is_some()
+    }
+
+    pub fn collected(&self) -> &[Assurance] {
+        &self.collected
+    }
+
+    fn insert(&mut self, assurance: Assurance, provenance: Provenance) {
+        let Some(entry) = self.entries.get_mut(usize::from(assurance.validator)) else { return };
+        let is_distrusted = matches!(provenance, Provenance::Forwarded(sender) if self.distrusted.contains(&sender));
+        if is_distrusted || entry.is_some_and(|(_, existing)| existing >= provenance) {
+            return;
+        }
+        self.len += usize::from(entry.replace((assurance.signature, provenance)).is_none());
+        if provenance == Provenance::Collected {
+            self.collected.push(assurance);
+        }
+    }
+
+    /// Returns the `count` most trusted assurances in index order, with their provenance.
+    pub fn select(&self, count: usize) -> Vec<(Assurance, Provenance)> {
+        let mut selected: Vec<_> = ((0..).zip(&self.entries))
+            .filter_map(|(validator, entry)| {
+                entry.map(|(signature, provenance)| (Assurance { validator, signature }, provenance))
+            })
+            .collect();
+        selected.sort_by_key(|&(_, provenance)| std::cmp::Reverse(provenance));
+        selected.truncate(count);
+        selected.sort_by_key(|(assurance, _)| assurance.validator);
+        selected
+    }
+
+    /// Applies the result of verifying an assurance that [`Self::select`] returned.
+    pub fn resolve(&mut self, assurance: Assurance, provenance: Provenance, is_valid: bool) {
+        if is_valid {
+            return self.insert(assurance, Provenance::Verified);
+        }
+        let entry = &mut self.entries[usize::from(assurance.validator)];
+        self.len -= entry.take_if(|entry| *entry == (assurance.signature, provenance)).iter().len();
+        if let Provenance::Forwarded(sender) = provenance
+            && !self.distrusted.contains(&sender)
+        {
+            self.distrusted.push(sender);
+            for entry in &mut self.entries {
+                self.len -= entry.take_if(|(_, other)| *other == provenance).iter().len();
+            }
+        }
+    }
+}
+
+impl Guarantor {
+    pub(super) fn add_assurances(&self, job: &Job, assurances: impl IntoIterator<Item = Assurance>, provenance: Provenance) {
+        job.assurances.send_modify(|set| assurances.into_iter().for_each(|assurance| set.insert(assurance, provenance)));
+        let (parameters, count) = (self.context.parameters(), job.assurances.borrow().len());
+        if count >= parameters.quorum() {
+            job.record(Milestone::Assured);
+        }
+        if count == parameters.validator_count.into() {
+            job.record(Milestone::Scattered);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_assurance(validator: ValIndex, byte: u8) -> Assurance {
+        Assurance { validator, signature: Signature([byte; 64].into()) }
+    }
+
+    #[test]
+    fn forwarded_assurance_cannot_displace_a_collected_one() {
+        let mut set = AssuranceSet::new(6);
+        set.insert(build_assurance(0, 1), Provenance::Forwarded(4));
+        set.insert(build_assurance(0, 2), Provenance::Collected);
+        set.insert(build_assurance(0, 3), Provenance::Forwarded(5));
+        set.insert(build_assurance(6, 3), Provenance::Forwarded(5));
+        assert_eq!(set.len(), 1);
+        assert_eq!(set.select(6), [(build_assurance(0, 2), Provenance::Collected)]);
+    }
+
+    #[test]
+    fn invalid_assurance_discards_everything_from_its_forwarder() {
+        let mut set = AssuranceSet::new(6);
+        (0..3).for_each(|validator| set.insert(build_assurance(validator, 1), Provenance::Forwarded(4)));
+        set.insert(build_assurance(3, 1), Provenance::Forwarded(5));
+        set.resolve(build_assurance(0, 1), Provenance::Forwarded(4), false);
+        set.insert(build_assurance(1, 1), Provenance::Forwarded(4));
+        assert_eq!((set.len(), set.contains(3)), (1, true));
+    }
+}

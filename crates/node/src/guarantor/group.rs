@@ -1,0 +1,103 @@
+//! Signatures, the guarantee and assurances between co-guarantors (CE 203).
+//!
+//! Each guarantor ends up with everything, so any of them can finish the builder's receipt.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Reason, ValIndex, VerifiedGuarantee, codec,
+    messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, kind},
+};
+use tokio::time::{sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use super::{Guarantor, assurances::Provenance, job::Job};
+use crate::request::{Request, RequestError};
+
+/// Assurances are forwarded in batches, at an interval of this much per validator.
+const FORWARD_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(20);
+
+impl Guarantor {
+    pub(super) fn get_forward_interval(&self) -> Duration {
+        FORWARD_INTERVAL_PER_VALIDATOR * self.context.parameters().validator_count.into()
+    }
+
+    /// Sends updates to both co-guarantors until `work` ends. This validator must have signed.
+    pub(super) async fn inform_group_during<T>(self: &Arc<Self>, job: &Arc<Job>, work: impl Future<Output = T>) -> T {
+        let finished = CancellationToken::new();
+        for receiver in job.term.get_co_guarantors() {
+            let (guarantor, job, finished) = (self.clone(), job.clone(), finished.clone());
+            self.context.spawn(async move {
+                let mut retry_delay = guarantor.context.parameters().slot_duration() / 24;
+                while let Ok(Err(error)) = timeout_at(job.deadline, guarantor.send_updates(&job, receiver, &finished)).await {
+                    tracing::debug!(receiver, %error, "a group update failed");
+                    if finished.run_until_cancelled(sleep(retry_delay)).await.is_none() {
+                        break;
+                    }
+                    retry_delay *= 2;
+                }
+            });
+        }
+        let _guard = finished.drop_guard();
+        work.await
+    }
+
+    async fn send_updates(&self, job: &Job, receiver: ValIndex, finished: &CancellationToken) -> Result<(), RequestError> {
+        let context = &self.context;
+        let mut stream = context.endpoint.open(&job.term.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical).await?;
+        stream.send(codec::encode(&job.package.hash())).await?;
+        let signed = job.state.borrow().signatures[&job.term.own_index];
+        let is_released = job.term.check_release(context.parameters(), context.clock.now()).is_ok();
+        if is_released {
+            stream.send(codec::encode(&GroupUpdate::Signed(signed))).await?;
+        }
+
+        if let Some(guarantee) = finished.run_until_cancelled(job.wait_for(|state| state.guarantee.clone())).await {
+            let receiver_report = job.state.borrow().signatures.get(&receiver).map(|other| other.report_hash);
+            // A receiver that signed the same report forms the guarantee from the signature above.
+            if !is_released || receiver_report != Some(signed.report_hash) {
+                stream.send(codec::encode(&GroupUpdate::Guaranteed(Box::new(guarantee.guarantee().clone())))).await?;
+            }
+        }
+
+        let (mut assurances, mut sent_count) = (job.assurances.subscribe(), 0);
+        loop {
+            let is_last = finished.is_cancelled();
+            let batch = assurances.borrow_and_update().collected()[sent_count..].to_vec();
+            sent_count += batch.len();
+            if !batch.is_empty() {
+                stream.send(codec::encode(&GroupUpdate::Assured(batch))).await?;
+                sleep(self.get_forward_interval()).await;
+            }
+            if is_last {
+                stream.finish();
+                return Ok(stream.receive_end().await?);
+            }
+            finished.run_until_cancelled(assurances.changed()).await;
+        }
+    }
+
+    pub async fn handle_group_updates(&self, request: &mut Request) -> Result<(), RequestError> {
+        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let find_sender = |job: &Job| job.term.find_co_guarantor(&request.peer.0);
+        let job = self.find_job(package_hash, |job| find_sender(job).is_some()).await.ok_or(Reason::NotFound)?;
+        let sender = find_sender(&job).ok_or(Reason::Forbidden)?;
+        while let Some(message) = timeout_at(job.deadline, request.receiver.receive_optional(MAX_STATUS_LEN)).await?? {
+            match codec::decode(&message)? {
+                GroupUpdate::Signed(signed) => job.add_signature(sender, signed)?,
+                GroupUpdate::Guaranteed(_) if job.state.borrow().guarantee.is_some() => {}
+                GroupUpdate::Guaranteed(guarantee) => {
+                    let guarantee = VerifiedGuarantee::verify(&*self.context.chain, *guarantee)?;
+                    if guarantee.package_hash() != package_hash {
+                        return Err(Reason::BadGuarantee.into());
+                    }
+                    job.set_guarantee(guarantee);
+                }
+                GroupUpdate::Assured(batch) => self.add_assurances(&job, batch, Provenance::Forwarded(sender)),
+            }
+        }
+        request.sender.finish();
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! What a builder is told about its package (CE 200 and 201).
+
+use std::time::Duration;
+
+use coreguard_network::{SendHalf, TrafficClass};
+use coreguard_protocol::{
+    Assurance, Certificate, Reason, Refusal, VerifiedGuarantee, codec,
+    messages::{MAX_SMALL_MESSAGE_LEN, Status},
+};
+use coreguard_runtime::{Pool, run_blocking};
+use tokio::time::{sleep, timeout_at};
+
+use super::{
+    Guarantor,
+    assurances::Provenance,
+    job::{Job, JobState, ShareState},
+};
+use crate::request::{Request, RequestError};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Guarantor {
+    pub async fn handle_watch(&self, request: &mut Request) -> Result<(), RequestError> {
+        let package_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let job = self.find_job(package_hash, |_| true).await.ok_or(Reason::NotFound)?;
+        request.sender.set_class(TrafficClass::Critical);
+        self.report_status(&job, &mut request.sender).await
+    }
+
+    /// Sends statuses until the package is available or this guarantor cannot make it so.
+    pub(super) async fn report_status(&self, job: &Job, sender: &mut SendHalf) -> Result<(), RequestError> {
+        let _watcher = job.count(|state| &mut state.watcher_count);
+        let report = async {
+            sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?;
+            let outcome = job.wait_for(|state| get_guarantee_outcome(job, state));
+            let guarantee = match report_progress_during(job, sender, outcome).await? {
+                Ok(guarantee) => guarantee,
+                Err(refusal) => return Ok(Status::Refused(refusal)),
+            };
+            sender.send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone())))).await?;
+            let outcome = report_progress_during(job, sender, self.certify(job, guarantee)).await?;
+            Ok::<_, RequestError>(outcome.map_or_else(Status::Refused, Status::Available))
+        };
+        let last_status = timeout_at(job.deadline, report).await??;
+        timeout_at(job.deadline, sender.send(codec::encode(&last_status))).await??;
+        sender.finish();
+        Ok(())
+    }
+
+    /// Waits for a quorum of assurances that verify.
+    async fn certify(&self, job: &Job, guarantee: VerifiedGuarantee) -> Result<Certificate, Refusal> {
+        let parameters = self.context.parameters();
+        let (quorum, epoch) = (parameters.quorum(), parameters.get_epoch_index(guarantee.slot()));
+        let mut assurances = job.assurances.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                _ = async { drop(assurances.wait_for(|set| set.len() >= quorum).await) } => {}
+                // After any other failure, the co-guarantors' scatter may still reach a quorum.
+                refusal = job.wait_for(|state| state.failure.filter(|failure| failure.reason == Reason::NoQuorum)) => {
+                    return Err(refusal);
+                }
+            }
+            let mut selected = assurances.borrow().select(quorum);
+            if selected.len() == quorum && selected.iter().all(|&(_, provenance)| provenance == Provenance::Verified) {
+                job.state.send_modify(|state| state.is_certified = true);
+                return Ok(Certificate { epoch, assurances: selected.into_iter().map(|(assurance, _)| assurance).collect() });
+            }
+            selected.retain(|&(_, provenance)| provenance != Provenance::Verified);
+            let unverified: Vec<Assurance> = selected.iter().map(|&(assurance, _)| assurance).collect();
+            let (chain, guarantee) = (self.context.chain.clone(), guarantee.clone());
+            let validity = run_blocking(Pool::Short, move || Assurance::verify_all(&*chain, &guarantee, epoch, &unverified)).await;
+            job.assurances.send_modify(|set| {
+                for ((assurance, provenance), is_valid) in selected.into_iter().zip(validity) {
+                    set.resolve(assurance, provenance, is_valid);
+                }
+            });
+        }
+    }
+}
+
+/// Returns the guarantee, or why the builder should not wait for one here.
+fn get_guarantee_outcome(job: &Job, state: &JobState) -> Option<Result<VerifiedGuarantee, Refusal>> {
+    if let Some(guarantee) = &state.guarantee {
+        return Some(Ok(guarantee.clone()));
+    }
+    let has_failed = |index| !state.signatures.contains_key(&index) && state.shares.get(&index) == Some(&ShareState::Failed);
+    let has_no_cosigner = job.term.get_co_guarantors().into_iter().all(has_failed);
+    state.failure.or(has_no_cosigner.then(|| Reason::NoCosigner.into())).map(Err)
+}
+
+async fn report_progress_during<T>(job: &Job, sender: &mut SendHalf, work: impl Future<Output = T>) -> Result<T, RequestError> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        tokio::select! {
+            biased;
+            output = &mut work => return Ok(output),
+            () = sleep(PROGRESS_INTERVAL) => sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?,
+        }
+    }
+}

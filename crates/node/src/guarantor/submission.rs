@@ -1,0 +1,154 @@
+//! The lead's side of a submission (CE 133, 146 and 200): builds the bundle and shares it meanwhile.
+
+use std::sync::Arc;
+
+use coreguard_network::{CANCELLED, ReceiveHalf, TrafficClass};
+use coreguard_protocol::{
+    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, Reason, SEGMENT_LEN, codec,
+    messages::{MAX_SMALL_MESSAGE_LEN, kind},
+};
+use tokio::time::timeout;
+
+use super::{
+    Guarantor,
+    admission::Origin,
+    feed::{Feed, FeedWriter},
+    imports::ResolvedImports,
+    job::Job,
+};
+use crate::{
+    Milestone,
+    request::{MESSAGE_TIMEOUT, Request, RequestError},
+};
+
+/// Anyone who has seen a package can submit it, so concurrent uploads of one package are limited.
+const MAX_SOURCE_COUNT: usize = 6;
+
+impl Guarantor {
+    pub async fn handle_submission(self: &Arc<Self>, request: &mut Request) -> Result<(), RequestError> {
+        let (core, package, mappings) = receive_header(request).await?;
+        let job = self.admit(core, package, Origin::Builder).await?;
+        let Request { kind, sender, receiver, .. } = request;
+        let mut upload = std::pin::pin!(self.receive_upload(&job, receiver, mappings));
+        if *kind != kind::SUBMIT_AND_WATCH {
+            upload.await?;
+            sender.finish();
+            return Ok(());
+        }
+        sender.set_class(TrafficClass::Critical);
+        tokio::select! {
+            biased;
+            Err(error) = upload => Err(error),
+            result = self.report_status(&job, sender) => result,
+        }
+    }
+
+    /// Reads one source of the job's bundle, until it or another source has delivered it.
+    pub(super) async fn race_source(
+        &self,
+        job: &Job,
+        read_source: impl Future<Output = Result<(), RequestError>>,
+    ) -> Result<bool, RequestError> {
+        if job.state.borrow().is_started {
+            return Ok(false);
+        }
+        let _memory = self.reserve_bundle_memory(job)?;
+        let _source = job.count(|state| &mut state.source_count);
+        tokio::select! {
+            biased;
+            result = read_source => result.map(|()| true).inspect_err(|error| job.record_refusal(error.0)),
+            () = job.wait_until_started() => Ok(false),
+            () = tokio::time::sleep_until(job.release_deadline) => Err(Reason::NotAssigned.into()),
+        }
+    }
+
+    async fn receive_upload(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        receiver: &mut ReceiveHalf,
+        mappings: Option<Mappings>,
+    ) -> Result<(), RequestError> {
+        let source_count = job.state.borrow().source_count;
+        if source_count >= MAX_SOURCE_COUNT {
+            return Err(Reason::Overloaded.retry_after(self.context.parameters().slot_duration() / 4).into());
+        }
+        if !self.race_source(job, self.build_bundle(job, receiver, mappings, source_count == 0)).await? {
+            receiver.stop(CANCELLED);
+        }
+        Ok(())
+    }
+
+    /// `builder_mappings` is present if the builder sends the imports too (CE 146).
+    async fn build_bundle(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        receiver: &mut ReceiveHalf,
+        builder_mappings: Option<Mappings>,
+        is_only_source: bool,
+    ) -> Result<(), RequestError> {
+        let (context, package) = (&self.context, &job.package);
+        if is_only_source {
+            job.update_silently(|state| state.shares.clear());
+        }
+        let imports = ResolvedImports::resolve(context, package).await?;
+        job.record(Milestone::Resolved);
+        if builder_mappings.as_ref().is_some_and(|mappings| *mappings != imports.mappings) {
+            return Err(Reason::BadMappings.into());
+        }
+        let mut writer = FeedWriter::new(job, imports.mappings.clone(), imports.bundle_len);
+        writer.append(package.encoded().clone());
+        // Another source is being shared already; a second copy would compete with it for the links.
+        if is_only_source {
+            self.share(job, writer.subscribe());
+        }
+
+        let receive_extrinsics = async {
+            receive_part(&mut writer, receiver, package.extrinsics_len(), Reason::BadExtrinsic).await?;
+            job.record(Milestone::Received);
+            job.update_silently(|state| state.has_extrinsics = true);
+            Ok::<_, RequestError>(())
+        };
+        if builder_mappings.is_some() {
+            receive_extrinsics.await?;
+            receive_part(&mut writer, receiver, package.import_count() * SEGMENT_LEN, Reason::BadImportProof).await?;
+            let proofs_len = writer.remaining_len();
+            receive_part(&mut writer, receiver, proofs_len, Reason::BadImportProof).await?;
+        } else {
+            let fetch_imports = async { Ok(imports.fetch(context).await.inspect(|_| job.record(Milestone::Imported))?) };
+            let ((), parts) = tokio::try_join!(biased; receive_extrinsics, fetch_imports)?;
+            parts.into_iter().for_each(|part| writer.append(part));
+        }
+        timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??;
+
+        let bundle = writer.finish().await?;
+        if job.start(bundle.clone()) && !is_only_source {
+            self.share(job, Feed::from_bundle(&bundle));
+        }
+        Ok(())
+    }
+}
+
+async fn receive_header(request: &mut Request) -> Result<(CoreIndex, Package, Option<Mappings>), RequestError> {
+    if request.kind == kind::SUBMIT_BUNDLE {
+        let (core, mappings) = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
+        return Ok((core, package, Some(mappings)));
+    }
+    let message = request.receive_bytes(size_of::<CoreIndex>() + MAX_PACKAGE_LEN).await?;
+    let mut encoded_package = &message[..];
+    let core = codec::decode_prefix(&mut encoded_package)?;
+    Ok((core, Package::decode(encoded_package)?, None))
+}
+
+/// Appends the next message, or refuses with `mismatch` if its length is not `expected_len`.
+async fn receive_part(
+    writer: &mut FeedWriter<'_>,
+    receiver: &mut ReceiveHalf,
+    expected_len: usize,
+    mismatch: Reason,
+) -> Result<(), RequestError> {
+    if timeout(MESSAGE_TIMEOUT, receiver.receive_len(usize::MAX)).await?? != expected_len {
+        return Err(mismatch.into());
+    }
+    writer.append_from(receiver, expected_len).await
+}

@@ -1,0 +1,32 @@
+//! A coreguard validator.
+//!
+//! [`Node::start`] runs these services on the caller's Tokio runtime. They share a `Context`, and
+//! `dispatch` routes each incoming stream to one of them.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `guarantor` | Admits, shares, refines and signs packages, scatters their shards and reports to builders |
+//! | `assurer` | Verifies and durably stores pushed shards, then signs assurances |
+//! | `reads` | Serves guarantees, shards, segments and bundles |
+//! | `sync` | Checks the clock, follows the schedule, finds missed guarantees, repairs shards and expires data |
+//!
+//! Everything that a node takes from its host comes through an [`Environment`].
+
+mod assurer;
+mod cache;
+mod catalog;
+mod config;
+mod context;
+mod dispatch;
+mod environment;
+mod events;
+mod guarantor;
+mod node;
+mod reads;
+mod request;
+mod sync;
+
+pub use config::{Config, ConfigError, ImportPath, Settings};
+pub use environment::Environment;
+pub use events::{Event, Milestone, Timeline};
+pub use node::{Node, StartError, Status};

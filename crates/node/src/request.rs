@@ -1,0 +1,143 @@
+//! An incoming stream, and the error with which its handler refuses it.
+
+use std::{fmt::Display, time::Duration};
+
+use bytes::Bytes;
+use coreguard_network::{Incoming, PeerId, ReceiveHalf, SendHalf, TrafficClass};
+use coreguard_protocol::{
+    GuaranteeError, PackageError, Reason, Refusal,
+    codec::{self, Decode, DecodeError, Encode},
+};
+use tokio::time::{error::Elapsed, timeout};
+
+/// How long a peer may take over one message of a request, or to read a reply.
+pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct Request {
+    pub peer: PeerId,
+    pub is_validator: bool,
+    pub kind: u8,
+    pub sender: SendHalf,
+    pub receiver: ReceiveHalf,
+}
+
+impl Request {
+    pub fn new(Incoming { peer, is_validator, kind, stream }: Incoming) -> Self {
+        let (mut sender, receiver) = stream.split();
+        sender.set_class(if is_validator { TrafficClass::Critical } else { TrafficClass::Reads });
+        Self { peer, is_validator, kind, sender, receiver }
+    }
+
+    /// Receives the next message.
+    pub async fn receive_bytes(&mut self, max_len: usize) -> Result<Bytes, RequestError> {
+        Ok(timeout(MESSAGE_TIMEOUT, self.receiver.receive(max_len)).await??)
+    }
+
+    /// Receives and decodes the next message.
+    pub async fn receive<T: Decode + Encode>(&mut self, max_len: usize) -> Result<T, RequestError> {
+        Ok(codec::decode(&self.receive_bytes(max_len).await?)?)
+    }
+
+    /// Waits for the peer to finish its direction of the stream.
+    pub async fn receive_end(&mut self) -> Result<(), RequestError> {
+        Ok(timeout(MESSAGE_TIMEOUT, self.receiver.receive_end()).await??)
+    }
+
+    /// Receives and decodes the request's last message.
+    pub async fn receive_last<T: Decode + Encode>(&mut self, max_len: usize) -> Result<T, RequestError> {
+        let message = self.receive(max_len).await?;
+        self.receive_end().await?;
+        Ok(message)
+    }
+
+    /// Receives the request's last message, a sequence without a length prefix.
+    pub async fn receive_last_sequence<T: Decode + Encode>(&mut self, max_len: usize) -> Result<Vec<T>, RequestError> {
+        let message = self.receive_bytes(max_len).await?;
+        self.receive_end().await?;
+        Ok(codec::decode_sequence(&message)?)
+    }
+
+    /// Sends `messages` and finishes the stream.
+    pub async fn reply_all(&mut self, messages: impl IntoIterator<Item = Bytes>) -> Result<(), RequestError> {
+        timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??;
+        self.sender.finish();
+        Ok(())
+    }
+
+    /// Sends one message and finishes the stream.
+    pub async fn reply(&mut self, message: &impl Encode) -> Result<(), RequestError> {
+        self.reply_all([codec::encode(message)]).await
+    }
+
+    pub fn refuse(mut self, refusal: Refusal) {
+        self.sender.reset(refusal.to_stream_code());
+        self.receiver.stop(refusal.to_stream_code());
+    }
+}
+
+/// Why an exchange with a peer failed, as the refusal that describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(transparent)]
+pub struct RequestError(#[from] pub Refusal);
+
+impl RequestError {
+    /// Logs a failure of this machine. The peer learns only that it was local.
+    pub fn from_local(error: impl Display) -> Self {
+        tracing::error!(%error, "local failure");
+        Reason::LocalFailure.into()
+    }
+}
+
+impl From<Reason> for RequestError {
+    fn from(reason: Reason) -> Self {
+        Self(reason.into())
+    }
+}
+
+impl From<DecodeError> for RequestError {
+    fn from(error: DecodeError) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<PackageError> for RequestError {
+    fn from(error: PackageError) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<GuaranteeError> for RequestError {
+    fn from(error: GuaranteeError) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<Elapsed> for RequestError {
+    fn from(_: Elapsed) -> Self {
+        Reason::Timeout.into()
+    }
+}
+
+impl From<coreguard_network::Error> for RequestError {
+    fn from(error: coreguard_network::Error) -> Self {
+        use coreguard_network::Error::*;
+        match error {
+            Reset(code) | Stopped(code) => Self(Refusal::from_stream_code(code).unwrap_or(Reason::Timeout.into())),
+            MessageTooLarge { .. } => Reason::Oversize.into(),
+            UnexpectedEnd | UnexpectedData | PartMismatch { .. } => Reason::Malformed.into(),
+            Setup(_) | Closed | Unreachable(_) | ConnectionLost(_) | StreamClosed => Reason::Timeout.into(),
+        }
+    }
+}
+
+impl From<coreguard_store::Error> for RequestError {
+    fn from(error: coreguard_store::Error) -> Self {
+        use coreguard_store::Error::*;
+        match error {
+            Damaged { .. } | NoShard { .. } => Reason::NotFound.into(),
+            Expired { .. } => Reason::Expired.into(),
+            SegmentOutOfRange { .. } => Reason::IndexOutOfRange.into(),
+            error => Self::from_local(error),
+        }
+    }
+}

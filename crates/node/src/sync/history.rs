@@ -1,0 +1,241 @@
+//! Anti-entropy: compares listings with random peers and fetches the guarantees that are missing.
+//!
+//! Each anchor slot is compared three times over. The *recent* pass sees it soon after it begins.
+//! The *settled* pass sees it once it can no longer change; after an outage or on an empty disk,
+//! that pass is the backfill. The *sweep* cycles slowly through the whole retention window and
+//! finds what both missed, including shards whose repair a restart interrupted.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Reason, ReportGuarantee, Slot, VerifiedGuarantee, WorkReportHash, codec,
+    messages::{
+        GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
+        MAX_GUARANTEE_LEN, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
+    },
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::Rng;
+use tokio::time::sleep;
+
+use super::{SETTLED_END_STATE, Synchronizer};
+use crate::{
+    Event,
+    catalog::build_record,
+    guarantor::SCATTER_SLOTS,
+    request::{Request, RequestError},
+};
+
+/// The shards of younger anchor slots are normally still being pushed.
+const RECENT_AGE_SLOTS: Slot = 1;
+const SETTLE_INTERVAL_SLOTS: Slot = 4;
+const SAVE_INTERVAL_SLOTS: Slot = 32;
+/// One page per interval sweeps a full 28-day window in about 19 days.
+const SWEEP_INTERVAL_SLOTS: Slot = 8;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A listing from a peer that has synced the range counts as this many from peers that have not.
+const SYNCED_WEIGHT: usize = 3;
+
+/// The total weight of listings that a pass collects.
+#[derive(Clone, Copy)]
+enum Thoroughness {
+    OnePeer = 1,
+    TwoPeers = 2 * SYNCED_WEIGHT as isize,
+    ThreePeers = 3 * SYNCED_WEIGHT as isize,
+}
+
+impl Synchronizer {
+    pub(super) async fn follow_history(self: Arc<Self>) {
+        tokio::join!(biased; self.follow_recent(), self.follow_settled(), self.sweep());
+    }
+
+    /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
+    pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
+        let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
+        let chain = self.context.chain.clone();
+        let guarantee = run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee)).await?;
+        self.context.check_retained(&guarantee)?;
+        self.store_guarantees(vec![guarantee.clone()]).await?;
+        request.sender.finish();
+        self.pull_announced_shard(guarantee).await;
+        Ok(())
+    }
+
+    async fn follow_recent(&self) {
+        let (context, mut rng) = (&self.context, self.context.create_rng("recent"));
+        let slot = self.wait_for_agreed_slot().await;
+        let start = self.get_settled_limit(slot);
+        self.reconcile(start..slot.saturating_add(1), Thoroughness::TwoPeers, &mut rng).await;
+        let mut end = slot.saturating_sub(RECENT_AGE_SLOTS);
+        context.sync.set_recent(start..end);
+        tracing::info!(slot, "synced with peers");
+        loop {
+            sleep(context.parameters().slot_duration()).await;
+            let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS).max(end);
+            self.reconcile(end..new_end, Thoroughness::OnePeer, &mut rng).await;
+            end = new_end;
+            context.sync.set_recent(start..end);
+        }
+    }
+
+    async fn follow_settled(&self) {
+        let (context, mut rng) = (&self.context, self.context.create_rng("settled"));
+        let mut saved_end = context.sync.get_settled_end();
+        loop {
+            let slot = self.wait_for_agreed_slot().await;
+            let start = context.sync.get_settled_end().max(context.parameters().get_oldest_retained_anchor(slot));
+            let mut remaining = Some(build_request(start..self.get_settled_limit(slot).max(start)));
+            while let Some(request) = remaining {
+                remaining = self.reconcile_page(request, Thoroughness::ThreePeers, &mut rng).await;
+                let end = remaining.map_or(request.end_slot, |next| next.first_slot);
+                context.sync.set_settled_end(end);
+                if end >= saved_end.saturating_add(SAVE_INTERVAL_SLOTS) {
+                    let store = context.catalog.store.clone();
+                    let save = move || store.write_state(SETTLED_END_STATE, &codec::encode(&end));
+                    // A failure only makes the next start compare more slots.
+                    saved_end = run_blocking(Pool::Background, save).await.map_or(saved_end, |()| end);
+                }
+            }
+            sleep(context.parameters().slot_duration() * SETTLE_INTERVAL_SLOTS).await;
+        }
+    }
+
+    async fn sweep(&self) {
+        let (context, mut rng) = (&self.context, self.context.create_rng("sweep"));
+        let mut remaining = None;
+        loop {
+            let oldest = context.parameters().get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
+            let request = remaining.unwrap_or(build_request(oldest..context.sync.get_settled_end().max(oldest)));
+            remaining = self.reconcile_page(request, Thoroughness::OnePeer, &mut rng).await;
+            let interval = context.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
+            sleep(interval.mul_f64(rng.random_range(0.5..1.5))).await;
+        }
+    }
+
+    async fn wait_for_agreed_slot(&self) -> Slot {
+        self.context.parameters().get_slot(self.context.sync.wait_for_agreed_time().await)
+    }
+
+    /// Returns the first anchor slot that can still gain guarantees or shards in `slot`.
+    fn get_settled_limit(&self, slot: Slot) -> Slot {
+        slot.saturating_sub(self.context.parameters().window_slots() + SCATTER_SLOTS + 1)
+    }
+
+    async fn reconcile(&self, anchors: Range<Slot>, thoroughness: Thoroughness, rng: &mut impl Rng) {
+        let mut remaining = Some(build_request(anchors));
+        while let Some(request) = remaining {
+            remaining = self.reconcile_page(request, thoroughness, rng).await;
+        }
+    }
+
+    /// Reconciles the first page of `request`, and returns the request for the rest.
+    async fn reconcile_page(&self, request: ListRequest, thoroughness: Thoroughness, rng: &mut impl Rng) -> Option<ListRequest> {
+        if request.first_slot >= request.end_slot {
+            return None;
+        }
+        let mut retry_delay = RETRY_DELAY;
+        loop {
+            match self.try_reconcile_page(request, thoroughness, rng).await {
+                Ok(last) => return last.map(|last| ListRequest { first_slot: last.anchor_slot, after: Some(last), ..request }),
+                Err(error) => tracing::debug!(%error, ?request, "cannot compare listings"),
+            }
+            sleep(retry_delay).await;
+            retry_delay = self.context.parameters().slot_duration().min(retry_delay * 2);
+        }
+    }
+
+    /// Returns the last position covered, or `None` if the page covers all of `request`.
+    async fn try_reconcile_page(
+        &self,
+        request: ListRequest,
+        thoroughness: Thoroughness,
+        rng: &mut impl Rng,
+    ) -> Result<Option<ListPosition>, RequestError> {
+        let remote_pages = self.list_peers(request, thoroughness, rng).await?;
+        let catalog = self.context.catalog.clone();
+        let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
+        let local_page: Vec<ListPosition> = local_entries.iter().map(|&(position, _)| position).collect();
+        let last = (remote_pages.iter().chain([&local_page]))
+            .filter_map(|page| page.get(MAX_LISTED_GUARANTEES - 1).copied())
+            .min();
+
+        let missing: BTreeSet<WorkReportHash> = (remote_pages.into_iter().flatten())
+            .filter(|position| last.is_none_or(|last| *position <= last) && local_page.binary_search(position).is_err())
+            .map(|position| position.report_hash)
+            .collect();
+        self.fetch_guarantees(&Vec::from_iter(missing)).await?;
+        self.repairs.extend(local_entries.into_iter().filter(|&(_, has_shard)| !has_shard).map(|(position, _)| position));
+        Ok(last)
+    }
+
+    /// Stores the guarantees of `report_hashes` and queues their shards for repair.
+    pub(super) async fn fetch_guarantees(&self, report_hashes: &[WorkReportHash]) -> Result<(), RequestError> {
+        for report_hashes in report_hashes.chunks(MAX_GUARANTEE_KEYS) {
+            let keys: Vec<_> = report_hashes.iter().copied().map(GuaranteeKey::Report).collect();
+            let found = self.context.recovery.find_guarantees(&keys, TrafficClass::Background).await;
+            // A listed hash that nobody can back with a guarantee was a lie.
+            let guarantees: Vec<_> = (found.map_err(|_| Reason::NotSynced)?.into_iter().flatten())
+                .filter(|guarantee| self.context.check_retained(guarantee).is_ok())
+                .collect();
+            let positions: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
+            self.store_guarantees(guarantees).await?;
+            self.repairs.extend(positions);
+        }
+        Ok(())
+    }
+
+    /// Returns pages from enough peers, or from all that answer if there are few.
+    async fn list_peers(
+        &self,
+        request: ListRequest,
+        thoroughness: Thoroughness,
+        rng: &mut impl Rng,
+    ) -> Result<Vec<Vec<ListPosition>>, Reason> {
+        let query = |peer| async move {
+            let message = Some(codec::encode(&request));
+            let response: ListResponse = self.query(&peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN).await.ok()?;
+            is_valid_page(&request, &response.entries).then_some(response)
+        };
+        let (mut peers, mut queries) = (self.sample_peers(rng), FuturesUnordered::new());
+        let (mut pages, mut missing_weight) = (Vec::new(), thoroughness as usize);
+        while missing_weight > 0 {
+            let query_count = missing_weight.div_ceil(SYNCED_WEIGHT).saturating_sub(queries.len());
+            queries.extend(peers.by_ref().take(query_count).map(query));
+            match queries.next().await {
+                Some(Some(ListResponse { is_synced, entries })) => {
+                    missing_weight = missing_weight.saturating_sub(if is_synced { SYNCED_WEIGHT } else { 1 });
+                    pages.push(entries);
+                }
+                Some(None) => {}
+                // R peers include a holder of everything that a quorum assured.
+                None if pages.len() >= self.context.parameters().recovery_threshold() => break,
+                None => return Err(Reason::NotSynced),
+            }
+        }
+        Ok(pages)
+    }
+
+    async fn store_guarantees(&self, guarantees: Vec<VerifiedGuarantee>) -> Result<(), RequestError> {
+        let context = self.context.clone();
+        run_blocking(Pool::Short, move || {
+            let records: Vec<_> = guarantees.iter().map(|guarantee| build_record(context.parameters(), guarantee, None)).collect();
+            context.catalog.store.append(&records)?;
+            guarantees.into_iter().for_each(|guarantee| context.emit(Event::Stored { guarantee, has_shard: false }));
+            Ok(())
+        })
+        .await
+    }
+}
+
+fn build_request(anchors: Range<Slot>) -> ListRequest {
+    ListRequest { first_slot: anchors.start, end_slot: anchors.end, core: None, after: None }
+}
+
+/// A page outside its request could move a pass backwards or past unchecked slots.
+fn is_valid_page(request: &ListRequest, entries: &[ListPosition]) -> bool {
+    let anchors = request.first_slot..request.end_slot;
+    entries.is_sorted_by(|left, right| left < right)
+        && entries.iter().all(|entry| anchors.contains(&entry.anchor_slot) && Some(*entry) > request.after)
+}
