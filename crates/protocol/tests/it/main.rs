@@ -1,0 +1,8 @@
+//! Tests of the protocol's rules through the public API.
+#![allow(clippy::unwrap_used)]
+
+mod fixture;
+mod network;
+mod receipt;
+mod schedule;
+mod vectors;

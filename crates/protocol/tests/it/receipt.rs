@@ -1,0 +1,106 @@
+use coreguard_protocol::{
+    Assurance, Certificate, CertificateError, ChainView, GuaranteeError, Receipt, ReceiptError,
+    Record, VerifiedGuarantee, VerifiedReceipt,
+};
+
+use crate::fixture::*;
+
+#[test]
+fn guarantee_needs_two_distinct_current_guarantors() {
+    let schedule = build_schedule();
+    let get_group = |slot| schedule.get_epoch(0).unwrap().get_guarantors(1, slot).unwrap();
+    let ([first, second, third], next_group) = (get_group(2), get_group(4));
+    let verify = |slot, signers: &[u16]| {
+        VerifiedGuarantee::verify(&schedule, sign_report(build_report(&schedule, 2), slot, signers))
+    };
+    assert!(verify(2, &[first, third]).is_ok());
+    assert!(verify(3, &[first, second, third]).is_ok());
+    assert!(verify(4, &next_group[..2]).is_ok());
+    assert!(matches!(verify(2, &[first]), Err(GuaranteeError::Signers)));
+    assert!(matches!(verify(2, &[first, first]), Err(GuaranteeError::Signers)));
+    assert!(matches!(verify(4, &[first, second]), Err(GuaranteeError::NotAssigned { .. })));
+    let two_rotations = [first.min(next_group[0]), first.max(next_group[0])];
+    assert!(matches!(verify(2, &two_rotations), Err(GuaranteeError::NotAssigned { .. })));
+    assert!(matches!(verify(1, &[first, second]), Err(GuaranteeError::OutsideWindow { .. })));
+    assert!(matches!(verify(10, &get_group(10)), Err(GuaranteeError::OutsideWindow { .. })));
+}
+
+#[test]
+fn one_bad_guarantee_does_not_fail_its_batch() {
+    let schedule = build_schedule();
+    let valid = build_guarantee(&schedule, 2).guarantee().clone();
+    let mut altered = valid.clone();
+    altered.report.package_spec.exports_root.0[0] ^= 1;
+    let results = VerifiedGuarantee::verify_all(&schedule, [valid.clone(), altered, valid]);
+    assert!(matches!(results[..], [Ok(_), Err(GuaranteeError::Signature), Ok(_)]));
+}
+
+#[test]
+fn certificate_needs_a_quorum_of_distinct_valid_assurances() {
+    let schedule = build_schedule();
+    let guarantee = build_guarantee(&schedule, 2);
+    let verify = |alter: &dyn Fn(&mut Vec<Assurance>)| {
+        let mut certificate = build_certificate(&schedule, &guarantee);
+        alter(&mut certificate.assurances);
+        certificate.verify(&schedule, &guarantee)
+    };
+    assert!(verify(&|_| ()).is_ok());
+    assert!(matches!(verify(&|all| _ = all.pop()), Err(CertificateError::BelowQuorum { quorum: 9, actual: 8 })));
+    assert!(matches!(verify(&|all| all[4] = all[3]), Err(CertificateError::RepeatedSigner(3))));
+    assert!(matches!(verify(&|all| all[8].validator = 9), Err(CertificateError::Signature(9))));
+    assert!(matches!(verify(&|all| all[8].validator = 12), Err(CertificateError::Signature(12))));
+    let other = build_certificate(&schedule, &build_guarantee(&schedule, 3));
+    assert!(matches!(verify(&|all| all[5] = other.assurances[5]), Err(CertificateError::Signature(5))));
+}
+
+#[test]
+fn certificate_accepts_an_index_holder_of_its_epoch_or_the_next_only() {
+    let schedule = build_schedule();
+    for replaced in [0, 1] {
+        schedule.extend(sign_record(&schedule, build_next_record(&schedule, &[replaced]), &get_authority())).unwrap();
+    }
+    let guarantee = build_guarantee(&schedule, 2);
+    let verify_successor = |index: u16, epoch| {
+        let mut certificate = Certificate { epoch, ..build_certificate(&schedule, &guarantee) };
+        for index in 0..=index {
+            certificate.assurances[usize::from(index)] = Assurance::sign(schedule.network(), &guarantee, index, &get_key(100 + index));
+        }
+        certificate.verify(&schedule, &guarantee)
+    };
+    assert!(verify_successor(0, 0).is_ok());
+    assert!(matches!(verify_successor(1, 0), Err(CertificateError::Signature(1))));
+    assert!(verify_successor(1, 2).is_ok());
+    assert!(matches!(verify_successor(1, 6), Err(CertificateError::EpochOutOfRange(6))));
+}
+
+#[test]
+fn receipt_verifies_with_the_network_alone_across_a_change_of_authority() {
+    let (schedule, successor) = (build_schedule(), get_key(500u32));
+    let handover = Record { next_authority: Some(successor.public()), ..build_next_record(&schedule, &[]) };
+    schedule.extend(sign_record(&schedule, handover, &get_authority())).unwrap();
+    for _ in 2..6 {
+        schedule.extend(sign_record(&schedule, build_next_record(&schedule, &[]), &successor)).unwrap();
+    }
+    let guarantee = build_guarantee(&schedule, 3 * EPOCH_SLOTS);
+    let certificate = build_certificate(&schedule, &guarantee);
+    let mut receipt = VerifiedReceipt::new(&schedule, guarantee, certificate).unwrap().to_receipt();
+    let epochs: Vec<_> = receipt.records.0.iter().map(|signed| signed.record.first_epoch).collect();
+    assert_eq!(epochs, [1, 3, 4]);
+    assert!(Receipt::from_bytes(&receipt.to_bytes()).unwrap().verify(schedule.network()).is_ok());
+    receipt.records.0.remove(0);
+    assert!(matches!(receipt.verify(schedule.network()), Err(ReceiptError::Schedule(_))));
+}
+
+#[test]
+fn every_altered_or_truncated_receipt_file_is_rejected() {
+    let schedule = build_schedule();
+    let guarantee = build_guarantee(&schedule, 2);
+    let certificate = build_certificate(&schedule, &guarantee);
+    let bytes = VerifiedReceipt::new(&schedule, guarantee, certificate).unwrap().to_receipt().to_bytes();
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        assert!(Receipt::from_bytes(&altered).is_err(), "byte {index}");
+        assert!(Receipt::from_bytes(&bytes[..index]).is_err(), "length {index}");
+    }
+}
