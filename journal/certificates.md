@@ -1,0 +1,21 @@
+# Certificates in place of bitfields
+
+**Problem.** JAM's assurance is one signed bitfield per validator per slot, anchored to a block and
+sent to the block author. Without a block there is no anchor and no author, and a bit only names a
+report through chain state.
+
+**Options.**
+1. Keep bitfields and send them to every guarantor: 1,023 x 1,022 messages per slot, and a receipt
+   waits for the next bitfield round, half a slot on average.
+2. One signature per (report, shard), returned as the reply to the push. No extra message. Chosen.
+3. BLS aggregation: a 45 KB certificate becomes 200 bytes, but signing is about 20 times slower for
+   each of 340 assurances per slot, and one bad share needs a search with pairings. Not built.
+
+**Who verifies.** First guess: every guarantor verifies every assurance on arrival. That is 3 x 1,023
+verifications per package, for certificates of which one is ever read. Now a guarantor verifies only
+when a builder waits on it, once, as one batch of exactly a quorum. A co-guarantor that forwards one
+invalid assurance loses all its unverified entries, and their shards are pushed again.
+
+**Epochs.** "Signed by the holder in the guarantee's epoch or the next" cannot give a fresh receipt
+after a third of the indices have changed hands. The certificate therefore names its own epoch, at or
+after the guarantee's.
