@@ -61,7 +61,11 @@ impl PackageCache {
     }
 
     /// Returns the package's shards, and encodes them again if they were dropped.
-    pub async fn get_shards(&self, code: Code, erasure_root: ErasureRoot) -> Option<Arc<EncodedPackage>> {
+    pub async fn get_shards(
+        &self,
+        code: Code,
+        erasure_root: ErasureRoot,
+    ) -> Option<Arc<EncodedPackage>> {
         let package = self.find(|package| package.erasure_root == erasure_root)?;
         let mut weak_shards = package.shards.lock().await;
         if let Some(shards) = weak_shards.upgrade() {

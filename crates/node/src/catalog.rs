@@ -27,7 +27,10 @@ pub struct Catalog {
 
 impl Catalog {
     /// Returns the stored guarantees that match `key`, newest first.
-    pub fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, RequestError> {
+    pub fn find_guarantees(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let key = match key {
             GuaranteeKey::Report(hash) => Key::Report(hash.0),
             GuaranteeKey::Package(hash) => Key::Package(hash.0),
@@ -36,7 +39,10 @@ impl Catalog {
         self.store.find(key)?.iter().map(decode_guarantee).collect()
     }
 
-    pub fn find_record(&self, report_hash: WorkReportHash) -> Result<Option<StoredRecord>, RequestError> {
+    pub fn find_record(
+        &self,
+        report_hash: WorkReportHash,
+    ) -> Result<Option<StoredRecord>, RequestError> {
         Ok(self.store.find(Key::Report(report_hash.0))?.into_iter().next())
     }
 
@@ -51,28 +57,42 @@ impl Catalog {
     pub fn list(&self, request: ListRequest) -> Result<Vec<(ListPosition, bool)>, RequestError> {
         let ListRequest { first_slot, end_slot, core, after } = request;
         let after = after.map(|position| (position.anchor_slot, position.report_hash.0));
-        let summaries = self.store.list(first_slot..end_slot, core, after, MAX_LISTED_GUARANTEES)?;
-        let entries = summaries.into_iter().map(|Summary { anchor_slot, report_hash, has_shard, .. }| {
-            (ListPosition { anchor_slot, report_hash: report_hash.into() }, has_shard)
-        });
+        let summaries =
+            self.store.list(first_slot..end_slot, core, after, MAX_LISTED_GUARANTEES)?;
+        let entries =
+            summaries.into_iter().map(|Summary { anchor_slot, report_hash, has_shard, .. }| {
+                (ListPosition { anchor_slot, report_hash: report_hash.into() }, has_shard)
+            });
         Ok(entries.collect())
     }
 
     pub fn read_shard(&self, record: &StoredRecord) -> Result<VerifiedShard, RequestError> {
-        let ShardData { index, bundle_shard, segment_shards, proof, .. } = self.store.read_shard(record)?;
+        let ShardData { index, bundle_shard, segment_shards, proof, .. } =
+            self.store.read_shard(record)?;
         let (digest, justification) = decode_proof(proof)?;
-        Ok(VerifiedShard { index, shard: Shard { bundle_shard, segment_shards, justification }, digest })
+        Ok(VerifiedShard {
+            index,
+            shard: Shard { bundle_shard, segment_shards, justification },
+            digest,
+        })
     }
 
     /// Returns the bundle shard, the digest and the justification, without reading segment shards.
-    pub fn read_bundle_shard(&self, record: &StoredRecord) -> Result<(Bytes, ShardDigest, Bytes), RequestError> {
+    pub fn read_bundle_shard(
+        &self,
+        record: &StoredRecord,
+    ) -> Result<(Bytes, ShardDigest, Bytes), RequestError> {
         let (bundle_shard, proof) = self.store.read_bundle_shard(record)?;
         let (digest, justification) = decode_proof(proof)?;
         Ok((bundle_shard, digest, justification))
     }
 }
 
-pub fn build_record(parameters: &Parameters, guarantee: &VerifiedGuarantee, shard: Option<VerifiedShard>) -> Record {
+pub fn build_record(
+    parameters: &Parameters,
+    guarantee: &VerifiedGuarantee,
+    shard: Option<VerifiedShard>,
+) -> Record {
     let entry = Entry {
         report_hash: guarantee.report_hash().0,
         package_hash: guarantee.package_hash().0,

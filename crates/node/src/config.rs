@@ -43,9 +43,10 @@ pub enum ConfigError {
 impl Config {
     /// Reads the file at `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path).map_err(|source| ConfigError::Read { path: path.into(), source })?;
-        let mut config: Self =
-            toml::from_str(&text).map_err(|source| ConfigError::Parse { path: path.into(), source })?;
+        let text = fs::read_to_string(path)
+            .map_err(|source| ConfigError::Read { path: path.into(), source })?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|source| ConfigError::Parse { path: path.into(), source })?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for file in [&mut config.network_file, &mut config.key_file, &mut config.data_directory] {
             *file = directory.join(&file);

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{ChainView, Epoch, MAX_CLOCK_SKEW, Parameters, Reason, Seed, SigningKey, Slot, ValIndex, VerifiedGuarantee, codec::Encode};
+use coreguard_protocol::{
+    ChainView, Epoch, MAX_CLOCK_SKEW, Parameters, Reason, Seed, SigningKey, Slot, ValIndex,
+    VerifiedGuarantee, codec::Encode,
+};
 use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
 use coreguard_runtime::Clock;
@@ -53,7 +56,8 @@ impl Context {
     /// Returns the previous, current and next epochs, as far as the schedule covers them.
     pub fn get_adjacent_epochs(&self) -> impl Iterator<Item = Arc<Epoch>> {
         let current = self.parameters().get_epoch_index(self.get_current_slot());
-        (current.saturating_sub(1)..=current.saturating_add(1)).filter_map(|index| self.chain.get_epoch(index))
+        (current.saturating_sub(1)..=current.saturating_add(1))
+            .filter_map(|index| self.chain.get_epoch(index))
     }
 
     /// Returns the index whose shards this validator holds, also one epoch before and after its term.

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{Reason, messages::kind};
-use futures::{FutureExt, future::{self, BoxFuture}};
+use futures::{
+    FutureExt,
+    future::{self, BoxFuture},
+};
 
 use crate::{
     assurer::Assurer,
@@ -49,9 +52,9 @@ impl Services {
             kind::FIND_GUARANTEES => reads.serve_guarantees(request).boxed(),
             kind::LIST_GUARANTEES => reads.serve_list(request).boxed(),
             kind::GET_BUNDLE_SHARD => reads.serve_bundle_shard(request).boxed(),
-            kind::GET_SEGMENT_SHARDS | kind::GET_JUSTIFIED_SEGMENT_SHARDS | kind::GET_HELD_SEGMENT_SHARDS => {
-                reads.serve_segment_shards(request).boxed()
-            }
+            kind::GET_SEGMENT_SHARDS
+            | kind::GET_JUSTIFIED_SEGMENT_SHARDS
+            | kind::GET_HELD_SEGMENT_SHARDS => reads.serve_segment_shards(request).boxed(),
             kind::GET_BUNDLE => reads.serve_bundle(request).boxed(),
             kind::GET_SEGMENTS => reads.serve_segments(request).boxed(),
             kind::GET_ASSURANCE => assurer.serve_assurance(request).boxed(),

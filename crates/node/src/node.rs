@@ -107,7 +107,11 @@ impl Node {
             schedule.clone(),
             clock.clone(),
             Some(Arc::new(LocalData { catalog: catalog.clone(), cache: cache.clone() })),
-            RecoveryConfig { is_hedging_enabled: settings.is_hedging_enabled, seed: random_seed, ..Default::default() },
+            RecoveryConfig {
+                is_hedging_enabled: settings.is_hedging_enabled,
+                seed: random_seed,
+                ..Default::default()
+            },
         );
         let context = Arc::new(Context {
             chain: schedule,

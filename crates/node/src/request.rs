@@ -44,21 +44,30 @@ impl Request {
     }
 
     /// Receives and decodes the request's last message.
-    pub async fn receive_last<T: Decode + Encode>(&mut self, max_len: usize) -> Result<T, RequestError> {
+    pub async fn receive_last<T: Decode + Encode>(
+        &mut self,
+        max_len: usize,
+    ) -> Result<T, RequestError> {
         let message = self.receive(max_len).await?;
         self.receive_end().await?;
         Ok(message)
     }
 
     /// Receives the request's last message, a sequence without a length prefix.
-    pub async fn receive_last_sequence<T: Decode + Encode>(&mut self, max_len: usize) -> Result<Vec<T>, RequestError> {
+    pub async fn receive_last_sequence<T: Decode + Encode>(
+        &mut self,
+        max_len: usize,
+    ) -> Result<Vec<T>, RequestError> {
         let message = self.receive_bytes(max_len).await?;
         self.receive_end().await?;
         Ok(codec::decode_sequence(&message)?)
     }
 
     /// Sends `messages` and finishes the stream.
-    pub async fn reply_all(&mut self, messages: impl IntoIterator<Item = Bytes>) -> Result<(), RequestError> {
+    pub async fn reply_all(
+        &mut self,
+        messages: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(), RequestError> {
         timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??;
         self.sender.finish();
         Ok(())
@@ -120,13 +129,7 @@ impl From<Elapsed> for RequestError {
 
 impl From<coreguard_network::Error> for RequestError {
     fn from(error: coreguard_network::Error) -> Self {
-        use coreguard_network::Error::*;
-        match error {
-            Reset(code) | Stopped(code) => Self(Refusal::from_stream_code(code).unwrap_or(Reason::Timeout.into())),
-            MessageTooLarge { .. } => Reason::Oversize.into(),
-            UnexpectedEnd | UnexpectedData | PartMismatch { .. } => Reason::Malformed.into(),
-            Setup(_) | Closed | Unreachable(_) | ConnectionLost(_) | StreamClosed => Reason::Timeout.into(),
-        }
+        Self(coreguard_recovery::to_refusal(error))
     }
 }
 

@@ -30,8 +30,10 @@ pub struct Deposit {
 pub async fn run(context: Arc<Context>, mut deposits: mpsc::Receiver<Deposit>) {
     let mut batch = Vec::new();
     while deposits.recv_many(&mut batch, MAX_BATCH_LEN).await > 0 {
-        let (contents, replies): (Vec<_>, Vec<_>) =
-            batch.drain(..).map(|deposit| ((deposit.guarantee, deposit.shard), deposit.reply)).unzip();
+        let (contents, replies): (Vec<_>, Vec<_>) = batch
+            .drain(..)
+            .map(|deposit| ((deposit.guarantee, deposit.shard), deposit.reply))
+            .unzip();
         let context = context.clone();
         let outcomes = run_blocking(Pool::Short, move || commit(&context, contents)).await;
         for (reply, outcome) in replies.into_iter().zip(outcomes) {
@@ -42,18 +44,22 @@ pub async fn run(context: Arc<Context>, mut deposits: mpsc::Receiver<Deposit>) {
 }
 
 /// Returns one outcome for each element of `batch`.
-fn commit(context: &Context, batch: Vec<(DepositedGuarantee, Shard)>) -> Vec<Result<Assurance, RequestError>> {
+fn commit(
+    context: &Context,
+    batch: Vec<(DepositedGuarantee, Shard)>,
+) -> Vec<Result<Assurance, RequestError>> {
     let (guarantees, shards): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let mut records = Vec::new();
-    let accepted: Vec<Result<_, RequestError>> = (verify_guarantees(context, guarantees).zip(shards))
-        .map(|(guarantee, shard)| {
-            let guarantee = guarantee?;
-            let shard = verify_shard(context, &guarantee, shard)?;
-            let shard_index = shard.index;
-            records.push(build_record(context.parameters(), &guarantee, Some(shard)));
-            Ok((guarantee, shard_index))
-        })
-        .collect();
+    let accepted: Vec<Result<_, RequestError>> = (verify_guarantees(context, guarantees)
+        .zip(shards))
+    .map(|(guarantee, shard)| {
+        let guarantee = guarantee?;
+        let shard = verify_shard(context, &guarantee, shard)?;
+        let shard_index = shard.index;
+        records.push(build_record(context.parameters(), &guarantee, Some(shard)));
+        Ok((guarantee, shard_index))
+    })
+    .collect();
     let durability = context.catalog.store.append(&records).map_err(RequestError::from);
     (accepted.into_iter())
         .map(|outcome| {
@@ -87,12 +93,17 @@ fn verify_guarantees(
     })
 }
 
-fn verify_shard(context: &Context, guarantee: &VerifiedGuarantee, shard: Shard) -> Result<VerifiedShard, Reason> {
+fn verify_shard(
+    context: &Context,
+    guarantee: &VerifiedGuarantee,
+    shard: Shard,
+) -> Result<VerifiedShard, Reason> {
     let parameters = context.parameters();
     context.check_retained(guarantee)?;
     let own_index = context.get_own_index().ok_or(Reason::NotAssigned)?;
     let index = parameters.get_shard_index(guarantee.core(), own_index);
-    let digest = shard.verify(&guarantee.get_commitment(parameters), index).map_err(|_| Reason::BadShard)?;
+    let digest =
+        shard.verify(&guarantee.get_commitment(parameters), index).map_err(|_| Reason::BadShard)?;
     Ok(VerifiedShard { index, shard, digest })
 }
 

@@ -10,7 +10,10 @@ use coreguard_protocol::{
     messages::{MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN},
 };
 use coreguard_runtime::{ByteBudget, Pool, run_blocking};
-use tokio::{sync::{mpsc, oneshot}, time::timeout};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 
 use self::committer::{Deposit, DepositedGuarantee};
 use crate::{
@@ -37,7 +40,11 @@ impl Assurer {
     }
 
     /// Stores `guarantee` and this validator's `shard` of it, and returns the assurance.
-    pub async fn assure(&self, guarantee: VerifiedGuarantee, shard: Shard) -> Result<Assurance, RequestError> {
+    pub async fn assure(
+        &self,
+        guarantee: VerifiedGuarantee,
+        shard: Shard,
+    ) -> Result<Assurance, RequestError> {
         self.deposit(DepositedGuarantee::Verified(guarantee), shard).await
     }
 
@@ -48,17 +55,22 @@ impl Assurer {
         if !is_within_limits(&guarantee.report) {
             return Err(Reason::BadGuarantee.into());
         }
-        let [bundle_shard_len, segment_shards_len] = get_shard_lens(self.context.parameters(), &guarantee.report);
-        let _memory = timeout(MESSAGE_TIMEOUT, self.shard_memory.acquire(bundle_shard_len + segment_shards_len))
-            .await
-            .map_err(|_| Reason::Overloaded)?;
+        let [bundle_shard_len, segment_shards_len] =
+            get_shard_lens(self.context.parameters(), &guarantee.report);
+        let _memory = timeout(
+            MESSAGE_TIMEOUT,
+            self.shard_memory.acquire(bundle_shard_len + segment_shards_len),
+        )
+        .await
+        .map_err(|_| Reason::Overloaded)?;
         let shard = Shard {
             bundle_shard: request.receive_bytes(bundle_shard_len).await?,
             segment_shards: request.receive_bytes(segment_shards_len).await?,
             justification: request.receive_bytes(MAX_JUSTIFICATION_LEN).await?,
         };
         request.receive_end().await?;
-        let assurance = self.deposit(DepositedGuarantee::Unverified(Box::new(guarantee)), shard).await?;
+        let assurance =
+            self.deposit(DepositedGuarantee::Unverified(Box::new(guarantee)), shard).await?;
         request.reply(&assurance).await
     }
 
@@ -74,10 +86,17 @@ impl Assurer {
         request.reply(&assurance.await?).await
     }
 
-    async fn deposit(&self, guarantee: DepositedGuarantee, shard: Shard) -> Result<Assurance, RequestError> {
+    async fn deposit(
+        &self,
+        guarantee: DepositedGuarantee,
+        shard: Shard,
+    ) -> Result<Assurance, RequestError> {
         let (reply, outcome) = oneshot::channel();
         // Both channels close only at shutdown.
-        self.deposits.send(Deposit { guarantee, shard, reply }).await.map_err(|_| Reason::LocalFailure)?;
+        self.deposits
+            .send(Deposit { guarantee, shard, reply })
+            .await
+            .map_err(|_| Reason::LocalFailure)?;
         outcome.await.map_err(|_| Reason::LocalFailure)?
     }
 }

@@ -51,12 +51,19 @@ impl Guarantor {
     }
 
     /// Finds the term. A package that is early by less than the allowed skew is held, not refused.
-    async fn await_term(&self, core: CoreIndex, anchor_slot: Slot, origin: Origin) -> Result<Term, Reason> {
+    async fn await_term(
+        &self,
+        core: CoreIndex,
+        anchor_slot: Slot,
+        origin: Origin,
+    ) -> Result<Term, Reason> {
         let context = &self.context;
         let find_term = |slot| {
             let term = Term::find(&*context.chain, &context.key.public(), core, anchor_slot, slot)?;
             match origin {
-                Origin::CoGuarantor(key) if term.find_co_guarantor(&key).is_none() => Err(Reason::Forbidden),
+                Origin::CoGuarantor(key) if term.find_co_guarantor(&key).is_none() => {
+                    Err(Reason::Forbidden)
+                }
                 _ => Ok(term),
             }
         };
@@ -77,7 +84,12 @@ impl Guarantor {
         Ok(term)
     }
 
-    fn check_authorization(&self, term: &Term, authorizer: BuilderAuthorizer, package: &Package) -> Result<(), Reason> {
+    fn check_authorization(
+        &self,
+        term: &Term,
+        authorizer: BuilderAuthorizer,
+        package: &Package,
+    ) -> Result<(), Reason> {
         let (context, roster) = (&self.context, term.epoch.roster());
         if !roster.authorizers[usize::from(authorizer.core)].contains(&authorizer.hash())
             || context.settings.denied_builders.contains(&authorizer.builder)
@@ -85,7 +97,9 @@ impl Guarantor {
             return Err(Reason::Unauthorized);
         }
         authorizer.verify_token(package.contents())?;
-        let is_runnable = |code_hash| roster.code_hashes.contains(code_hash) && context.refiner.has_program(code_hash);
+        let is_runnable = |code_hash| {
+            roster.code_hashes.contains(code_hash) && context.refiner.has_program(code_hash)
+        };
         if !package.contents().items.iter().all(|item| is_runnable(&item.code_hash)) {
             return Err(Reason::UnknownCode);
         }
@@ -106,7 +120,10 @@ impl Guarantor {
             return Ok(job.clone());
         }
         let is_lead = origin == Origin::Builder;
-        self.rate_limiter.lock().admit(core, now, !is_lead).map_err(|delay| Reason::RateLimited.retry_after(delay))?;
+        self.rate_limiter
+            .lock()
+            .admit(core, now, !is_lead)
+            .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         let job = Arc::new(Job::new(&self.context, core, package, term, is_lead));
         jobs.insert(key, job.clone());
         self.job_created.notify_waiters();

@@ -29,7 +29,12 @@ pub struct AssuranceSet {
 
 impl AssuranceSet {
     pub fn new(validator_count: ValIndex) -> Self {
-        Self { entries: vec![None; validator_count.into()], len: 0, collected: Vec::new(), distrusted: Vec::new() }
+        Self {
+            entries: vec![None; validator_count.into()],
+            len: 0,
+            collected: Vec::new(),
+            distrusted: Vec::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -60,7 +65,8 @@ impl AssuranceSet {
     pub fn select(&self, count: usize) -> Vec<(Assurance, Provenance)> {
         let mut selected: Vec<_> = ((0..).zip(&self.entries))
             .filter_map(|(validator, entry)| {
-                entry.map(|(signature, provenance)| (Assurance { validator, signature }, provenance))
+                entry
+                    .map(|(signature, provenance)| (Assurance { validator, signature }, provenance))
             })
             .collect();
         selected.sort_by_key(|&(_, provenance)| std::cmp::Reverse(provenance));
@@ -88,13 +94,20 @@ impl AssuranceSet {
 }
 
 impl Guarantor {
-    pub(super) fn add_assurances(&self, job: &Job, assurances: impl IntoIterator<Item = Assurance>, provenance: Provenance) {
-        job.assurances.send_modify(|set| assurances.into_iter().for_each(|assurance| set.insert(assurance, provenance)));
+    pub(super) fn add_assurances(
+        &self,
+        job: &Job,
+        assurances: impl IntoIterator<Item = Assurance>,
+        provenance: Provenance,
+    ) {
+        job.assurances.send_modify(|set| {
+            assurances.into_iter().for_each(|assurance| set.insert(assurance, provenance))
+        });
         let (parameters, count) = (self.context.parameters(), job.assurances.borrow().len());
         if count >= parameters.quorum() {
             job.record(Milestone::Assured);
         }
-        if count == parameters.validator_count.into() {
+        if count == usize::from(parameters.validator_count) {
             job.record(Milestone::Scattered);
         }
     }
@@ -122,7 +135,9 @@ mod tests {
     #[test]
     fn invalid_assurance_discards_everything_from_its_forwarder() {
         let mut set = AssuranceSet::new(6);
-        (0..3).for_each(|validator| set.insert(build_assurance(validator, 1), Provenance::Forwarded(4)));
+        (0..3).for_each(|validator| {
+            set.insert(build_assurance(validator, 1), Provenance::Forwarded(4))
+        });
         set.insert(build_assurance(3, 1), Provenance::Forwarded(5));
         set.resolve(build_assurance(0, 1), Provenance::Forwarded(4), false);
         set.insert(build_assurance(1, 1), Provenance::Forwarded(4));

@@ -48,20 +48,28 @@ impl<'a> FeedWriter<'a> {
     pub fn append(&mut self, part: Bytes) {
         self.written_len += part.len();
         self.parts.send_modify(|parts| parts.push(part));
-        self.job.update_silently(|state| state.received_len = state.received_len.max(self.written_len));
+        self.job
+            .update_silently(|state| state.received_len = state.received_len.max(self.written_len));
     }
 
     /// Appends the next `len` bytes of the message that `receiver` is reading.
-    pub async fn append_from(&mut self, receiver: &mut ReceiveHalf, len: usize) -> Result<(), RequestError> {
+    pub async fn append_from(
+        &mut self,
+        receiver: &mut ReceiveHalf,
+        len: usize,
+    ) -> Result<(), RequestError> {
         for offset in (0..len).step_by(PART_LEN) {
-            self.append(timeout(MESSAGE_TIMEOUT, receiver.read_exact(PART_LEN.min(len - offset))).await??);
+            self.append(
+                timeout(MESSAGE_TIMEOUT, receiver.read_exact(PART_LEN.min(len - offset))).await??,
+            );
         }
         Ok(())
     }
 
     /// Verifies the bytes as the bundle of the job's package.
     pub async fn finish(self) -> Result<VerifiedBundle, RequestError> {
-        let (package, mappings, parts) = (self.job.package.clone(), self.mappings, self.parts.borrow().clone());
+        let (package, mappings, parts) =
+            (self.job.package.clone(), self.mappings, self.parts.borrow().clone());
         let verify = move || VerifiedBundle::verify(package, mappings, parts.concat().into());
         Ok(run_blocking(Pool::Short, verify).await?)
     }

@@ -24,13 +24,20 @@ impl Guarantor {
     }
 
     /// Sends updates to both co-guarantors until `work` ends. This validator must have signed.
-    pub(super) async fn inform_group_during<T>(self: &Arc<Self>, job: &Arc<Job>, work: impl Future<Output = T>) -> T {
+    pub(super) async fn inform_group_during<T>(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        work: impl Future<Output = T>,
+    ) -> T {
         let finished = CancellationToken::new();
         for receiver in job.term.get_co_guarantors() {
             let (guarantor, job, finished) = (self.clone(), job.clone(), finished.clone());
             self.context.spawn(async move {
                 let mut retry_delay = guarantor.context.parameters().slot_duration() / 24;
-                while let Ok(Err(error)) = timeout_at(job.deadline, guarantor.send_updates(&job, receiver, &finished)).await {
+                while let Ok(Err(error)) =
+                    timeout_at(job.deadline, guarantor.send_updates(&job, receiver, &finished))
+                        .await
+                {
                     tracing::debug!(receiver, %error, "a group update failed");
                     if finished.run_until_cancelled(sleep(retry_delay)).await.is_none() {
                         break;
@@ -43,9 +50,17 @@ impl Guarantor {
         work.await
     }
 
-    async fn send_updates(&self, job: &Job, receiver: ValIndex, finished: &CancellationToken) -> Result<(), RequestError> {
+    async fn send_updates(
+        &self,
+        job: &Job,
+        receiver: ValIndex,
+        finished: &CancellationToken,
+    ) -> Result<(), RequestError> {
         let context = &self.context;
-        let mut stream = context.endpoint.open(&job.term.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical).await?;
+        let mut stream = context
+            .endpoint
+            .open(&job.term.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical)
+            .await?;
         stream.send(codec::encode(&job.package.hash())).await?;
         let signed = job.state.borrow().signatures[&job.term.own_index];
         let is_released = job.term.check_release(context.parameters(), context.clock.now()).is_ok();
@@ -53,11 +68,18 @@ impl Guarantor {
             stream.send(codec::encode(&GroupUpdate::Signed(signed))).await?;
         }
 
-        if let Some(guarantee) = finished.run_until_cancelled(job.wait_for(|state| state.guarantee.clone())).await {
-            let receiver_report = job.state.borrow().signatures.get(&receiver).map(|other| other.report_hash);
+        if let Some(guarantee) =
+            finished.run_until_cancelled(job.wait_for(|state| state.guarantee.clone())).await
+        {
+            let receiver_report =
+                job.state.borrow().signatures.get(&receiver).map(|other| other.report_hash);
             // A receiver that signed the same report forms the guarantee from the signature above.
             if !is_released || receiver_report != Some(signed.report_hash) {
-                stream.send(codec::encode(&GroupUpdate::Guaranteed(Box::new(guarantee.guarantee().clone())))).await?;
+                stream
+                    .send(codec::encode(&GroupUpdate::Guaranteed(Box::new(
+                        guarantee.guarantee().clone(),
+                    ))))
+                    .await?;
             }
         }
 
@@ -81,9 +103,14 @@ impl Guarantor {
     pub async fn handle_group_updates(&self, request: &mut Request) -> Result<(), RequestError> {
         let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
         let find_sender = |job: &Job| job.term.find_co_guarantor(&request.peer.0);
-        let job = self.find_job(package_hash, |job| find_sender(job).is_some()).await.ok_or(Reason::NotFound)?;
+        let job = self
+            .find_job(package_hash, |job| find_sender(job).is_some())
+            .await
+            .ok_or(Reason::NotFound)?;
         let sender = find_sender(&job).ok_or(Reason::Forbidden)?;
-        while let Some(message) = timeout_at(job.deadline, request.receiver.receive_optional(MAX_STATUS_LEN)).await?? {
+        while let Some(message) =
+            timeout_at(job.deadline, request.receiver.receive_optional(MAX_STATUS_LEN)).await??
+        {
             match codec::decode(&message)? {
                 GroupUpdate::Signed(signed) => job.add_signature(sender, signed)?,
                 GroupUpdate::Guaranteed(_) if job.state.borrow().guarantee.is_some() => {}
@@ -94,7 +121,9 @@ impl Guarantor {
                     }
                     job.set_guarantee(guarantee);
                 }
-                GroupUpdate::Assured(batch) => self.add_assurances(&job, batch, Provenance::Forwarded(sender)),
+                GroupUpdate::Assured(batch) => {
+                    self.add_assurances(&job, batch, Provenance::Forwarded(sender))
+                }
             }
         }
         request.sender.finish();

@@ -33,7 +33,8 @@ impl ResolvedImports {
                 (import.root.into(), indices.len() - 1)
             })
             .collect();
-        let prerequisites = package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
+        let prerequisites =
+            package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
         let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
         let mut guarantees_by_key = find_retained_guarantees(context, &keys).await?;
         guarantees_by_key.truncate(indices_by_key.len());
@@ -43,16 +44,20 @@ impl ResolvedImports {
             bundle_len: package.encoded().len() + package.extrinsics_len(),
             selections: Vec::new(),
             positions: (import_keys.iter())
-                .map(|(key, position)| (keys[..indices_by_key.len()].partition_point(|other| other < key), *position))
+                .map(|(key, position)| {
+                    (keys[..indices_by_key.len()].partition_point(|other| other < key), *position)
+                })
                 .collect(),
         };
         for ((key, indices), mut guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
-            guarantees.retain(|guarantee| indices.iter().all(|&index| index < guarantee.export_count()));
+            guarantees
+                .retain(|guarantee| indices.iter().all(|&index| index < guarantee.export_count()));
             let exporter = guarantees.first().ok_or(Reason::IndexOutOfRange)?;
             if let GuaranteeKey::Package(package_hash) = key {
                 resolved.mappings.insert(package_hash, exporter.segments_root());
             }
-            let proof_len = 1 + size_of::<Hash>() * get_segment_proof_len(exporter.export_count().into());
+            let proof_len =
+                1 + size_of::<Hash>() * get_segment_proof_len(exporter.export_count().into());
             resolved.bundle_len += indices.len() * (SEGMENT_LEN + proof_len);
             resolved.selections.push(SegmentSelection { guarantees, indices });
         }
@@ -72,12 +77,14 @@ impl ResolvedImports {
             class: TrafficClass::Critical,
             timeout: context.parameters().slot_duration() * 2,
         };
-        let segments = context.recovery.fetch_segments(&self.selections, options).await.map_err(|error| {
-            tracing::warn!(%error, "cannot fetch a package's imports");
-            Reason::ImportsUnavailable
-        })?;
+        let segments =
+            context.recovery.fetch_segments(&self.selections, options).await.map_err(|error| {
+                tracing::warn!(%error, "cannot fetch a package's imports");
+                Reason::ImportsUnavailable
+            })?;
         let concatenate = move || {
-            let imports = self.positions.iter().map(|&(selection, position)| &segments[selection][position]);
+            let imports =
+                self.positions.iter().map(|&(selection, position)| &segments[selection][position]);
             let data: Vec<&[u8]> = imports.clone().map(|segment| &segment.data()[..]).collect();
             [data.concat().into(), codec::encode_sequence(imports.map(|segment| segment.proof()))]
         };

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use coreguard_protocol::{
-    CoreIndex, Package, Reason, Refusal, SignedMessage, Slot, ValIndex,
-    VerifiedBundle, VerifiedGuarantee, get_guarantee_message,
+    CoreIndex, Package, Reason, Refusal, SignedMessage, Slot, ValIndex, VerifiedBundle,
+    VerifiedGuarantee, get_guarantee_message,
     messages::{Progress, ReportSignature, Stage},
 };
 use parking_lot::Mutex;
@@ -62,7 +62,13 @@ pub enum ShareState {
 }
 
 impl Job {
-    pub fn new(context: &Context, core: CoreIndex, package: Package, term: Term, is_lead: bool) -> Self {
+    pub fn new(
+        context: &Context,
+        core: CoreIndex,
+        package: Package,
+        term: Term,
+        is_lead: bool,
+    ) -> Self {
         let release_deadline = context.get_instant(term.release_end_slot());
         let timeline = Timeline {
             package_hash: package.hash(),
@@ -150,7 +156,8 @@ impl Job {
     pub fn set_guarantee(&self, guarantee: VerifiedGuarantee) -> VerifiedGuarantee {
         self.record(Milestone::Guaranteed);
         let mut result = guarantee;
-        self.state.send_modify(|state| result = state.guarantee.get_or_insert(result.clone()).clone());
+        self.state
+            .send_modify(|state| result = state.guarantee.get_or_insert(result.clone()).clone());
         result
     }
 

@@ -57,19 +57,27 @@ impl Guarantor {
             jobs: Mutex::default(),
             job_created: Notify::new(),
             rate_limiter: Mutex::new(RateLimiter::new(context.parameters().slot_duration())),
-            package_memory: ByteBudget::new((context.settings.package_memory_mib.get() as usize) << 20),
+            package_memory: ByteBudget::new(
+                (context.settings.package_memory_mib.get() as usize) << 20,
+            ),
             context,
             assurer,
         })
     }
 
     /// Returns the newest job of `package_hash` that `is_match` accepts, waiting briefly for one.
-    async fn find_job(&self, package_hash: WorkPackageHash, is_match: impl Fn(&Job) -> bool) -> Option<Arc<Job>> {
+    async fn find_job(
+        &self,
+        package_hash: WorkPackageHash,
+        is_match: impl Fn(&Job) -> bool,
+    ) -> Option<Arc<Job>> {
         let search = async {
             loop {
                 let job_created = self.job_created.notified();
                 let key_range = (package_hash, 0)..=(package_hash, Slot::MAX);
-                if let Some((_, job)) = self.jobs.lock().range(key_range).rfind(|(_, job)| is_match(job)) {
+                if let Some((_, job)) =
+                    self.jobs.lock().range(key_range).rfind(|(_, job)| is_match(job))
+                {
                     return job.clone();
                 }
                 job_created.await;

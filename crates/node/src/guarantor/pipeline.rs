@@ -28,8 +28,12 @@ impl Guarantor {
         }
         let timeline = job.get_timeline();
         match timeline.refusal {
-            Some(refusal) => tracing::info!(package_hash, core = job.core, %refusal, "a package did not become available"),
-            None => tracing::debug!(package_hash, core = job.core, milestones = ?timeline.milestones, "a package is available"),
+            Some(refusal) => {
+                tracing::info!(package_hash, core = job.core, %refusal, "a package did not become available")
+            }
+            None => {
+                tracing::debug!(package_hash, core = job.core, milestones = ?timeline.milestones, "a package is available")
+            }
         }
         self.context.emit(Event::PackageFinished(Box::new(timeline)));
     }
@@ -42,8 +46,12 @@ impl Guarantor {
 
         let code = self.context.parameters().code();
         let data_len = bundle.encoded().len() + job.package.export_count() * SEGMENT_LEN;
-        let _memory = self.package_memory.acquire(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold()))).await;
-        let ComputedReport { report, exports, shards } = self.compute_report(job, bundle.clone()).await?;
+        let _memory = self
+            .package_memory
+            .acquire(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
+            .await;
+        let ComputedReport { report, exports, shards } =
+            self.compute_report(job, bundle.clone()).await?;
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         let report_hash = report.hash();
         self.sign_report(job, report_hash).await?;
@@ -58,17 +66,24 @@ impl Guarantor {
                 never = self.repeat_shares(job, &bundle) => match never {},
             };
             if guarantee.report_hash() != report_hash {
-                return Err(RequestError::from_local("both co-guarantors signed a different report"));
+                return Err(RequestError::from_local(
+                    "both co-guarantors signed a different report",
+                ));
             }
             self.scatter(job, guarantee, shards).await
         };
         self.inform_group_during(job, guarantee_and_scatter).await
     }
 
-    async fn compute_report(&self, job: &Arc<Job>, bundle: VerifiedBundle) -> Result<ComputedReport, RequestError> {
+    async fn compute_report(
+        &self,
+        job: &Arc<Job>,
+        bundle: VerifiedBundle,
+    ) -> Result<ComputedReport, RequestError> {
         let (context, job) = (self.context.clone(), job.clone());
         run_blocking(Pool::Long, move || {
-            let refined = refine_bundle(&*context.refiner, &bundle).map_err(RequestError::from_local)?;
+            let refined =
+                refine_bundle(&*context.refiner, &bundle).map_err(RequestError::from_local)?;
             job.record(Milestone::Refined);
             let computed = refined.encode(context.parameters().code());
             job.record(Milestone::Encoded);
@@ -78,12 +93,21 @@ impl Guarantor {
     }
 
     /// The only place where a report is signed. The signing log must accept it first.
-    async fn sign_report(&self, job: &Job, report_hash: WorkReportHash) -> Result<(), RequestError> {
+    async fn sign_report(
+        &self,
+        job: &Job,
+        report_hash: WorkReportHash,
+    ) -> Result<(), RequestError> {
         let context = &self.context;
         let first_signable_anchor = context.sync.get_first_signable_anchor()?;
         let (store, package) = (context.catalog.store.clone(), job.package.clone());
         let record = move || {
-            store.signing_log().record(package.hash().0, report_hash.0, package.anchor_slot(), first_signable_anchor)
+            store.signing_log().record(
+                package.hash().0,
+                report_hash.0,
+                package.anchor_slot(),
+                first_signable_anchor,
+            )
         };
         run_blocking(Pool::Short, record).await.map_err(|error| match error {
             SigningError::Conflict { .. } => {
@@ -94,23 +118,34 @@ impl Guarantor {
             SigningError::Store(error) => RequestError::from_local(error),
         })?;
         job.term.check_release(context.parameters(), context.clock.now())?;
-        let signed = ReportSignature { report_hash, signature: context.key.sign(&get_guarantee_message(report_hash)) };
+        let signed = ReportSignature {
+            report_hash,
+            signature: context.key.sign(&get_guarantee_message(report_hash)),
+        };
         job.record(Milestone::Signed);
         job.state.send_modify(|state| _ = state.signatures.insert(job.term.own_index, signed));
         Ok(())
     }
 
     /// Waits for a second signature of `report`, never for the third, or for the group's guarantee.
-    async fn form_guarantee(&self, job: &Job, report: WorkReport) -> Result<VerifiedGuarantee, RequestError> {
+    async fn form_guarantee(
+        &self,
+        job: &Job,
+        report: WorkReport,
+    ) -> Result<VerifiedGuarantee, RequestError> {
         let report_hash = report.hash();
         let (existing, signatures) = job
             .wait_for(|state| {
                 let signatures: Vec<ValSignature> = (state.signatures.iter())
                     .filter(|(_, signed)| signed.report_hash == report_hash)
-                    .map(|(&val_index, signed)| ValSignature { val_index, signature: signed.signature })
+                    .map(|(&val_index, signed)| ValSignature {
+                        val_index,
+                        signature: signed.signature,
+                    })
                     .take(2)
                     .collect();
-                (state.guarantee.is_some() || signatures.len() == 2).then(|| (state.guarantee.clone(), signatures))
+                (state.guarantee.is_some() || signatures.len() == 2)
+                    .then(|| (state.guarantee.clone(), signatures))
             })
             .await;
         if let Some(guarantee) = existing {
@@ -124,7 +159,11 @@ impl Guarantor {
     }
 
     /// Keeps offering the bundle to co-guarantors that have not signed, since its lead may have died.
-    async fn repeat_shares(self: &Arc<Self>, job: &Arc<Job>, bundle: &VerifiedBundle) -> Infallible {
+    async fn repeat_shares(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        bundle: &VerifiedBundle,
+    ) -> Infallible {
         let slot_duration = self.context.parameters().slot_duration();
         let mut delay = slot_duration / 12;
         loop {
@@ -133,7 +172,8 @@ impl Guarantor {
             for index in job.term.get_co_guarantors() {
                 let needs_share = {
                     let state = job.state.borrow();
-                    !state.signatures.contains_key(&index) && state.shares.get(&index) != Some(&ShareState::Active)
+                    !state.signatures.contains_key(&index)
+                        && state.shares.get(&index) != Some(&ShareState::Active)
                 };
                 if needs_share {
                     self.spawn_share(job, index, Feed::from_bundle(bundle));

@@ -26,7 +26,8 @@ impl RateLimiter {
     /// Counts one package, or returns how long it must wait.
     pub fn admit(&mut self, core: CoreIndex, now: Instant, is_share: bool) -> Result<(), Duration> {
         let burst = if is_share { SHARE_BURST } else { SUBMISSION_BURST };
-        let backlog_end = self.backlog_ends.get(&core).map_or(now, |&end| end.max(now)) + self.interval;
+        let backlog_end =
+            self.backlog_ends.get(&core).map_or(now, |&end| end.max(now)) + self.interval;
         let excess = (backlog_end - now).saturating_sub(self.interval * burst);
         if !excess.is_zero() {
             return Err(excess);

@@ -72,12 +72,22 @@ impl ScatterPlan {
                     index if index == first_backup => Duty::FirstBackup,
                     _ => Duty::SecondBackup,
                 };
-                Target { validator, owner, duty, is_in_flight: false, attempt_count: 0, not_before: start }
+                Target {
+                    validator,
+                    owner,
+                    duty,
+                    is_in_flight: false,
+                    attempt_count: 0,
+                    not_before: start,
+                }
             })
             .collect();
         targets.sort_by_key(|target| target.duty);
         // A takeover starts where the owner will arrive last.
-        targets.chunk_by_mut(|left, right| left.duty == right.duty).skip(1).for_each(<[Target]>::reverse);
+        targets
+            .chunk_by_mut(|left, right| left.duty == right.duty)
+            .skip(1)
+            .for_each(<[Target]>::reverse);
         Self {
             quorum: parameters.quorum(),
             slot_duration: parameters.slot_duration(),
@@ -99,14 +109,19 @@ impl ScatterPlan {
         let mut ready: Vec<usize> = (0..self.targets.len())
             .filter(|&position| {
                 let target = &self.targets[position];
-                !target.is_in_flight && target.not_before <= now && !view.is_assured(target.validator)
+                !target.is_in_flight
+                    && target.not_before <= now
+                    && !view.is_assured(target.validator)
             })
             .collect();
         if let Some(quorum_instant) = self.quorum_instant {
             let grace = self.slot_duration / 6 + (quorum_instant - self.start);
-            ready.retain(|&position| now >= quorum_instant + grace * self.targets[position].duty as u32);
+            ready.retain(|&position| {
+                now >= quorum_instant + grace * self.targets[position].duty as u32
+            });
         } else {
-            let own_count = ready.partition_point(|&position| self.targets[position].duty == Duty::Own);
+            let own_count =
+                ready.partition_point(|&position| self.targets[position].duty == Duty::Own);
             ready[own_count..].sort_by_key(|&position| {
                 let target = &self.targets[position];
                 (target.attempt_count, view.has_signed(target.owner))
@@ -123,7 +138,10 @@ impl ScatterPlan {
 
     /// Notes that the push to `validator` ended. It is repeated later unless it ends up assured.
     pub fn handle_completion(&mut self, now: Instant, validator: ValIndex) {
-        let Some(target) = self.targets.iter_mut().find(|target| target.validator == validator) else { return };
+        let Some(target) = self.targets.iter_mut().find(|target| target.validator == validator)
+        else {
+            return;
+        };
         target.is_in_flight = false;
         target.not_before = now + self.slot_duration / 24 * (1 << target.attempt_count.min(4));
         target.attempt_count += 1;
@@ -136,11 +154,12 @@ impl ScatterPlan {
             self.quorum_instant.get_or_insert(now);
         }
         let own_third = self.targets.iter().take_while(|target| target.duty == Duty::Own);
-        let (assured_count, pending_count) = own_third.fold((0, 0), |(assured, pending), target| {
-            let is_assured = view.is_assured(target.validator);
-            let is_pending = !is_assured && target.attempt_count == 0;
-            (assured + usize::from(is_assured), pending + usize::from(is_pending))
-        });
+        let (assured_count, pending_count) =
+            own_third.fold((0, 0), |(assured, pending), target| {
+                let is_assured = view.is_assured(target.validator);
+                let is_pending = !is_assured && target.attempt_count == 0;
+                (assured + usize::from(is_assured), pending + usize::from(is_pending))
+            });
         if assured_count > pending_count || pending_count == 0 {
             self.median_instant.get_or_insert(now);
         }
@@ -149,13 +168,15 @@ impl ScatterPlan {
     /// Returns how many more shards of other thirds may be in flight before the quorum.
     fn get_takeover_count(&self, now: Instant, view: &impl ScatterView) -> usize {
         let max_median = self.slot_duration / 6;
-        let median = self.median_instant.map_or(max_median, |instant| max_median.min(instant - self.start));
+        let median =
+            self.median_instant.map_or(max_median, |instant| max_median.min(instant - self.start));
         let round_duration = median + self.forward_delay;
         let Some(overdue) = (now - self.start).checked_sub(2 * round_duration) else { return 0 };
         let round = overdue.div_duration_f32(round_duration) as u32;
         // The other healthy guarantor covers the other half of the deficit.
         let count = (self.quorum - view.get_assured_count()).div_ceil(2) + 1;
-        let in_flight = self.targets.iter().filter(|target| target.duty != Duty::Own && target.is_in_flight);
+        let in_flight =
+            self.targets.iter().filter(|target| target.duty != Duty::Own && target.is_in_flight);
         (count << round.min(MAX_TAKEOVER_ROUND)).saturating_sub(in_flight.count())
     }
 }
@@ -192,18 +213,30 @@ mod tests {
 
     /// Runs the plans of `signers` for one slot. A dead validator never answers.
     /// Returns the time to the quorum, the number of pushes and the number of assurances.
-    fn simulate(signers: &[ValIndex], is_dead: impl Fn(ValIndex) -> bool) -> (Duration, usize, usize) {
+    fn simulate(
+        signers: &[ValIndex],
+        is_dead: impl Fn(ValIndex) -> bool,
+    ) -> (Duration, usize, usize) {
         let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
-        let mut plans: Vec<_> = signers.iter().map(|&own| ScatterPlan::new(&parameters, 7, GROUP, own, TICK, start)).collect();
+        let mut plans: Vec<_> = signers
+            .iter()
+            .map(|&own| ScatterPlan::new(&parameters, 7, GROUP, own, TICK, start))
+            .collect();
         let mut model = Model { signers: signers.to_vec(), ..Model::default() };
         let mut pushes: Vec<(Instant, usize, ValIndex)> = Vec::new();
         for now in (0..600).map(|tick| start + TICK * tick) {
-            for &(_, sender, validator) in pushes.iter().filter(|&&(due, _, validator)| due == now && !is_dead(validator)) {
+            for &(_, sender, validator) in
+                pushes.iter().filter(|&&(due, _, validator)| due == now && !is_dead(validator))
+            {
                 model.assured.insert(validator);
                 plans[sender].handle_completion(now, validator);
             }
             for (sender, plan) in plans.iter_mut().enumerate() {
-                pushes.extend(plan.poll(now, &model).into_iter().map(|validator| (now + LATENCY, sender, validator)));
+                pushes.extend(
+                    plan.poll(now, &model)
+                        .into_iter()
+                        .map(|validator| (now + LATENCY, sender, validator)),
+                );
             }
         }
         (plans[0].quorum_instant().unwrap() - start, pushes.len(), model.assured.len())
@@ -221,7 +254,8 @@ mod tests {
 
     #[test]
     fn quorum_is_reached_when_only_a_quorum_is_alive() {
-        let is_dead = |validator| validator == 1_000 || (100..440).contains(&validator) && validator != 400;
+        let is_dead =
+            |validator| validator == 1_000 || (100..440).contains(&validator) && validator != 400;
         let (time_to_quorum, _, assured_count) = simulate(&GROUP[..2], is_dead);
         assert_eq!(assured_count, 683);
         assert!(time_to_quorum <= 8 * LATENCY, "{time_to_quorum:?}");

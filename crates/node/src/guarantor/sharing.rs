@@ -35,14 +35,18 @@ impl Guarantor {
     pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, feed: Feed) {
         let mut co_guarantors = job.term.get_co_guarantors();
         if feed.bundle_len < MIN_RELAYED_LEN {
-            return co_guarantors.into_iter().for_each(|index| self.spawn_share(job, index, feed.clone()));
+            return co_guarantors
+                .into_iter()
+                .for_each(|index| self.spawn_share(job, index, feed.clone()));
         }
         co_guarantors.sort_by_key(|&index| {
             let peer = self.context.endpoint.get_peer_state(&job.term.get_peer(index).id);
             (peer.is_unreachable, peer.rtt.unwrap_or(Duration::MAX))
         });
         let [relay, third] = co_guarantors;
-        job.update_silently(|state| state.shares.extend(co_guarantors.map(|index| (index, ShareState::Active))));
+        job.update_silently(|state| {
+            state.shares.extend(co_guarantors.map(|index| (index, ShareState::Active)))
+        });
         let (guarantor, job) = (self.clone(), job.clone());
         self.context.spawn(async move {
             let direct_share = async {
@@ -61,15 +65,19 @@ impl Guarantor {
     pub(super) fn spawn_share(self: &Arc<Self>, job: &Arc<Job>, receiver: ValIndex, feed: Feed) {
         job.update_silently(|state| _ = state.shares.insert(receiver, ShareState::Active));
         let (guarantor, job) = (self.clone(), job.clone());
-        self.context.spawn(async move { guarantor.run_share(&job, receiver, kind::SHARE_BUNDLE, feed).await });
+        self.context.spawn(async move {
+            guarantor.run_share(&job, receiver, kind::SHARE_BUNDLE, feed).await
+        });
     }
 
     /// Waits for as long as a healthy link would need to forward `feed` as its parts arrive.
     async fn wait_for_expected_arrival(&self, mut feed: Feed) {
-        let bytes_per_second = f64::from(self.context.settings.link_mbit.get()) * 125_000.0 * EXPECTED_LINK_EFFICIENCY;
+        let bytes_per_second =
+            f64::from(self.context.settings.link_mbit.get()) * 125_000.0 * EXPECTED_LINK_EFFICIENCY;
         let mut arrival = Instant::now();
         while let Ok(Some(part)) = feed.next_part().await {
-            arrival = arrival.max(Instant::now()) + Duration::from_secs_f64(part.len() as f64 / bytes_per_second);
+            arrival = arrival.max(Instant::now())
+                + Duration::from_secs_f64(part.len() as f64 / bytes_per_second);
         }
         sleep_until(arrival).await;
     }
@@ -90,8 +98,18 @@ impl Guarantor {
         }
     }
 
-    async fn send_share(&self, job: &Job, receiver: ValIndex, stream_kind: u8, feed: Feed) -> Result<(), RequestError> {
-        let stream = self.context.endpoint.open(&job.term.get_peer(receiver), stream_kind, TrafficClass::Critical).await?;
+    async fn send_share(
+        &self,
+        job: &Job,
+        receiver: ValIndex,
+        stream_kind: u8,
+        feed: Feed,
+    ) -> Result<(), RequestError> {
+        let stream = self
+            .context
+            .endpoint
+            .open(&job.term.get_peer(receiver), stream_kind, TrafficClass::Critical)
+            .await?;
         let (mut sender, mut replies) = stream.split();
         let shard_count = self.context.parameters().validator_count;
         let header = ShareHeader { core: job.core, shard_count, mappings: feed.mappings.clone() };
@@ -112,14 +130,19 @@ impl Guarantor {
         }
         let Request { peer, kind, receiver, .. } = request;
         let bundle_len = timeout(MESSAGE_TIMEOUT, receiver.receive_len(usize::MAX)).await??;
-        let prefix = timeout(MESSAGE_TIMEOUT, receiver.read_exact(bundle_len.min(MAX_PACKAGE_LEN))).await??;
-        let job = self.admit(header.core, Package::decode_from_bundle(&prefix)?, Origin::CoGuarantor(peer.0)).await?;
+        let prefix = timeout(MESSAGE_TIMEOUT, receiver.read_exact(bundle_len.min(MAX_PACKAGE_LEN)))
+            .await??;
+        let job = self
+            .admit(header.core, Package::decode_from_bundle(&prefix)?, Origin::CoGuarantor(peer.0))
+            .await?;
         if bundle_len > job.package.max_bundle_len() {
             return Err(Reason::Oversize.into());
         }
 
         let read_share = async {
-            if ResolvedImports::resolve(&self.context, &job.package).await?.mappings != header.mappings {
+            if ResolvedImports::resolve(&self.context, &job.package).await?.mappings
+                != header.mappings
+            {
                 return Err(Reason::BadMappings.into());
             }
             job.record(Milestone::Resolved);
@@ -127,7 +150,12 @@ impl Guarantor {
             writer.append(prefix);
             if *kind == kind::RELAY_BUNDLE {
                 let sender_index = job.term.find_co_guarantor(&peer.0);
-                for third in job.term.get_co_guarantors().into_iter().filter(|&index| Some(index) != sender_index) {
+                for third in job
+                    .term
+                    .get_co_guarantors()
+                    .into_iter()
+                    .filter(|&index| Some(index) != sender_index)
+                {
                     self.spawn_share(&job, third, writer.subscribe());
                 }
             }
@@ -152,22 +180,20 @@ impl Guarantor {
     }
 }
 
-/// Succeeds also if the receiver stops the upload because it has the bundle.
-async fn upload_bundle(sender: &mut SendHalf, header: ShareHeader, mut feed: Feed) -> Result<(), RequestError> {
-    let upload = async {
-        sender.send(codec::encode(&header)).await?;
-        sender.begin_message(feed.bundle_len).await?;
-        loop {
-            match feed.next_part().await {
-                Ok(Some(part)) => sender.write(part).await?,
-                Ok(None) => return Ok(Ok(sender.finish())),
-                Err(reason) => return Ok(Err(reason.into())),
-            }
+async fn upload_bundle(
+    sender: &mut SendHalf,
+    header: ShareHeader,
+    mut feed: Feed,
+) -> Result<(), RequestError> {
+    sender.send(codec::encode(&header)).await?;
+    sender.begin_message(feed.bundle_len).await?;
+    while let Some(part) = feed.next_part().await? {
+        match sender.write(part).await {
+            // The receiver has the bundle from another source, and still replies.
+            Err(Stopped(CANCELLED)) => return Ok(()),
+            result => result?,
         }
-    };
-    match upload.await {
-        Ok(result) => result,
-        Err(Stopped(CANCELLED)) => Ok(()),
-        Err(error) => Err(error.into()),
     }
+    sender.finish();
+    Ok(())
 }

@@ -28,7 +28,11 @@ impl Guarantor {
     }
 
     /// Sends statuses until the package is available or this guarantor cannot make it so.
-    pub(super) async fn report_status(&self, job: &Job, sender: &mut SendHalf) -> Result<(), RequestError> {
+    pub(super) async fn report_status(
+        &self,
+        job: &Job,
+        sender: &mut SendHalf,
+    ) -> Result<(), RequestError> {
         let _watcher = job.count(|state| &mut state.watcher_count);
         let report = async {
             sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?;
@@ -37,7 +41,9 @@ impl Guarantor {
                 Ok(guarantee) => guarantee,
                 Err(refusal) => return Ok(Status::Refused(refusal)),
             };
-            sender.send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone())))).await?;
+            sender
+                .send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone()))))
+                .await?;
             let outcome = report_progress_during(job, sender, self.certify(job, guarantee)).await?;
             Ok::<_, RequestError>(outcome.map_or_else(Status::Refused, Status::Available))
         };
@@ -48,7 +54,11 @@ impl Guarantor {
     }
 
     /// Waits for a quorum of assurances that verify.
-    async fn certify(&self, job: &Job, guarantee: VerifiedGuarantee) -> Result<Certificate, Refusal> {
+    async fn certify(
+        &self,
+        job: &Job,
+        guarantee: VerifiedGuarantee,
+    ) -> Result<Certificate, Refusal> {
         let parameters = self.context.parameters();
         let (quorum, epoch) = (parameters.quorum(), parameters.get_epoch_index(guarantee.slot()));
         let mut assurances = job.assurances.subscribe();
@@ -62,14 +72,23 @@ impl Guarantor {
                 }
             }
             let mut selected = assurances.borrow().select(quorum);
-            if selected.len() == quorum && selected.iter().all(|&(_, provenance)| provenance == Provenance::Verified) {
+            if selected.len() == quorum
+                && selected.iter().all(|&(_, provenance)| provenance == Provenance::Verified)
+            {
                 job.state.send_modify(|state| state.is_certified = true);
-                return Ok(Certificate { epoch, assurances: selected.into_iter().map(|(assurance, _)| assurance).collect() });
+                return Ok(Certificate {
+                    epoch,
+                    assurances: selected.into_iter().map(|(assurance, _)| assurance).collect(),
+                });
             }
             selected.retain(|&(_, provenance)| provenance != Provenance::Verified);
-            let unverified: Vec<Assurance> = selected.iter().map(|&(assurance, _)| assurance).collect();
+            let unverified: Vec<Assurance> =
+                selected.iter().map(|&(assurance, _)| assurance).collect();
             let (chain, guarantee) = (self.context.chain.clone(), guarantee.clone());
-            let validity = run_blocking(Pool::Short, move || Assurance::verify_all(&*chain, &guarantee, epoch, &unverified)).await;
+            let validity = run_blocking(Pool::Short, move || {
+                Assurance::verify_all(&*chain, &guarantee, epoch, &unverified)
+            })
+            .await;
             job.assurances.send_modify(|set| {
                 for ((assurance, provenance), is_valid) in selected.into_iter().zip(validity) {
                     set.resolve(assurance, provenance, is_valid);
@@ -80,16 +99,26 @@ impl Guarantor {
 }
 
 /// Returns the guarantee, or why the builder should not wait for one here.
-fn get_guarantee_outcome(job: &Job, state: &JobState) -> Option<Result<VerifiedGuarantee, Refusal>> {
+fn get_guarantee_outcome(
+    job: &Job,
+    state: &JobState,
+) -> Option<Result<VerifiedGuarantee, Refusal>> {
     if let Some(guarantee) = &state.guarantee {
         return Some(Ok(guarantee.clone()));
     }
-    let has_failed = |index| !state.signatures.contains_key(&index) && state.shares.get(&index) == Some(&ShareState::Failed);
+    let has_failed = |index| {
+        !state.signatures.contains_key(&index)
+            && state.shares.get(&index) == Some(&ShareState::Failed)
+    };
     let has_no_cosigner = job.term.get_co_guarantors().into_iter().all(has_failed);
     state.failure.or(has_no_cosigner.then(|| Reason::NoCosigner.into())).map(Err)
 }
 
-async fn report_progress_during<T>(job: &Job, sender: &mut SendHalf, work: impl Future<Output = T>) -> Result<T, RequestError> {
+async fn report_progress_during<T>(
+    job: &Job,
+    sender: &mut SendHalf,
+    work: impl Future<Output = T>,
+) -> Result<T, RequestError> {
     let mut work = std::pin::pin!(work);
     loop {
         tokio::select! {

@@ -25,11 +25,14 @@ use crate::{
 const MAX_SOURCE_COUNT: usize = 6;
 
 impl Guarantor {
-    pub async fn handle_submission(self: &Arc<Self>, request: &mut Request) -> Result<(), RequestError> {
+    pub async fn handle_submission(
+        self: &Arc<Self>,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
         let (core, package, mappings) = receive_header(request).await?;
         let job = self.admit(core, package, Origin::Builder).await?;
         let Request { kind, sender, receiver, .. } = request;
-        let mut upload = std::pin::pin!(self.receive_upload(&job, receiver, mappings));
+        let upload = self.receive_upload(&job, receiver, mappings);
         if *kind != kind::SUBMIT_AND_WATCH {
             upload.await?;
             sender.finish();
@@ -70,9 +73,14 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let source_count = job.state.borrow().source_count;
         if source_count >= MAX_SOURCE_COUNT {
-            return Err(Reason::Overloaded.retry_after(self.context.parameters().slot_duration() / 4).into());
+            return Err(Reason::Overloaded
+                .retry_after(self.context.parameters().slot_duration() / 4)
+                .into());
         }
-        if !self.race_source(job, self.build_bundle(job, receiver, mappings, source_count == 0)).await? {
+        if !self
+            .race_source(job, self.build_bundle(job, receiver, mappings, source_count == 0))
+            .await?
+        {
             receiver.stop(CANCELLED);
         }
         Ok(())
@@ -103,18 +111,27 @@ impl Guarantor {
         }
 
         let receive_extrinsics = async {
-            receive_part(&mut writer, receiver, package.extrinsics_len(), Reason::BadExtrinsic).await?;
+            receive_part(&mut writer, receiver, package.extrinsics_len(), Reason::BadExtrinsic)
+                .await?;
             job.record(Milestone::Received);
             job.update_silently(|state| state.has_extrinsics = true);
             Ok::<_, RequestError>(())
         };
         if builder_mappings.is_some() {
             receive_extrinsics.await?;
-            receive_part(&mut writer, receiver, package.import_count() * SEGMENT_LEN, Reason::BadImportProof).await?;
+            receive_part(
+                &mut writer,
+                receiver,
+                package.import_count() * SEGMENT_LEN,
+                Reason::BadImportProof,
+            )
+            .await?;
             let proofs_len = writer.remaining_len();
             receive_part(&mut writer, receiver, proofs_len, Reason::BadImportProof).await?;
         } else {
-            let fetch_imports = async { Ok(imports.fetch(context).await.inspect(|_| job.record(Milestone::Imported))?) };
+            let fetch_imports = async {
+                Ok(imports.fetch(context).await.inspect(|_| job.record(Milestone::Imported))?)
+            };
             let ((), parts) = tokio::try_join!(biased; receive_extrinsics, fetch_imports)?;
             parts.into_iter().for_each(|part| writer.append(part));
         }
@@ -128,7 +145,9 @@ impl Guarantor {
     }
 }
 
-async fn receive_header(request: &mut Request) -> Result<(CoreIndex, Package, Option<Mappings>), RequestError> {
+async fn receive_header(
+    request: &mut Request,
+) -> Result<(CoreIndex, Package, Option<Mappings>), RequestError> {
     if request.kind == kind::SUBMIT_BUNDLE {
         let (core, mappings) = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;

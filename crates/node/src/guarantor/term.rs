@@ -29,13 +29,19 @@ impl Term {
         slot: Slot,
     ) -> Result<Self, Reason> {
         let parameters = chain.parameters();
-        let (window, rotation) = (parameters.get_signing_window(anchor_slot), parameters.get_rotation(slot));
+        let (window, rotation) =
+            (parameters.get_signing_window(anchor_slot), parameters.get_rotation(slot));
         if !window.contains(&slot) {
-            return Err(if slot < anchor_slot { Reason::FutureAnchor } else { Reason::StaleAnchor });
+            return Err(if slot < anchor_slot {
+                Reason::FutureAnchor
+            } else {
+                Reason::StaleAnchor
+            });
         }
         let epoch = chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
         let group = epoch.get_guarantors(core, slot).ok_or(Reason::WrongCore)?;
-        let own_index = (epoch.find_validator(key).filter(|index| group.contains(index))).ok_or(Reason::NotAssigned)?;
+        let own_index = (epoch.find_validator(key).filter(|index| group.contains(index)))
+            .ok_or(Reason::NotAssigned)?;
         let slots = rotation.start.max(window.start)..rotation.end.min(window.end);
         Ok(Self { epoch, group, own_index, slots })
     }
@@ -65,7 +71,9 @@ impl Term {
     }
 
     pub fn find_co_guarantor(&self, key: &Public) -> Option<ValIndex> {
-        self.get_co_guarantors().into_iter().find(|&index| self.epoch.get_validator(index).ed25519 == *key)
+        self.get_co_guarantors()
+            .into_iter()
+            .find(|&index| self.epoch.get_validator(index).ed25519 == *key)
     }
 
     pub fn get_peer(&self, index: ValIndex) -> PeerDetails {

@@ -33,7 +33,9 @@ impl Reads {
             return Err(Reason::Oversize.into());
         }
         let messages: Vec<_> = self
-            .read(|context| keys.into_iter().map(|key| Ok(codec::encode(&look_up(context, key)?))).collect())
+            .read(|context| {
+                keys.into_iter().map(|key| Ok(codec::encode(&look_up(context, key)?))).collect()
+            })
             .await?;
         request.reply_all(messages).await
     }
@@ -42,7 +44,10 @@ impl Reads {
     pub async fn serve_list(&self, request: &mut Request) -> Result<(), RequestError> {
         let list_request: ListRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         // Read first: a range that becomes synced during the listing must not be reported as synced.
-        let is_synced = self.context.sync.is_synced(list_request.first_slot..list_request.end_slot, self.context.get_current_slot());
+        let is_synced = self.context.sync.is_synced(
+            list_request.first_slot..list_request.end_slot,
+            self.context.get_current_slot(),
+        );
         let entries = self.read(move |context| context.catalog.list(list_request)).await?;
         request.sender.set_class(TrafficClass::Reads);
         let entries = entries.into_iter().map(|(position, _)| position).collect();

@@ -21,12 +21,19 @@ impl Reads {
     /// Serves CE 137: this validator's own shard, or any shard of a package that it signed.
     pub async fn serve_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested: ShardRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let stored = self.read(move |context| context.catalog.read_shard(&context.catalog.find_shard(requested)?));
+        let stored = self.read(move |context| {
+            context.catalog.read_shard(&context.catalog.find_shard(requested)?)
+        });
         let Shard { bundle_shard, segment_shards, justification } = match stored.await {
             Ok(stored) => stored.shard,
             Err(error) => {
                 let code = self.context.parameters().code();
-                let shards = self.context.cache.get_shards(code, requested.erasure_root).await.ok_or(error)?;
+                let shards = self
+                    .context
+                    .cache
+                    .get_shards(code, requested.erasure_root)
+                    .await
+                    .ok_or(error)?;
                 shards.get_shard(requested.shard_index).ok_or(Reason::IndexOutOfRange)?
             }
         };
@@ -37,7 +44,9 @@ impl Reads {
     /// Serves CE 138.
     pub async fn serve_bundle_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let read = self.read(move |context| context.catalog.read_bundle_shard(&context.catalog.find_shard(requested)?));
+        let read = self.read(move |context| {
+            context.catalog.read_bundle_shard(&context.catalog.find_shard(requested)?)
+        });
         let (bundle_shard, digest, justification) = read.await?;
         request.sender.set_class(TrafficClass::Reads);
         request.reply_all([bundle_shard, justify_bundle_shard(&justification, &digest)]).await
@@ -45,12 +54,16 @@ impl Reads {
 
     /// Serves CE 139, 140 and 207.
     pub async fn serve_segment_shards(&self, request: &mut Request) -> Result<(), RequestError> {
-        let requested: Vec<SegmentShardsRequest> = request.receive_last_sequence(MAX_READ_REQUEST_LEN).await?;
-        if requested.iter().map(|part| part.segment_indices.len()).sum::<usize>() > MAX_REQUESTED_SEGMENT_SHARDS {
+        let requested: Vec<SegmentShardsRequest> =
+            request.receive_last_sequence(MAX_READ_REQUEST_LEN).await?;
+        if requested.iter().map(|part| part.segment_indices.len()).sum::<usize>()
+            > MAX_REQUESTED_SEGMENT_SHARDS
+        {
             return Err(Reason::Oversize.into());
         }
         let stream_kind = request.kind;
-        let messages = self.read(move |context| read_segment_shards(context, stream_kind, &requested)).await?;
+        let messages =
+            self.read(move |context| read_segment_shards(context, stream_kind, &requested)).await?;
         request.reply_all(messages).await
     }
 }
@@ -78,8 +91,14 @@ fn read_segment_shards(
             let Shard { segment_shards, justification, .. } = &stored.shard;
             let code = context.parameters().code();
             justifications.extend(
-                justify_segment_shards(code, justification, &stored.digest, segment_shards, segment_indices)
-                    .map_err(RequestError::from_local)?,
+                justify_segment_shards(
+                    code,
+                    justification,
+                    &stored.digest,
+                    segment_shards,
+                    segment_indices,
+                )
+                .map_err(RequestError::from_local)?,
             );
         }
     }

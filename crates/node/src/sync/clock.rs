@@ -23,13 +23,16 @@ impl Synchronizer {
         let (context, mut rng) = (&self.context, self.context.create_rng("clock"));
         let mut disagreement_count = 0;
         loop {
-            if context.sync.get_agreed_time().is_none() || disagreement_count >= MAX_CONSECUTIVE_DISAGREEMENTS {
+            if context.sync.get_agreed_time().is_none()
+                || disagreement_count >= MAX_CONSECUTIVE_DISAGREEMENTS
+            {
                 self.confirm_clock(&mut rng).await;
                 disagreement_count = 0;
             }
             // Polling one peer per slot also spreads schedule records in a logarithmic number of slots.
             let interval = context.parameters().slot_duration();
-            let is_schedule_behind = context.chain.get_epoch_at(context.get_current_slot().saturating_add(1)).is_none();
+            let is_schedule_behind =
+                context.chain.get_epoch_at(context.get_current_slot().saturating_add(1)).is_none();
             sleep(if is_schedule_behind { interval.min(MAX_RETRY_DELAY) } else { interval }).await;
             if let Some(peer) = self.sample_peers(&mut rng).next() {
                 match self.compare_with(&peer).await {
@@ -49,7 +52,8 @@ impl Synchronizer {
         let mut agreeing: BTreeSet<Public> = BTreeSet::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let peers: Vec<_> = self.sample_peers(rng).filter(|peer| !agreeing.contains(&peer.id.0)).collect();
+            let peers: Vec<_> =
+                self.sample_peers(rng).filter(|peer| !agreeing.contains(&peer.id.0)).collect();
             let mut comparisons = stream::iter(peers)
                 .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) })
                 .buffer_unordered(CONCURRENT_QUERY_COUNT);
@@ -69,11 +73,15 @@ impl Synchronizer {
                 agreeing.clear();
             } else if agreeing.len() >= required_count {
                 // `time` is after the start, so no earlier run can have signed a later anchor.
-                let first_signable_anchor = parameters.get_slot(time + MAX_CLOCK_SKEW).saturating_add(1);
+                let first_signable_anchor =
+                    parameters.get_slot(time + MAX_CLOCK_SKEW).saturating_add(1);
                 context.sync.confirm_clock(time, instant, first_signable_anchor);
                 return;
             } else if disagreeing_count >= required_count {
-                tracing::warn!(disagreeing_count, "peers disagree with the local clock; signing is suspended");
+                tracing::warn!(
+                    disagreeing_count,
+                    "peers disagree with the local clock; signing is suspended"
+                );
                 context.sync.distrust_clock();
                 retry_delay = MAX_RETRY_DELAY.max(parameters.slot_duration() / 2);
             }
@@ -85,8 +93,10 @@ impl Synchronizer {
     /// Fetches any records that `peer` has in addition, and returns whether its clock agrees.
     async fn compare_with(&self, peer: &PeerDetails) -> Option<bool> {
         let send_time = self.context.clock.now();
-        let status: NodeStatus = self.query(peer, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN).await.ok()?;
-        let plausible_times = send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.context.clock.now() + MAX_CLOCK_SKEW;
+        let status: NodeStatus =
+            self.query(peer, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN).await.ok()?;
+        let plausible_times =
+            send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.context.clock.now() + MAX_CLOCK_SKEW;
         self.fetch_schedule(peer, status.schedule_end_epoch).await;
         Some(plausible_times.contains(&Duration::from_millis(status.time_ms)))
     }

@@ -55,7 +55,9 @@ impl Synchronizer {
     pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
         let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
         let chain = self.context.chain.clone();
-        let guarantee = run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee)).await?;
+        let guarantee =
+            run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee))
+                .await?;
         self.context.check_retained(&guarantee)?;
         self.store_guarantees(vec![guarantee.clone()]).await?;
         request.sender.finish();
@@ -73,7 +75,8 @@ impl Synchronizer {
         tracing::info!(slot, "synced with peers");
         loop {
             sleep(context.parameters().slot_duration()).await;
-            let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS).max(end);
+            let new_end =
+                self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS).max(end);
             self.reconcile(end..new_end, Thoroughness::OnePeer, &mut rng).await;
             end = new_end;
             context.sync.set_recent(start..end);
@@ -85,7 +88,10 @@ impl Synchronizer {
         let mut saved_end = context.sync.get_settled_end();
         loop {
             let slot = self.wait_for_agreed_slot().await;
-            let start = context.sync.get_settled_end().max(context.parameters().get_oldest_retained_anchor(slot));
+            let start = context
+                .sync
+                .get_settled_end()
+                .max(context.parameters().get_oldest_retained_anchor(slot));
             let mut remaining = Some(build_request(start..self.get_settled_limit(slot).max(start)));
             while let Some(request) = remaining {
                 remaining = self.reconcile_page(request, Thoroughness::ThreePeers, &mut rng).await;
@@ -95,7 +101,8 @@ impl Synchronizer {
                     let store = context.catalog.store.clone();
                     let save = move || store.write_state(SETTLED_END_STATE, &codec::encode(&end));
                     // A failure only makes the next start compare more slots.
-                    saved_end = run_blocking(Pool::Background, save).await.map_or(saved_end, |()| end);
+                    saved_end =
+                        run_blocking(Pool::Background, save).await.map_or(saved_end, |()| end);
                 }
             }
             sleep(context.parameters().slot_duration() * SETTLE_INTERVAL_SLOTS).await;
@@ -106,8 +113,10 @@ impl Synchronizer {
         let (context, mut rng) = (&self.context, self.context.create_rng("sweep"));
         let mut remaining = None;
         loop {
-            let oldest = context.parameters().get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
-            let request = remaining.unwrap_or(build_request(oldest..context.sync.get_settled_end().max(oldest)));
+            let oldest =
+                context.parameters().get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
+            let request = remaining
+                .unwrap_or(build_request(oldest..context.sync.get_settled_end().max(oldest)));
             remaining = self.reconcile_page(request, Thoroughness::OnePeer, &mut rng).await;
             let interval = context.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
             sleep(interval.mul_f64(rng.random_range(0.5..1.5))).await;
@@ -123,7 +132,12 @@ impl Synchronizer {
         slot.saturating_sub(self.context.parameters().window_slots() + SCATTER_SLOTS + 1)
     }
 
-    async fn reconcile(&self, anchors: Range<Slot>, thoroughness: Thoroughness, rng: &mut impl Rng) {
+    async fn reconcile(
+        &self,
+        anchors: Range<Slot>,
+        thoroughness: Thoroughness,
+        rng: &mut impl Rng,
+    ) {
         let mut remaining = Some(build_request(anchors));
         while let Some(request) = remaining {
             remaining = self.reconcile_page(request, thoroughness, rng).await;
@@ -131,14 +145,25 @@ impl Synchronizer {
     }
 
     /// Reconciles the first page of `request`, and returns the request for the rest.
-    async fn reconcile_page(&self, request: ListRequest, thoroughness: Thoroughness, rng: &mut impl Rng) -> Option<ListRequest> {
+    async fn reconcile_page(
+        &self,
+        request: ListRequest,
+        thoroughness: Thoroughness,
+        rng: &mut impl Rng,
+    ) -> Option<ListRequest> {
         if request.first_slot >= request.end_slot {
             return None;
         }
         let mut retry_delay = RETRY_DELAY;
         loop {
             match self.try_reconcile_page(request, thoroughness, rng).await {
-                Ok(last) => return last.map(|last| ListRequest { first_slot: last.anchor_slot, after: Some(last), ..request }),
+                Ok(last) => {
+                    return last.map(|last| ListRequest {
+                        first_slot: last.anchor_slot,
+                        after: Some(last),
+                        ..request
+                    });
+                }
                 Err(error) => tracing::debug!(%error, ?request, "cannot compare listings"),
             }
             sleep(retry_delay).await;
@@ -156,25 +181,38 @@ impl Synchronizer {
         let remote_pages = self.list_peers(request, thoroughness, rng).await?;
         let catalog = self.context.catalog.clone();
         let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
-        let local_page: Vec<ListPosition> = local_entries.iter().map(|&(position, _)| position).collect();
+        let local_page: Vec<ListPosition> =
+            local_entries.iter().map(|&(position, _)| position).collect();
         let last = (remote_pages.iter().chain([&local_page]))
             .filter_map(|page| page.get(MAX_LISTED_GUARANTEES - 1).copied())
             .min();
 
         let missing: BTreeSet<WorkReportHash> = (remote_pages.into_iter().flatten())
-            .filter(|position| last.is_none_or(|last| *position <= last) && local_page.binary_search(position).is_err())
+            .filter(|position| {
+                last.is_none_or(|last| *position <= last)
+                    && local_page.binary_search(position).is_err()
+            })
             .map(|position| position.report_hash)
             .collect();
         self.fetch_guarantees(&Vec::from_iter(missing)).await?;
-        self.repairs.extend(local_entries.into_iter().filter(|&(_, has_shard)| !has_shard).map(|(position, _)| position));
+        self.repairs.extend(
+            local_entries
+                .into_iter()
+                .filter(|&(_, has_shard)| !has_shard)
+                .map(|(position, _)| position),
+        );
         Ok(last)
     }
 
     /// Stores the guarantees of `report_hashes` and queues their shards for repair.
-    pub(super) async fn fetch_guarantees(&self, report_hashes: &[WorkReportHash]) -> Result<(), RequestError> {
+    pub(super) async fn fetch_guarantees(
+        &self,
+        report_hashes: &[WorkReportHash],
+    ) -> Result<(), RequestError> {
         for report_hashes in report_hashes.chunks(MAX_GUARANTEE_KEYS) {
             let keys: Vec<_> = report_hashes.iter().copied().map(GuaranteeKey::Report).collect();
-            let found = self.context.recovery.find_guarantees(&keys, TrafficClass::Background).await;
+            let found =
+                self.context.recovery.find_guarantees(&keys, TrafficClass::Background).await;
             // A listed hash that nobody can back with a guarantee was a lie.
             let guarantees: Vec<_> = (found.map_err(|_| Reason::NotSynced)?.into_iter().flatten())
                 .filter(|guarantee| self.context.check_retained(guarantee).is_ok())
@@ -195,7 +233,10 @@ impl Synchronizer {
     ) -> Result<Vec<Vec<ListPosition>>, Reason> {
         let query = |peer| async move {
             let message = Some(codec::encode(&request));
-            let response: ListResponse = self.query(&peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN).await.ok()?;
+            let response: ListResponse = self
+                .query(&peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN)
+                .await
+                .ok()?;
             is_valid_page(&request, &response.entries).then_some(response)
         };
         let (mut peers, mut queries) = (self.sample_peers(rng), FuturesUnordered::new());
@@ -205,7 +246,8 @@ impl Synchronizer {
             queries.extend(peers.by_ref().take(query_count).map(query));
             match queries.next().await {
                 Some(Some(ListResponse { is_synced, entries })) => {
-                    missing_weight = missing_weight.saturating_sub(if is_synced { SYNCED_WEIGHT } else { 1 });
+                    missing_weight =
+                        missing_weight.saturating_sub(if is_synced { SYNCED_WEIGHT } else { 1 });
                     pages.push(entries);
                 }
                 Some(None) => {}
@@ -217,12 +259,20 @@ impl Synchronizer {
         Ok(pages)
     }
 
-    async fn store_guarantees(&self, guarantees: Vec<VerifiedGuarantee>) -> Result<(), RequestError> {
+    async fn store_guarantees(
+        &self,
+        guarantees: Vec<VerifiedGuarantee>,
+    ) -> Result<(), RequestError> {
         let context = self.context.clone();
         run_blocking(Pool::Short, move || {
-            let records: Vec<_> = guarantees.iter().map(|guarantee| build_record(context.parameters(), guarantee, None)).collect();
+            let records: Vec<_> = guarantees
+                .iter()
+                .map(|guarantee| build_record(context.parameters(), guarantee, None))
+                .collect();
             context.catalog.store.append(&records)?;
-            guarantees.into_iter().for_each(|guarantee| context.emit(Event::Stored { guarantee, has_shard: false }));
+            guarantees
+                .into_iter()
+                .for_each(|guarantee| context.emit(Event::Stored { guarantee, has_shard: false }));
             Ok(())
         })
         .await
@@ -237,5 +287,7 @@ fn build_request(anchors: Range<Slot>) -> ListRequest {
 fn is_valid_page(request: &ListRequest, entries: &[ListPosition]) -> bool {
     let anchors = request.first_slot..request.end_slot;
     entries.is_sorted_by(|left, right| left < right)
-        && entries.iter().all(|entry| anchors.contains(&entry.anchor_slot) && Some(*entry) > request.after)
+        && entries
+            .iter()
+            .all(|entry| anchors.contains(&entry.anchor_slot) && Some(*entry) > request.after)
 }

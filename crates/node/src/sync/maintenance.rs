@@ -38,8 +38,10 @@ impl Synchronizer {
 /// Returns the reports whose records were found damaged.
 fn maintain(context: &Context) -> Vec<WorkReportHash> {
     let store = &context.catalog.store;
-    let max_scrub_bytes = context.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
-    let scrub_bytes = (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
+    let max_scrub_bytes =
+        context.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
+    let scrub_bytes =
+        (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
     let results = [
         // Only a time that peers confirmed may delete anything.
         context.sync.get_agreed_time().map_or(Ok(()), |time| expire(context, time)),

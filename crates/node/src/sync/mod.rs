@@ -19,12 +19,14 @@ mod state;
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    EpochIndex, Network, Schedule, Slot, codec::{self, Decode, Encode}, messages::NodeStatus,
+    EpochIndex, Network, Schedule, Slot,
+    codec::{self, Decode, Encode},
+    messages::NodeStatus,
 };
 use coreguard_store::Store;
 
-pub use self::state::SyncState;
 use self::repair::RepairQueue;
+pub use self::state::SyncState;
 use crate::{
     assurer::Assurer,
     context::Context,
@@ -51,7 +53,9 @@ impl SavedState {
 }
 
 fn read_state<T: Decode + Encode + Default>(store: &Store, name: &str) -> T {
-    let bytes = store.read_state(name).inspect_err(|error| tracing::warn!(%error, name, "ignoring stored state"));
+    let bytes = store
+        .read_state(name)
+        .inspect_err(|error| tracing::warn!(%error, name, "ignoring stored state"));
     bytes.ok().flatten().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
 }
 
@@ -65,9 +69,19 @@ pub struct Synchronizer {
 }
 
 impl Synchronizer {
-    pub fn start(context: Arc<Context>, schedule: Arc<Schedule>, assurer: Arc<Assurer>) -> Arc<Self> {
+    pub fn start(
+        context: Arc<Context>,
+        schedule: Arc<Schedule>,
+        assurer: Arc<Assurer>,
+    ) -> Arc<Self> {
         let saved_end_epoch = schedule.end_epoch().into();
-        let this = Arc::new(Self { context: context.clone(), assurer, schedule, saved_end_epoch, repairs: RepairQueue::default() });
+        let this = Arc::new(Self {
+            context: context.clone(),
+            assurer,
+            schedule,
+            saved_end_epoch,
+            repairs: RepairQueue::default(),
+        });
         this.update_mesh();
         context.spawn(this.clone().follow_epochs());
         context.spawn(this.clone().follow_peers());

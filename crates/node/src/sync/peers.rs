@@ -8,6 +8,7 @@ use coreguard_protocol::{
     PeerDetails,
     codec::{self, Decode, Encode},
 };
+use coreguard_recovery::exchange;
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
@@ -20,7 +21,10 @@ impl Synchronizer {
     /// Iterates in random order over the other validators that are connected now.
     ///
     /// They are those of the current epoch, or of the newest record if the schedule is behind.
-    pub(super) fn sample_peers<R: Rng>(&self, rng: &mut R) -> impl Iterator<Item = PeerDetails> + use<R> {
+    pub(super) fn sample_peers<R: Rng>(
+        &self,
+        rng: &mut R,
+    ) -> impl Iterator<Item = PeerDetails> + use<R> {
         let roster = match self.context.chain.get_epoch_at(self.context.get_current_slot()) {
             Some(epoch) => epoch.roster().clone(),
             None => self.schedule.get_last_record().roster,
@@ -28,10 +32,12 @@ impl Synchronizer {
         let mut indices: Vec<usize> = (0..roster.validators.len()).collect();
         indices.shuffle(rng);
         let endpoint = self.context.endpoint.clone();
-        indices.into_iter().map(move |index| roster.validators[index].to_peer()).filter(move |peer| {
-            let state = endpoint.get_peer_state(&peer.id);
-            peer.id != endpoint.local_id() && state.is_connected && !state.is_unreachable
-        })
+        indices.into_iter().map(move |index| roster.validators[index].to_peer()).filter(
+            move |peer| {
+                let state = endpoint.get_peer_state(&peer.id);
+                peer.id != endpoint.local_id() && state.is_connected && !state.is_unreachable
+            },
+        )
     }
 
     /// Sends `message`, if any, and decodes the one reply.
@@ -42,14 +48,9 @@ impl Synchronizer {
         message: Option<Bytes>,
         max_reply_len: usize,
     ) -> Result<T, RequestError> {
-        let exchange = async {
-            let mut stream = self.context.endpoint.open(peer, stream_kind, TrafficClass::Background).await?;
-            stream.send_all(message).await?;
-            stream.finish();
-            let reply = codec::decode(&stream.receive(max_reply_len).await?)?;
-            stream.receive_end().await?;
-            Ok(reply)
-        };
-        timeout(REQUEST_TIMEOUT, exchange).await?
+        let endpoint = &self.context.endpoint;
+        let reply =
+            exchange(endpoint, peer, stream_kind, TrafficClass::Background, message, max_reply_len);
+        Ok(codec::decode(&timeout(REQUEST_TIMEOUT, reply).await??)?)
     }
 }

@@ -15,10 +15,16 @@ use coreguard_recovery::{FetchOptions, Source};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::{Instant, sleep_until}};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
 
 use super::Synchronizer;
-use crate::{catalog::{decode_guarantee, get_shard_lens}, request::RequestError};
+use crate::{
+    catalog::{decode_guarantee, get_shard_lens},
+    request::RequestError,
+};
 
 /// Shards past this are dropped from the queue, and found again by the sweep.
 const MAX_QUEUE_LEN: usize = 65_536;
@@ -120,8 +126,11 @@ impl Synchronizer {
         let Some(guarantee) = self.find_missing(position).await? else { return Ok(None) };
         let parameters = self.context.parameters();
         let shard_count = if method == Method::Copy { 1 } else { parameters.recovery_threshold() };
-        let cost_bytes = shard_count * (get_shard_lens(parameters, guarantee.report()).iter().sum::<usize>() + REQUEST_COST_BYTES);
-        let cost = Duration::from_micros(8 * cost_bytes as u64) / self.context.settings.repair_mbit.get();
+        let cost_bytes = shard_count
+            * (get_shard_lens(parameters, guarantee.report()).iter().sum::<usize>()
+                + REQUEST_COST_BYTES);
+        let cost =
+            Duration::from_micros(8 * cost_bytes as u64) / self.context.settings.repair_mbit.get();
         let start = {
             let mut next_start = next_start.lock();
             let start = Instant::now().max(*next_start);
@@ -131,37 +140,56 @@ impl Synchronizer {
         sleep_until(start).await;
         match (self.restore(guarantee, method, TrafficClass::Background).await, method) {
             (Err(RequestError(refusal)), Method::Copy) if refusal.reason == Reason::NotFound => {
-                Ok(Some(Method::Reconstruct { sampled_holder_count: self.sample_holders(position).await }))
+                Ok(Some(Method::Reconstruct {
+                    sampled_holder_count: self.sample_holders(position).await,
+                }))
             }
             (result, _) => result.map(|()| None),
         }
     }
 
     /// Returns the guarantee at `position` if its shard is missing and should be held.
-    async fn find_missing(&self, position: ListPosition) -> Result<Option<VerifiedGuarantee>, RequestError> {
+    async fn find_missing(
+        &self,
+        position: ListPosition,
+    ) -> Result<Option<VerifiedGuarantee>, RequestError> {
         let catalog = self.context.catalog.clone();
-        let record = run_blocking(Pool::Short, move || catalog.find_record(position.report_hash)).await?;
-        let guarantee = record.filter(|record| record.shard_index().is_none()).as_ref().map(decode_guarantee).transpose()?;
+        let record =
+            run_blocking(Pool::Short, move || catalog.find_record(position.report_hash)).await?;
+        let guarantee = record
+            .filter(|record| record.shard_index().is_none())
+            .as_ref()
+            .map(decode_guarantee)
+            .transpose()?;
         Ok(guarantee.filter(|guarantee| self.context.check_retained(guarantee).is_ok()))
     }
 
-    async fn restore(&self, guarantee: VerifiedGuarantee, method: Method, class: TrafficClass) -> Result<(), RequestError> {
+    async fn restore(
+        &self,
+        guarantee: VerifiedGuarantee,
+        method: Method,
+        class: TrafficClass,
+    ) -> Result<(), RequestError> {
         let context = &self.context;
         let own_index = context.get_own_index().ok_or(Reason::NotAssigned)?;
         let shard_index = context.parameters().get_shard_index(guarantee.core(), own_index);
         let options = FetchOptions { source: Source::Any, class, timeout: FETCH_TIMEOUT };
         let shard = match method {
             Method::Copy => context.recovery.copy_shard(&guarantee, shard_index, options).await,
-            Method::Reconstruct { .. } => context.recovery.reconstruct_shard(&guarantee, shard_index, options).await,
+            Method::Reconstruct { .. } => {
+                context.recovery.reconstruct_shard(&guarantee, shard_index, options).await
+            }
         };
         self.assurer.assure(guarantee, shard.map_err(|_| Reason::NotFound)?).await.map(drop)
     }
 
     async fn sample_holders(&self, position: ListPosition) -> usize {
-        let peers = self.sample_peers(&mut self.context.create_rng("holders")).take(HOLDER_SAMPLE_SIZE);
+        let peers =
+            self.sample_peers(&mut self.context.create_rng("holders")).take(HOLDER_SAMPLE_SIZE);
         let queries = peers.map(|peer| async move {
             let message = Some(codec::encode(&position.report_hash));
-            self.query::<Assurance>(&peer, kind::GET_ASSURANCE, message, MAX_SMALL_MESSAGE_LEN).await
+            self.query::<Assurance>(&peer, kind::GET_ASSURANCE, message, MAX_SMALL_MESSAGE_LEN)
+                .await
         });
         join_all(queries).await.iter().flatten().count()
     }

@@ -24,7 +24,9 @@ impl Synchronizer {
         let records = request.receive_last(MAX_RECORD_LIST_LEN).await?;
         match self.add_records(records).await {
             // The reply tells the peer where to continue.
-            Ok(()) | Err(ScheduleError::Gap { .. }) => request.reply(&self.save_schedule().await?).await,
+            Ok(()) | Err(ScheduleError::Gap { .. }) => {
+                request.reply(&self.save_schedule().await?).await
+            }
             Err(error) => {
                 tracing::debug!(%error, "refused schedule records");
                 Err(Reason::Unauthorized.into())
@@ -38,7 +40,14 @@ impl Synchronizer {
         while let first_epoch = self.schedule.end_epoch()
             && first_epoch < end_epoch
             && requested_epoch.replace(first_epoch) != Some(first_epoch)
-            && let Ok(records) = self.query(peer, kind::GET_SCHEDULE, Some(codec::encode(&first_epoch)), MAX_RECORD_LIST_LEN).await
+            && let Ok(records) = self
+                .query(
+                    peer,
+                    kind::GET_SCHEDULE,
+                    Some(codec::encode(&first_epoch)),
+                    MAX_RECORD_LIST_LEN,
+                )
+                .await
         {
             if let Err(error) = self.add_records(records).await {
                 tracing::warn!(peer = %peer.id, %error, "a peer sent invalid schedule records");
@@ -60,8 +69,12 @@ impl Synchronizer {
         let mut saved_end_epoch = self.saved_end_epoch.lock().await;
         let end_epoch = self.schedule.end_epoch();
         if end_epoch > *saved_end_epoch {
-            let (store, records) = (self.context.catalog.store.clone(), self.schedule.get_records(0, usize::MAX));
-            run_blocking(Pool::Short, move || store.write_state(SCHEDULE_STATE, &codec::encode(&records))).await?;
+            let (store, records) =
+                (self.context.catalog.store.clone(), self.schedule.get_records(0, usize::MAX));
+            run_blocking(Pool::Short, move || {
+                store.write_state(SCHEDULE_STATE, &codec::encode(&records))
+            })
+            .await?;
             *saved_end_epoch = end_epoch;
         }
         Ok(end_epoch)
@@ -84,15 +97,22 @@ impl Synchronizer {
     /// Connects to the validators of the previous, current and next epochs, as JAMNP-S requires.
     pub(super) fn update_mesh(&self) {
         let context = &self.context;
-        let mut rosters: Vec<_> = context.get_adjacent_epochs().map(|epoch| epoch.roster().clone()).collect();
+        let mut rosters: Vec<_> =
+            context.get_adjacent_epochs().map(|epoch| epoch.roster().clone()).collect();
         if rosters.is_empty() {
             rosters.push(self.schedule.get_last_record().roster);
         }
         // A validator that changes its address is reached at the one of the current epoch.
-        rosters.extend(context.chain.get_epoch_at(context.get_current_slot()).map(|epoch| epoch.roster().clone()));
+        rosters.extend(
+            context
+                .chain
+                .get_epoch_at(context.get_current_slot())
+                .map(|epoch| epoch.roster().clone()),
+        );
         rosters.dedup();
         let validators = rosters.iter().flat_map(|roster| &roster.validators);
-        let peers: BTreeMap<_, _> = validators.map(|validator| (validator.ed25519, validator.to_peer())).collect();
+        let peers: BTreeMap<_, _> =
+            validators.map(|validator| (validator.ed25519, validator.to_peer())).collect();
         context.endpoint.set_validators(peers.into_values().collect());
     }
 }

@@ -29,7 +29,10 @@ struct Progress {
 
 impl SyncState {
     pub fn new(clock: Arc<dyn Clock>, settled_end: Slot) -> Self {
-        Self { clock, progress: watch::Sender::new(Progress { settled_end, ..Progress::default() }) }
+        Self {
+            clock,
+            progress: watch::Sender::new(Progress { settled_end, ..Progress::default() }),
+        }
     }
 
     /// Returns the time, unless the clock is unconfirmed or has jumped since peers confirmed it.
@@ -55,7 +58,11 @@ impl SyncState {
         let progress = self.progress.borrow();
         match &progress.recent {
             Some(recent) if recent.end.saturating_add(MAX_RECENT_LAG_SLOTS) >= current_slot => {
-                if progress.settled_end >= recent.start { 0 } else { recent.start }
+                if progress.settled_end >= recent.start {
+                    0
+                } else {
+                    recent.start
+                }
             }
             _ => Slot::MAX,
         }
@@ -63,7 +70,8 @@ impl SyncState {
 
     /// Returns whether a guarantee anchored in `anchors` that is not stored can be called unknown.
     pub fn is_synced(&self, anchors: Range<Slot>, current_slot: Slot) -> bool {
-        anchors.end <= self.get_settled_end() || anchors.start >= self.get_first_synced_anchor(current_slot)
+        anchors.end <= self.get_settled_end()
+            || anchors.start >= self.get_first_synced_anchor(current_slot)
     }
 
     pub(super) fn get_settled_end(&self) -> Slot {
@@ -81,7 +89,12 @@ impl SyncState {
     }
 
     /// Notes that R peers agree with the clock reading `time`, which was taken at `instant`.
-    pub(super) fn confirm_clock(&self, time: Duration, instant: Instant, first_signable_anchor: Slot) {
+    pub(super) fn confirm_clock(
+        &self,
+        time: Duration,
+        instant: Instant,
+        first_signable_anchor: Slot,
+    ) {
         self.progress.send_modify(|progress| {
             progress.agreement = Some((time, instant));
             progress.first_signable_anchor.get_or_insert(first_signable_anchor);

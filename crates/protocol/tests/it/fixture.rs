@@ -34,13 +34,18 @@ pub fn build_schedule() -> Schedule {
         retention_slots: 100,
         ..Parameters::new(VALIDATOR_COUNT, Duration::ZERO)
     };
-    let roster = build_roster((0..VALIDATOR_COUNT).map(get_address), vec![Vec::new(); 4], Vec::new());
+    let roster =
+        build_roster((0..VALIDATOR_COUNT).map(get_address), vec![Vec::new(); 4], Vec::new());
     Schedule::new(build_network(parameters, roster, 1).unwrap())
 }
 
 /// Returns the record of the next epoch, in which each of `replaced` has key `100 + index`.
 pub fn build_next_record(schedule: &Schedule, replaced: &[ValIndex]) -> Record {
-    let mut record = Record { first_epoch: schedule.end_epoch(), next_authority: None, ..schedule.get_last_record() };
+    let mut record = Record {
+        first_epoch: schedule.end_epoch(),
+        next_authority: None,
+        ..schedule.get_last_record()
+    };
     for &index in replaced {
         Arc::make_mut(&mut record.roster).validators[usize::from(index)] =
             Validator::new(&get_seed(100 + u32::from(index)), get_address(index));
@@ -62,7 +67,11 @@ pub fn build_report(schedule: &Schedule, anchor_slot: Slot) -> WorkReport {
             exports_root: [3; 32].into(),
             exports_count: 1,
         },
-        context: RefineContext { anchor: schedule.network().id().into(), anchor_slot, ..RefineContext::largest() },
+        context: RefineContext {
+            anchor: schedule.network().id().into(),
+            anchor_slot,
+            ..RefineContext::largest()
+        },
         core_index: 1,
         authorizer_hash: Default::default(),
         auth_gas_used: 0,
@@ -74,14 +83,20 @@ pub fn build_report(schedule: &Schedule, anchor_slot: Slot) -> WorkReport {
 
 pub fn sign_report(report: WorkReport, slot: Slot, signers: &[ValIndex]) -> ReportGuarantee {
     let message = get_guarantee_message(report.hash());
-    let signatures: Vec<_> =
-        signers.iter().map(|&val_index| ValSignature { val_index, signature: get_key(val_index).sign(&message) }).collect();
+    let signatures: Vec<_> = signers
+        .iter()
+        .map(|&val_index| ValSignature { val_index, signature: get_key(val_index).sign(&message) })
+        .collect();
     ReportGuarantee { report, slot, signatures: signatures.try_into().unwrap() }
 }
 
 pub fn build_guarantee(schedule: &Schedule, slot: Slot) -> VerifiedGuarantee {
     let group = schedule.get_epoch_at(slot).unwrap().get_guarantors(1, slot).unwrap();
-    VerifiedGuarantee::verify(schedule, sign_report(build_report(schedule, slot), slot, &group[..2])).unwrap()
+    VerifiedGuarantee::verify(
+        schedule,
+        sign_report(build_report(schedule, slot), slot, &group[..2]),
+    )
+    .unwrap()
 }
 
 /// Returns a certificate of exactly a quorum, signed with the original keys.

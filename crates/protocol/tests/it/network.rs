@@ -15,17 +15,25 @@ fn network_id_depends_on_content_not_on_formatting() {
     let edited = network.to_json().replace("\"slot_ms\": 6000", "\"slot_ms\": 5000");
     assert_ne!(Network::from_json(&edited).unwrap().id(), network.id());
     let invalid = network.to_json().replace("\"validator_count\": 12", "\"validator_count\": 13");
-    assert!(Network::from_json(&invalid).unwrap_err().to_string().contains("validator_count is 13"));
+    assert!(
+        Network::from_json(&invalid).unwrap_err().to_string().contains("validator_count is 13")
+    );
 }
 
 #[test]
 fn every_network_size_assigns_each_shard_to_one_validator() {
     for validator_count in (6..=1_023).step_by(3) {
         let parameters = Parameters::new(validator_count, Duration::ZERO);
-        assert!(parameters.recovery_threshold() + usize::from(validator_count) / 3 <= parameters.quorum());
+        assert!(
+            parameters.recovery_threshold() + usize::from(validator_count) / 3
+                <= parameters.quorum()
+        );
         let core = parameters.core_count() - 1;
         for validator in 0..validator_count {
-            assert_eq!(parameters.get_shard_holder(core, parameters.get_shard_index(core, validator)), validator);
+            assert_eq!(
+                parameters.get_shard_holder(core, parameters.get_shard_index(core, validator)),
+                validator
+            );
         }
     }
 }
@@ -41,7 +49,8 @@ fn retention_counts_from_the_end_of_the_signing_window() {
 
 #[test]
 fn rotation_ends_with_its_epoch() {
-    let parameters = Parameters { epoch_slots: 10, rotation_slots: 4, ..Parameters::new(6, Duration::ZERO) };
+    let parameters =
+        Parameters { epoch_slots: 10, rotation_slots: 4, ..Parameters::new(6, Duration::ZERO) };
     assert_eq!([7, 9, 10].map(|slot| parameters.get_rotation(slot)), [4..8, 8..10, 10..14]);
 }
 

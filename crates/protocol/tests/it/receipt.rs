@@ -45,25 +45,38 @@ fn certificate_needs_a_quorum_of_distinct_valid_assurances() {
         certificate.verify(&schedule, &guarantee)
     };
     assert!(verify(&|_| ()).is_ok());
-    assert!(matches!(verify(&|all| _ = all.pop()), Err(CertificateError::BelowQuorum { quorum: 9, actual: 8 })));
+    assert!(matches!(
+        verify(&|all| _ = all.pop()),
+        Err(CertificateError::BelowQuorum { quorum: 9, actual: 8 })
+    ));
     assert!(matches!(verify(&|all| all[4] = all[3]), Err(CertificateError::RepeatedSigner(3))));
     assert!(matches!(verify(&|all| all[8].validator = 9), Err(CertificateError::Signature(9))));
     assert!(matches!(verify(&|all| all[8].validator = 12), Err(CertificateError::Signature(12))));
     let other = build_certificate(&schedule, &build_guarantee(&schedule, 3));
-    assert!(matches!(verify(&|all| all[5] = other.assurances[5]), Err(CertificateError::Signature(5))));
+    assert!(matches!(
+        verify(&|all| all[5] = other.assurances[5]),
+        Err(CertificateError::Signature(5))
+    ));
 }
 
 #[test]
 fn certificate_accepts_an_index_holder_of_its_epoch_or_the_next_only() {
     let schedule = build_schedule();
     for replaced in [0, 1] {
-        schedule.extend(sign_record(&schedule, build_next_record(&schedule, &[replaced]), &get_authority())).unwrap();
+        schedule
+            .extend(sign_record(
+                &schedule,
+                build_next_record(&schedule, &[replaced]),
+                &get_authority(),
+            ))
+            .unwrap();
     }
     let guarantee = build_guarantee(&schedule, 2);
     let verify_successor = |index: u16, epoch| {
         let mut certificate = Certificate { epoch, ..build_certificate(&schedule, &guarantee) };
         for index in 0..=index {
-            certificate.assurances[usize::from(index)] = Assurance::sign(schedule.network(), &guarantee, index, &get_key(100 + index));
+            certificate.assurances[usize::from(index)] =
+                Assurance::sign(schedule.network(), &guarantee, index, &get_key(100 + index));
         }
         certificate.verify(&schedule, &guarantee)
     };
@@ -76,10 +89,13 @@ fn certificate_accepts_an_index_holder_of_its_epoch_or_the_next_only() {
 #[test]
 fn receipt_verifies_with_the_network_alone_across_a_change_of_authority() {
     let (schedule, successor) = (build_schedule(), get_key(500u32));
-    let handover = Record { next_authority: Some(successor.public()), ..build_next_record(&schedule, &[]) };
+    let handover =
+        Record { next_authority: Some(successor.public()), ..build_next_record(&schedule, &[]) };
     schedule.extend(sign_record(&schedule, handover, &get_authority())).unwrap();
     for _ in 2..6 {
-        schedule.extend(sign_record(&schedule, build_next_record(&schedule, &[]), &successor)).unwrap();
+        schedule
+            .extend(sign_record(&schedule, build_next_record(&schedule, &[]), &successor))
+            .unwrap();
     }
     let guarantee = build_guarantee(&schedule, 3 * EPOCH_SLOTS);
     let certificate = build_certificate(&schedule, &guarantee);
@@ -96,7 +112,8 @@ fn every_altered_or_truncated_receipt_file_is_rejected() {
     let schedule = build_schedule();
     let guarantee = build_guarantee(&schedule, 2);
     let certificate = build_certificate(&schedule, &guarantee);
-    let bytes = VerifiedReceipt::new(&schedule, guarantee, certificate).unwrap().to_receipt().to_bytes();
+    let bytes =
+        VerifiedReceipt::new(&schedule, guarantee, certificate).unwrap().to_receipt().to_bytes();
     for index in 0..bytes.len() {
         let mut altered = bytes.clone();
         altered[index] ^= 1;

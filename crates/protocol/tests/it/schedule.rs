@@ -1,8 +1,6 @@
 use std::sync::Arc;
 
-use coreguard_protocol::{
-    ChainView, Record, RecordList, RosterError, ScheduleError, codec,
-};
+use coreguard_protocol::{ChainView, Record, RecordList, RosterError, ScheduleError, codec};
 
 use crate::fixture::*;
 
@@ -13,8 +11,14 @@ fn records_are_contiguous_signed_and_immutable() {
     let extend = |record: Record| schedule.extend(sign_record(&schedule, record, &get_authority()));
     let forged = sign_record(&schedule, next.clone(), &get_key(0u32));
     assert!(matches!(schedule.extend(forged), Err(ScheduleError::Signature(1))));
-    assert!(matches!(extend(Record { first_epoch: 2, ..next.clone() }), Err(ScheduleError::Gap { .. })));
-    assert!(matches!(extend(Record { epoch_count: 0, ..next.clone() }), Err(ScheduleError::Empty(1))));
+    assert!(matches!(
+        extend(Record { first_epoch: 2, ..next.clone() }),
+        Err(ScheduleError::Gap { .. })
+    ));
+    assert!(matches!(
+        extend(Record { epoch_count: 0, ..next.clone() }),
+        Err(ScheduleError::Empty(1))
+    ));
     assert!(schedule.get_epoch(1).is_none());
     assert_eq!(extend(next.clone()).unwrap(), 1);
     assert_eq!(extend(next.clone()).unwrap(), 0);
@@ -42,7 +46,9 @@ fn record_replaces_at_most_a_sixth_and_moves_no_key() {
 fn record_list_encodes_an_unchanged_roster_once() {
     let schedule = build_schedule();
     for _ in 0..3 {
-        schedule.extend(sign_record(&schedule, build_next_record(&schedule, &[]), &get_authority())).unwrap();
+        schedule
+            .extend(sign_record(&schedule, build_next_record(&schedule, &[]), &get_authority()))
+            .unwrap();
     }
     let (one, three) = (schedule.get_records(0, 1), schedule.get_records(0, 3));
     assert_eq!(codec::encode(&three).len() - codec::encode(&one).len(), 2 * 106);

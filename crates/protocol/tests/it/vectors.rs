@@ -12,7 +12,8 @@ fn load_cases<T: DeserializeOwned>(file_name: &str) -> Vec<T> {
         eprintln!("skipped: JAM_VECTORS_DIR is not set");
         return Vec::new();
     };
-    let cases: Vec<T> = serde_json::from_slice(&fs::read(Path::new(&directory).join(file_name)).unwrap()).unwrap();
+    let cases: Vec<T> =
+        serde_json::from_slice(&fs::read(Path::new(&directory).join(file_name)).unwrap()).unwrap();
     assert!(!cases.is_empty());
     cases
 }
@@ -26,7 +27,10 @@ fn shuffle_matches_vectors() {
         output: Vec<u32>,
     }
     for case in load_cases::<Case>("shuffle_tests.json") {
-        assert_eq!(shuffle((0..case.input).collect(), &parse_hex(&case.entropy).unwrap()), case.output);
+        assert_eq!(
+            shuffle((0..case.input).collect(), &parse_hex(&case.entropy).unwrap()),
+            case.output
+        );
     }
 }
 
@@ -42,13 +46,30 @@ fn assignment_matches_vectors() {
         core: u16,
         signers: Vec<u16>,
     }
-    for Case { validator_count, epoch_slots, rotation_slots, entropy, slot, core, signers } in load_cases("assignments.json") {
-        let parameters = Parameters { epoch_slots, rotation_slots, ..Parameters::new(validator_count, Duration::ZERO) };
+    for Case { validator_count, epoch_slots, rotation_slots, entropy, slot, core, signers } in
+        load_cases("assignments.json")
+    {
+        let parameters = Parameters {
+            epoch_slots,
+            rotation_slots,
+            ..Parameters::new(validator_count, Duration::ZERO)
+        };
         let roster = build_roster((0..validator_count).map(get_address), Vec::new(), Vec::new());
-        let epoch = Epoch::new(&parameters, slot / epoch_slots, parse_hex(&entropy).unwrap(), Arc::new(roster));
+        let epoch = Epoch::new(
+            &parameters,
+            slot / epoch_slots,
+            parse_hex(&entropy).unwrap(),
+            Arc::new(roster),
+        );
         let group = epoch.get_guarantors(core, slot).unwrap();
-        assert!(signers.iter().all(|signer| group.contains(signer)), "{signers:?} are not in {group:?}");
+        assert!(
+            signers.iter().all(|signer| group.contains(signer)),
+            "{signers:?} are not in {group:?}"
+        );
         // The vectors are all in an epoch's first rotation. The next one moves each group up one core.
-        assert_eq!(epoch.get_guarantors((core + 1) % parameters.core_count(), slot + rotation_slots), Some(group));
+        assert_eq!(
+            epoch.get_guarantors((core + 1) % parameters.core_count(), slot + rotation_slots),
+            Some(group)
+        );
     }
 }

@@ -13,7 +13,8 @@ use coreguard_refine::{
 use jam_std_common::{ImportData, build_encoded_bundle, hash_raw, import_proofs};
 use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, WorkItem};
 
-const EXPORTED_SEGMENTS: [[u8; SEGMENT_LEN]; 3] = [[1; SEGMENT_LEN], [2; SEGMENT_LEN], [3; SEGMENT_LEN]];
+const EXPORTED_SEGMENTS: [[u8; SEGMENT_LEN]; 3] =
+    [[1; SEGMENT_LEN], [2; SEGMENT_LEN], [3; SEGMENT_LEN]];
 
 /// Returns a signed package that imports one of `EXPORTED_SEGMENTS`, and its bundle.
 fn build_bundle(
@@ -31,8 +32,15 @@ fn build_bundle(
         accumulate_gas_limit: 0,
         export_count: 2,
         payload: 1_000u64.to_le_bytes().to_vec().into(),
-        import_segments: vec![ImportSpec { root: root.into(), index: import_index }].try_into().unwrap(),
-        extrinsics: vec![ExtrinsicSpec { hash: hash_raw(extrinsic).into(), len: extrinsic.len() as u32 }].try_into().unwrap(),
+        import_segments: vec![ImportSpec { root: root.into(), index: import_index }]
+            .try_into()
+            .unwrap(),
+        extrinsics: vec![ExtrinsicSpec {
+            hash: hash_raw(extrinsic).into(),
+            len: extrinsic.len() as u32,
+        }]
+        .try_into()
+        .unwrap(),
     };
     alter(&mut item);
     let mut package = WorkPackage {
@@ -60,7 +68,9 @@ fn compute(bundle: (WorkPackage, Vec<u8>)) -> Result<ComputedReport, ReportError
 #[test]
 fn every_altered_truncated_or_extended_bundle_is_refused() {
     let (package, bundle) = build_bundle(Program::Compute, b"extrinsic", 1, |_| ());
-    let get_reason = |bytes: &[u8]| verify((package.clone(), bytes.to_vec())).err().map(|refusal| refusal.reason);
+    let get_reason = |bytes: &[u8]| {
+        verify((package.clone(), bytes.to_vec())).err().map(|refusal| refusal.reason)
+    };
     assert_eq!(get_reason(&bundle), None);
     for index in 0..bundle.len() {
         let mut altered = bundle.clone();
@@ -82,18 +92,27 @@ fn surplus_mapping_is_refused() {
 #[test]
 fn input_limit_counts_each_import_with_its_proof() {
     let build = |extrinsic_len| {
-        Package::new(build_bundle(Program::Compute, b"", 0, |item| item.extrinsics[0].len = extrinsic_len).0)
+        Package::new(
+            build_bundle(Program::Compute, b"", 0, |item| item.extrinsics[0].len = extrinsic_len).0,
+        )
     };
     let max_extrinsic_len = 13_791_360 - 4_488 - 64 - 34 - 8;
     assert!(build(max_extrinsic_len).is_ok());
-    assert!(matches!(build(max_extrinsic_len + 1), Err(PackageError::Limit { actual: 13_791_361, .. })));
+    assert!(matches!(
+        build(max_extrinsic_len + 1),
+        Err(PackageError::Limit { actual: 13_791_361, .. })
+    ));
 }
 
 #[test]
 fn compute_exports_depend_on_every_input() {
     let get_root = |extrinsic, import_index, round_count: u64| {
-        let set_rounds = |item: &mut WorkItem| item.payload = round_count.to_le_bytes().to_vec().into();
-        compute(build_bundle(Program::Compute, extrinsic, import_index, set_rounds)).unwrap().exports.root()
+        let set_rounds =
+            |item: &mut WorkItem| item.payload = round_count.to_le_bytes().to_vec().into();
+        compute(build_bundle(Program::Compute, extrinsic, import_index, set_rounds))
+            .unwrap()
+            .exports
+            .root()
     };
     let root = get_root(b"a", 0, 10);
     assert_eq!(root, get_root(b"a", 0, 10));
@@ -105,7 +124,10 @@ fn compute_exports_depend_on_every_input() {
 #[test]
 fn publish_exports_its_padded_extrinsics() {
     let computed = compute(build_bundle(Program::Publish, &[9; 5_000], 0, |_| ())).unwrap();
-    assert_eq!(computed.exports.data()[..], [vec![9; 5_000], vec![0; 2 * SEGMENT_LEN - 5_000]].concat());
+    assert_eq!(
+        computed.exports.data()[..],
+        [vec![9; 5_000], vec![0; 2 * SEGMENT_LEN - 5_000]].concat()
+    );
     assert_eq!(computed.report.core_index, 1);
 }
 
@@ -113,7 +135,10 @@ fn publish_exports_its_padded_extrinsics() {
 fn failed_item_is_reported_and_exports_zeros() {
     let cases = [
         (build_bundle(Program::Publish, b"one segment", 0, |_| ()), WorkError::BadExports),
-        (build_bundle(Program::Compute, b"", 0, |item| item.refine_gas_limit = 999), WorkError::OutOfGas),
+        (
+            build_bundle(Program::Compute, b"", 0, |item| item.refine_gas_limit = 999),
+            WorkError::OutOfGas,
+        ),
         (build_bundle(Program::Compute, b"", 0, |item| item.payload.clear()), WorkError::Panic),
     ];
     for (bundle, expected_error) in cases {
