@@ -74,6 +74,18 @@ pub enum Reason {
     NotSynced = 32,
     #[error("the peer did not complete the request in time")]
     Timeout = 33,
+    #[error("the ticket's attempt is out of range, or its proof does not verify")]
+    BadTicket = 40,
+    #[error("the validator already has this ticket")]
+    DuplicateTicket = 41,
+    #[error("the ticket is not for the epoch after the current one")]
+    WrongTicketEpoch = 42,
+    #[error("the validator is not a proxy of this ticket")]
+    WrongProxy = 43,
+    #[error("the deadline for tickets of this epoch has passed")]
+    LateTicket = 44,
+    #[error("the peer has sent too many invalid tickets")]
+    TooManyBadTickets = 45,
 }
 
 impl Reason {

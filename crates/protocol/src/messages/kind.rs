@@ -2,6 +2,10 @@
 //!
 //! In each description, `->` is a message from the stream's initiator and `<-` one from its acceptor.
 
+/// `-> TicketMessage`, from a ticket's sender to its primary proxy.
+pub const SUBMIT_TICKET: u8 = 131;
+/// `-> TicketMessage`, from a proxy to a current validator.
+pub const FORWARD_TICKET: u8 = 132;
 /// `-> Core Index ++ Work-Package`, `-> [Extrinsic]`.
 pub const SUBMIT_PACKAGE: u8 = 133;
 /// `-> ShareHeader`, `-> Bundle`, `<- ReportSignature`.
@@ -51,3 +55,11 @@ pub const GET_NODE_STATUS: u8 = 209;
 pub const GET_SCHEDULE: u8 = 210;
 /// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
 pub const OFFER_SCHEDULE: u8 = 211;
+
+/// `-> Delegation`, `<- len++[Acknowledgement]` of the requested validators, from a ticket's
+/// sender to any of its proxies. The sender repeats it to collect acknowledgements.
+pub const DELEGATE_TICKET: u8 = 220;
+/// As [`FORWARD_TICKET`], then `<- Ed25519 Signature` once the ticket is durable.
+pub const FORWARD_ACKNOWLEDGED_TICKET: u8 = 221;
+/// `-> Option<Epoch Index>`, `<- LotteryStatus`. The default is the epoch after the current one.
+pub const GET_LOTTERY_STATUS: u8 = 222;

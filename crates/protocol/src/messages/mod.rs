@@ -4,10 +4,12 @@ pub mod kind;
 mod package;
 mod read;
 mod sync;
+mod ticket;
 
 pub use package::*;
 pub use read::*;
 pub use sync::*;
+pub use ticket::*;
 
 /// A bound on an encoded guarantee: 48 KiB of outputs, plus fixed fields.
 pub const MAX_GUARANTEE_LEN: usize = 56 << 10;

@@ -1,0 +1,126 @@
+//! What a validator keeps on disk about one lottery: one log per epoch.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use coreguard_protocol::{
+    EpochIndex, ValIndex,
+    codec::{self, Decode, Encode},
+    messages::{OwnTicket, TicketBody, TicketEnvelope, TicketId},
+};
+use coreguard_store::{Error, Log, Store};
+use parking_lot::Mutex;
+
+use crate::VerifiedTicket;
+
+const LOG_PREFIX: &str = "tickets-";
+
+/// A ticket that a proxy has agreed to forward.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Assignment {
+    /// The ticket, which the proxy has verified.
+    pub ticket: TicketEnvelope,
+    /// When the proxy accepted it. The schedule follows from this time.
+    pub accepted_at: Duration,
+    /// The validators to forward it to.
+    pub recipients: BTreeSet<ValIndex>,
+}
+
+/// A fact to store.
+#[derive(Clone, Debug)]
+pub enum Entry {
+    /// The validator received this ticket.
+    Received(VerifiedTicket),
+    /// The validator is a proxy for this ticket.
+    Assigned(Assignment),
+    /// The validator sends this ticket as its own.
+    Submitted(VerifiedTicket),
+    /// One of the validator's own tickets has its outcome.
+    Decided(OwnTicket),
+}
+
+/// An [`Entry`] as it is stored.
+#[derive(Encode, Decode)]
+enum Record {
+    Received(TicketEnvelope),
+    Assigned(Assignment),
+    Submitted(TicketEnvelope),
+    Decided(OwnTicket),
+}
+
+/// The duties that a validator had when it stopped.
+#[derive(Debug, Default)]
+pub struct Recovered {
+    /// The tickets that it forwards.
+    pub assignments: Vec<Assignment>,
+    /// Its own tickets that have no outcome.
+    pub undecided: BTreeMap<TicketId, TicketEnvelope>,
+    /// Its own tickets that have one.
+    pub decided: Vec<OwnTicket>,
+}
+
+/// The durable set of one epoch's tickets. Proofs stay on disk, and only IDs are in memory.
+pub struct TicketPool {
+    /// Held for the whole of a commit, so that each ticket is new in one commit only.
+    log: Mutex<Log>,
+    attempts: Mutex<BTreeMap<TicketId, u8>>,
+}
+
+impl TicketPool {
+    /// Opens the pool of `epoch`, which is empty if `store` has none.
+    pub fn open(store: &Store, epoch: EpochIndex) -> Result<(Self, Recovered), Error> {
+        let (log, items) = store.open_log(&format!("{LOG_PREFIX}{epoch}"))?;
+        let (mut attempts, mut recovered) = (BTreeMap::new(), Recovered::default());
+        for record in items.iter().filter_map(|item| codec::decode(item).ok()) {
+            match record {
+                Record::Received(ticket) => _ = attempts.insert(ticket.id(), ticket.attempt),
+                Record::Assigned(assignment) => recovered.assignments.push(assignment),
+                Record::Submitted(ticket) => _ = recovered.undecided.insert(ticket.id(), ticket),
+                Record::Decided(own_ticket) => {
+                    recovered.undecided.remove(&own_ticket.body.id);
+                    recovered.decided.push(own_ticket);
+                }
+            }
+        }
+        Ok((Self { log: Mutex::new(log), attempts: Mutex::new(attempts) }, recovered))
+    }
+
+    /// Removes the pools of all epochs before `first_kept_epoch`.
+    pub fn expire(store: &Store, first_kept_epoch: EpochIndex) -> Result<(), Error> {
+        let parse_epoch = |name: &str| name.strip_prefix(LOG_PREFIX)?.parse::<EpochIndex>().ok();
+        let is_expired =
+            |name: &&String| parse_epoch(name).is_some_and(|epoch| epoch < first_kept_epoch);
+        store.list_logs()?.iter().filter(is_expired).try_for_each(|name| store.remove_log(name))
+    }
+
+    /// Stores `entries` with one sync, and returns the received tickets that are new to the pool.
+    pub fn commit(&self, entries: Vec<Entry>) -> Result<Vec<TicketBody>, Error> {
+        let log = self.log.lock();
+        let mut new_tickets = BTreeSet::new();
+        let to_record = |entry| match entry {
+            Entry::Received(ticket) => {
+                let is_new = !self.contains(ticket.body().id) && new_tickets.insert(ticket.body());
+                is_new.then(|| Record::Received(ticket.envelope().clone()))
+            }
+            Entry::Assigned(assignment) => Some(Record::Assigned(assignment)),
+            Entry::Submitted(ticket) => Some(Record::Submitted(ticket.envelope().clone())),
+            Entry::Decided(own_ticket) => Some(Record::Decided(own_ticket)),
+        };
+        let items: Vec<_> = entries.into_iter().filter_map(to_record).map(|r| r.encode()).collect();
+        log.append(&items)?;
+        self.attempts.lock().extend(new_tickets.iter().map(|body| (body.id, body.attempt)));
+        Ok(new_tickets.into_iter().collect())
+    }
+
+    /// Returns whether ticket `id` is durably in the pool.
+    pub fn contains(&self, id: TicketId) -> bool {
+        self.attempts.lock().contains_key(&id)
+    }
+
+    /// Returns the tickets in ascending order of ID.
+    pub fn list_tickets(&self) -> Vec<TicketBody> {
+        self.attempts.lock().iter().map(|(&id, &attempt)| TicketBody { id, attempt }).collect()
+    }
+}

@@ -1,0 +1,244 @@
+//! A sender's supervision of one ticket.
+//!
+//! The sender believes signed acknowledgements only. It polls its proxy for them, and moves to the
+//! next proxy when that one fails to answer or makes too little progress. If validators are missing
+//! after the first pass, a second proxy serves them too, so that one proxy cannot censor them.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use coreguard_protocol::{
+    ValIndex,
+    messages::{TicketFailure, TicketId, TicketOutcome},
+};
+
+use crate::{Lottery, Timing, lottery::get_phase};
+
+/// Progress is judged once this many acknowledgements are due, which makes chance unlikely.
+const MIN_EXPECTED_COUNT: f64 = 12.0;
+/// A healthy proxy achieves at least 2/3 of its schedule, and one in a minority at most 1/3.
+const MIN_PROGRESS_RATIO: f64 = 0.4;
+/// If this many proxies stall, the cause is the network, to which more proxies would only add load.
+const MAX_STALL_COUNT: u8 = 2;
+
+/// A request that the driver sends to a proxy, together with [`Sender::missing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// The proxy's index among the lottery's members.
+    pub proxy: ValIndex,
+    /// `false` tells a proxy that was replaced to stop.
+    pub should_forward: bool,
+    /// The limit on the time for the response.
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Proxy {
+    index: ValIndex,
+    is_selected: bool,
+    /// Since when it has been forwarding, as far as the sender knows.
+    accepted_at: Option<Duration>,
+    /// When it last answered while it was forwarding.
+    answered_at: Duration,
+    /// The `should_forward` of the request in flight.
+    pending_request: Option<bool>,
+    next_request_time: Duration,
+    has_failed: bool,
+    /// The time and the number of missing validators at the last check of progress.
+    checkpoint: (Duration, usize),
+}
+
+/// Decides which proxies a sender asks, and the outcome of its ticket.
+#[derive(Debug)]
+pub struct Sender {
+    timing: Timing,
+    validator_count: u16,
+    quorum: usize,
+    /// Spreads the polls of different senders.
+    phase: f64,
+    /// In order of preference. A proxy that is replaced moves to the end.
+    proxies: Vec<Proxy>,
+    missing: BTreeSet<ValIndex>,
+    stall_count: u8,
+    has_proxy_accepted: bool,
+}
+
+impl Sender {
+    /// Starts the supervision of ticket `id`.
+    pub fn new(lottery: &Lottery, id: TicketId) -> Self {
+        let validator_count = lottery.parameters().validator_count;
+        let create_proxy = |index| Proxy { index, ..Proxy::default() };
+        Self {
+            timing: *lottery.timing(),
+            validator_count,
+            quorum: lottery.parameters().quorum(),
+            phase: get_phase(&id.0),
+            proxies: lottery.get_proxies(id).into_iter().map(create_proxy).collect(),
+            missing: (0..validator_count).collect(),
+            stall_count: 0,
+            has_proxy_accepted: false,
+        }
+    }
+
+    /// Returns the validators whose acknowledgement the sender lacks.
+    pub fn missing(&self) -> &BTreeSet<ValIndex> {
+        &self.missing
+    }
+
+    /// Returns a request to send now. Its result goes to [`Self::handle_response`].
+    pub fn poll_request(&mut self, now: Duration) -> Option<Request> {
+        let is_final_phase = now >= self.get_final_phase_start();
+        let selected_count = if is_final_phase { 2 } else { 1 };
+        self.proxies[..selected_count].iter_mut().for_each(|proxy| proxy.is_selected = true);
+        let (position, _) = self.get_request_times().find(|&(_, time)| time <= now)?;
+        let proxy = &mut self.proxies[position];
+        proxy.pending_request = Some(proxy.is_selected);
+        // The final phase must leave time to try all proxies.
+        let timeout = if is_final_phase && proxy.accepted_at.is_none() {
+            (self.timing.window() / 100).max(Duration::from_secs(1))
+        } else {
+            Duration::MAX
+        };
+        let timeout = timeout.min(self.timing.request_timeout());
+        Some(Request { proxy: proxy.index, should_forward: proxy.is_selected, timeout })
+    }
+
+    /// Returns when to poll again, unless a response comes first.
+    pub fn get_next_time(&self, now: Duration) -> Duration {
+        let phase_start = Some(self.get_final_phase_start()).filter(|&start| start > now);
+        let request_times = self.get_request_times().map(|(_, time)| time);
+        request_times.chain(phase_start).fold(self.timing.decision_time(), Duration::min)
+    }
+
+    /// Records the validators whose acknowledgements `proxy` returned. `None` means that the
+    /// request failed or that a signature was invalid.
+    pub fn handle_response(
+        &mut self,
+        proxy: ValIndex,
+        acknowledged: Option<&[ValIndex]>,
+        now: Duration,
+    ) {
+        let Some(position) = self.proxies.iter().position(|entry| entry.index == proxy) else {
+            return;
+        };
+        let is_forwarding = self.proxies[position].pending_request.take() == Some(true);
+        let Some(acknowledged) = acknowledged else { return self.handle_failure(position, now) };
+        for validator in acknowledged {
+            self.missing.remove(validator);
+        }
+        let next_request_time = self.get_next_poll_time(now);
+        let proxy = &mut self.proxies[position];
+        proxy.has_failed = false;
+        if !is_forwarding {
+            proxy.accepted_at = None;
+            return;
+        }
+        self.has_proxy_accepted = true;
+        if proxy.accepted_at.is_none() {
+            proxy.accepted_at = Some(now);
+            proxy.checkpoint = (now.max(self.timing.window_start), self.missing.len());
+        }
+        (proxy.answered_at, proxy.next_request_time) = (now, next_request_time);
+        if self.detect_stall(position, now) {
+            self.stall_count += 1;
+            self.proxies[position].next_request_time = now;
+            self.replace_proxy(position);
+        }
+    }
+
+    /// Returns the outcome once it is known, at the latest from [`Timing::decision_time`] on.
+    pub fn get_outcome(&self, now: Duration) -> Option<TicketOutcome> {
+        let failure = if self.missing.is_empty() {
+            None
+        } else if now < self.timing.decision_time() {
+            return None;
+        } else if !self.has_proxy_accepted {
+            Some(TicketFailure::NoProxy)
+        } else if usize::from(self.validator_count) - self.missing.len() < self.quorum {
+            Some(TicketFailure::NoQuorum)
+        } else {
+            (!self.is_missing_confirmed()).then_some(TicketFailure::Unconfirmed)
+        };
+        let delivered = || TicketOutcome::Delivered { missing: self.missing.clone() };
+        Some(failure.map_or_else(delivered, TicketOutcome::Failed))
+    }
+
+    /// Returns whether two proxies served the missing validators after the first pass, one of them
+    /// until the end of the retries. Requiring that of both would let a late crash of the second
+    /// proxy fail a ticket that its first proxy delivered.
+    fn is_missing_confirmed(&self) -> bool {
+        let timing = &self.timing;
+        let witnesses = self.proxies.iter().filter(|p| p.answered_at >= timing.first_pass_end());
+        let retry_duration =
+            timing.get_min_retry_interval(self.validator_count) * self.missing.len() as u32;
+        let has_finished = |proxy: &Proxy| {
+            proxy.accepted_at.is_some_and(|time| time + retry_duration < proxy.answered_at)
+                && proxy.answered_at >= timing.retry_end()
+        };
+        witnesses.clone().count() >= 2 && witnesses.into_iter().any(has_finished)
+    }
+
+    /// Returns the position of each proxy that has a request coming, and the time of that request.
+    fn get_request_times(&self) -> impl Iterator<Item = (usize, Duration)> {
+        // A replaced proxy may still be working, so it continues until its successor has accepted.
+        let has_successor = self.proxies[0].accepted_at.is_some();
+        (self.proxies.iter().enumerate())
+            .filter(move |(_, proxy)| {
+                proxy.pending_request.is_none()
+                    && (proxy.is_selected || has_successor && proxy.accepted_at.is_some())
+            })
+            .map(|(position, proxy)| (position, proxy.next_request_time))
+    }
+
+    fn get_final_phase_start(&self) -> Duration {
+        // The delay lets the last acknowledgements of the first pass arrive.
+        self.timing.first_pass_end() + self.timing.window().mul_f64((1.0 + self.phase) / 100.0)
+    }
+
+    fn get_next_poll_time(&self, now: Duration) -> Duration {
+        let (timing, interval) = (&self.timing, self.timing.window() / 20);
+        // Polling just before the final phase saves the second proxy if no validator is missing.
+        let last_regular_time = self.get_final_phase_start() - timing.window() / 200;
+        if now >= last_regular_time {
+            now + timing.window() / 50
+        } else if now < timing.window_start {
+            timing.window_start + interval.mul_f64(self.phase)
+        } else {
+            (now + interval).min(last_regular_time)
+        }
+    }
+
+    fn handle_failure(&mut self, position: usize, now: Duration) {
+        let is_final_phase = now >= self.get_final_phase_start();
+        let next_poll_time = self.get_next_poll_time(now);
+        let proxy = &mut self.proxies[position];
+        if !proxy.is_selected {
+            proxy.next_request_time = next_poll_time;
+            return;
+        }
+        proxy.next_request_time = now + self.timing.window() / 100;
+        let had_failed = std::mem::replace(&mut proxy.has_failed, true);
+        if had_failed || is_final_phase && proxy.accepted_at.is_none() {
+            self.replace_proxy(position);
+        }
+    }
+
+    fn detect_stall(&mut self, position: usize, now: Duration) -> bool {
+        if self.stall_count >= MAX_STALL_COUNT || now >= self.timing.first_pass_end() {
+            return false;
+        }
+        let checkpoint = &mut self.proxies[position].checkpoint;
+        let (time, missing_count) = *checkpoint;
+        let interval = self.timing.get_forward_interval(self.validator_count);
+        let expected_count = now.saturating_sub(time).div_duration_f64(interval);
+        if expected_count < MIN_EXPECTED_COUNT {
+            return false;
+        }
+        *checkpoint = (now, self.missing.len());
+        ((missing_count - self.missing.len()) as f64) < expected_count * MIN_PROGRESS_RATIO
+    }
+
+    fn replace_proxy(&mut self, position: usize) {
+        self.proxies[position].is_selected = false;
+        self.proxies[position..].rotate_left(1);
+    }
+}

@@ -1,0 +1,121 @@
+//! The points in time of one lottery.
+//!
+//! JAMNP-S fixes when tickets are submitted and the *window* in which they are forwarded. Everything
+//! else is a fraction of that window, so that it scales with the epoch.
+
+use std::time::Duration;
+
+use coreguard_protocol::{EpochIndex, MAX_CLOCK_SKEW, Parameters, Reason};
+
+/// The times of the lottery for one epoch, since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// The start of the epoch in which the lottery runs.
+    pub start: Duration,
+    /// When senders hand their tickets to proxies.
+    pub submission: Duration,
+    /// The start of the forwarding window.
+    pub window_start: Duration,
+    /// The half-lottery point, which ends the forwarding window.
+    pub window_end: Duration,
+    /// The start of the epoch in which the tickets are used.
+    pub end: Duration,
+}
+
+impl Timing {
+    /// Returns the times of the lottery for `epoch`, which runs in the epoch before.
+    pub fn new(parameters: &Parameters, epoch: EpochIndex) -> Self {
+        let get_start = |epoch| parameters.get_slot_start(parameters.get_epoch_start(epoch));
+        let get_delay =
+            |divisor: u32| parameters.slot_duration() * (parameters.epoch_slots / divisor).max(1);
+        let start = get_start(epoch.saturating_sub(1));
+        let half_lottery = parameters.slot_duration() * parameters.epoch_slots * 5 / 12;
+        // Below 10 slots per epoch, JAMNP-S's whole-slot delays leave little or no window.
+        let window_delay = (get_delay(30) + get_delay(20)).min(half_lottery / 2);
+        Self {
+            start,
+            submission: start + (get_delay(30) + get_delay(60)).min(window_delay),
+            window_start: start + window_delay,
+            window_end: start + half_lottery,
+            end: get_start(epoch),
+        }
+    }
+
+    /// Returns the length of the forwarding window.
+    pub fn window(&self) -> Duration {
+        self.window_end - self.window_start
+    }
+
+    /// Returns the time at which `percent` of the forwarding window has passed.
+    pub fn get_time_at(&self, percent: u32) -> Duration {
+        self.window_start + self.window() * percent / 100
+    }
+
+    /// Returns the time before which a ticket is on time.
+    pub fn on_time_end(&self) -> Duration {
+        self.get_time_at(50)
+    }
+
+    /// Returns the time by which a proxy has tried each validator once. The rest is for retries.
+    pub fn first_pass_end(&self) -> Duration {
+        self.get_time_at(85)
+    }
+
+    /// Returns the time from which a validator must be up to count as reachable.
+    pub fn reachable_from(&self) -> Duration {
+        self.get_time_at(90)
+    }
+
+    /// Returns the time by which a proxy has retried each reachable validator.
+    pub fn retry_end(&self) -> Duration {
+        self.get_time_at(95)
+    }
+
+    /// Returns the time at which a sender decides the outcome with what it has.
+    pub fn decision_time(&self) -> Duration {
+        self.get_time_at(98)
+    }
+
+    /// Returns the time between two forwards of a ticket that goes to `validator_count` validators.
+    pub fn get_forward_interval(&self, validator_count: u16) -> Duration {
+        (self.first_pass_end() - self.window_start) / validator_count.into()
+    }
+
+    /// Returns the shortest time between two retries of a ticket: all validators fit into a tenth
+    /// of the window. A network of fewer than 100 validators has the limit of one with 100.
+    pub fn get_min_retry_interval(&self, validator_count: u16) -> Duration {
+        self.window() / 10 / validator_count.max(100).into()
+    }
+
+    /// Returns the limit on the time for one request.
+    pub fn request_timeout(&self) -> Duration {
+        (self.window() / 25).clamp(Duration::from_secs(1), Duration::from_secs(12))
+    }
+
+    /// Returns the shortest time between two commits of forwarded tickets.
+    pub fn commit_interval(&self) -> Duration {
+        (self.window() / 300).min(Duration::from_secs(2))
+    }
+
+    /// Returns when a validator that runs from `now` on builds its ring and proves its tickets.
+    ///
+    /// `phase`, from 0 to 1, spreads validators that share a host over the last two thirds of the
+    /// time until submission. The first third is left for a starting network to form its mesh.
+    pub fn get_proving_time(&self, now: Duration, phase: f64) -> Duration {
+        let lead_time = self.submission - self.start;
+        let earliest = now.max(self.start);
+        let available = lead_time.min(self.on_time_end().saturating_sub(earliest) / 2);
+        earliest + available.mul_f64((1.0 + 2.0 * phase) / 3.0)
+    }
+
+    /// Checks that a validator whose clock reads `now` accepts tickets of this lottery.
+    pub fn check_open(&self, now: Duration) -> Result<(), Reason> {
+        if now + MAX_CLOCK_SKEW < self.start || now >= self.end {
+            Err(Reason::WrongTicketEpoch)
+        } else if now >= self.window_end + MAX_CLOCK_SKEW {
+            Err(Reason::LateTicket)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Ring VRF proofs.
+
+use std::{env, fs, path::Path};
+
+use ark_vrf::{
+    reexports::{
+        ark_ec::CurveGroup,
+        ark_ff::{AdditiveGroup, Field},
+        ark_serialize::CanonicalSerialize,
+    },
+    ring::Prover,
+    suites::bandersnatch::{AffinePoint, BaseField, Input, Output, RingProofParams, Secret},
+};
+use coreguard_protocol::{codec, hex::parse_hex, messages::TicketEnvelope};
+use coreguard_tickets::RingVerifier;
+use jam_std_common::bandersnatch::{Message, Public, ring_vrf::RingContext};
+use serde_json::Value;
+
+use crate::fixture::{build_lottery, get_secret, prove_ticket};
+
+#[test]
+fn conformance_vectors_verify() {
+    let Some(directory) = env::var_os("JAM_VECTORS_DIR") else {
+        return eprintln!("skipped: JAM_VECTORS_DIR is not set");
+    };
+    let text = fs::read_to_string(Path::new(&directory).join("tickets.json")).unwrap();
+    let cases: Vec<Value> = serde_json::from_str(&text).unwrap();
+    assert!(!cases.is_empty());
+    for case in cases {
+        let keys = case["ring"].as_array().unwrap().iter();
+        let ring: Vec<Public> = keys.map(|key| parse_hex(key.as_str().unwrap()).unwrap()).collect();
+        let verifier = RingVerifier::new(&ring);
+        let entropy = parse_hex(case["entropy"].as_str().unwrap()).unwrap();
+        let is_invalid = |ticket: &&Value| {
+            let attempt = ticket["attempt"].as_u64().unwrap() as u8;
+            let signature = parse_hex(ticket["signature"].as_str().unwrap()).unwrap();
+            verifier.verify(entropy, TicketEnvelope { attempt, signature }).is_none()
+        };
+        let invalid_count = case["tickets"].as_array().unwrap().iter().filter(is_invalid).count();
+        let expected_count = usize::from(case["all_proofs_valid"] == false);
+        assert_eq!(invalid_count, expected_count, "{}", case["source"]);
+    }
+}
+
+#[test]
+fn ticket_is_bound_to_entropy_attempt_and_ring() {
+    let (previous, lottery) = (build_lottery(6, 1), build_lottery(6, 2));
+    let verifier = RingVerifier::new(&lottery.get_ring());
+    let ticket = prove_ticket(&lottery, 3, 1);
+    let verified = verifier.verify(lottery.entropy(), ticket.clone()).unwrap();
+    assert_eq!(verified.body(), ticket.body());
+
+    assert!(verifier.verify(lottery.entropy(), prove_ticket(&previous, 3, 1)).is_none());
+    let other_attempt = TicketEnvelope { attempt: 0, ..ticket.clone() };
+    assert!(verifier.verify(lottery.entropy(), other_attempt).is_none());
+    let other_verifier = RingVerifier::new(&build_lottery(9, 2).get_ring());
+    assert!(other_verifier.verify(lottery.entropy(), ticket).is_none());
+}
+
+#[test]
+fn altered_proof_is_rejected() {
+    let lottery = build_lottery(6, 1);
+    let verifier = RingVerifier::new(&lottery.get_ring());
+    let ticket = prove_ticket(&lottery, 0, 0);
+    // Every field of a proof is a multiple of 16 bytes long.
+    for offset in (0..ticket.signature.0.len()).step_by(16) {
+        for mask in [0x01, 0x20, 0x40, 0x80] {
+            let mut altered = ticket.clone();
+            altered.signature.0[offset] ^= mask;
+            assert!(verifier.verify(lottery.entropy(), altered).is_none(), "{offset} {mask}");
+        }
+    }
+    for byte in [0x00, 0xc0, 0xff] {
+        let constant = codec::decode(&[byte; 785]).unwrap();
+        assert!(verifier.verify(lottery.entropy(), constant).is_none());
+    }
+}
+
+/// The proof's equations hold for a shifted output whenever its challenge is even.
+#[test]
+fn output_outside_the_subgroup_is_rejected() {
+    let secret = Secret::from_seed(&[1; 32]);
+    let ring = [jam_std_common::bandersnatch::Secret::from_seed([1; 32]).public()];
+    let parameters =
+        RingProofParams::from_pcs_params(1, RingContext::params().pcs.clone()).unwrap();
+    let points = [secret.public().0];
+    let prover = parameters.prover(parameters.prover_key(&points), 0);
+    let unchecked_verifier = parameters.verifier(parameters.verifier_key(&points));
+    let order_two_point = AffinePoint::new_unchecked(BaseField::ZERO, -BaseField::ONE);
+
+    let forge_ticket = |attempt| {
+        let message = Message::TicketSeal([0; 32].into(), attempt);
+        let input = message.using_encoded(Input::new).unwrap();
+        let output = Output::from_affine((secret.output(input).0 + order_two_point).into_affine());
+        let mut bytes = vec![attempt];
+        (output, secret.prove(input, output, [], &prover))
+            .serialize_compressed(&mut bytes)
+            .unwrap();
+        let ticket: TicketEnvelope = codec::decode(&bytes).unwrap();
+        let result = ticket.signature.ring_vrf_verify(&message, &[], &unchecked_verifier);
+        result.is_ok().then_some(ticket)
+    };
+    let forged = (0..16).find_map(forge_ticket).expect("the unchecked verifier accepts a forgery");
+    assert!(RingVerifier::new(&ring).verify([0; 32], forged).is_none());
+}
+
+#[test]
+fn only_the_maker_proves_ownership() {
+    let lottery = build_lottery(6, 1);
+    let ticket = prove_ticket(&lottery, 2, 0);
+    let ownership = lottery.sign_ownership(ticket.body(), &get_secret(2));
+    assert!(lottery.verify_ownership(&ticket, 2, &ownership));
+    assert!(!lottery.verify_ownership(&ticket, 4, &ownership));
+    let other_ownership = lottery.sign_ownership(ticket.body(), &get_secret(4));
+    assert!(!lottery.verify_ownership(&ticket, 4, &other_ownership));
+}
