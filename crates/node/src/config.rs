@@ -72,6 +72,8 @@ pub struct Settings {
     pub import_path: ImportPath,
     /// Whether a fetch asks more assurers than it needs. Disable it only as an experimental control.
     pub is_hedging_enabled: bool,
+    /// Whether the validator makes its own lottery tickets. It forwards and pools others' anyway.
+    pub is_ticket_generation_enabled: bool,
     /// Builder keys that are refused even while the schedule authorizes them.
     #[serde_as(as = "Vec<Hex>")]
     pub denied_builders: Vec<Public>,
@@ -86,6 +88,7 @@ impl Default for Settings {
             cache_mib: 256,
             import_path: ImportPath::Any,
             is_hedging_enabled: true,
+            is_ticket_generation_enabled: true,
             denied_builders: Vec::new(),
         }
     }

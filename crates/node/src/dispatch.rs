@@ -15,6 +15,7 @@ use crate::{
     reads::Reads,
     request::{Request, RequestError},
     sync::Synchronizer,
+    tickets::Tickets,
 };
 
 pub struct Services {
@@ -23,6 +24,7 @@ pub struct Services {
     pub assurer: Arc<Assurer>,
     pub reads: Reads,
     pub synchronizer: Arc<Synchronizer>,
+    pub tickets: Arc<Tickets>,
 }
 
 impl Services {
@@ -41,7 +43,7 @@ impl Services {
 
     /// Handlers are boxed so that a stream's task is only as large as its own handler.
     fn route<'a>(&'a self, request: &'a mut Request) -> BoxFuture<'a, Result<(), RequestError>> {
-        let Self { guarantor, assurer, reads, synchronizer, .. } = self;
+        let Self { guarantor, assurer, reads, synchronizer, tickets, .. } = self;
         match request.kind {
             kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => {
                 guarantor.handle_submission(request).boxed()
@@ -62,6 +64,7 @@ impl Services {
             kind::GET_NODE_STATUS => synchronizer.serve_status(request).boxed(),
             kind::GET_SCHEDULE => synchronizer.serve_schedule(request).boxed(),
             kind::OFFER_SCHEDULE => synchronizer.handle_schedule_offer(request).boxed(),
+            kind::GET_LOTTERY_STATUS => tickets.serve_status(request).boxed(),
 
             // The remaining kinds are for validators only.
             _ if !request.is_validator => future::err(Reason::Forbidden.into()).boxed(),
@@ -70,6 +73,11 @@ impl Services {
             kind::PUSH_SHARD => assurer.handle_push(request).boxed(),
             kind::ANNOUNCE_GUARANTEE => synchronizer.handle_announcement(request).boxed(),
             kind::GET_SHARD => reads.serve_shard(request).boxed(),
+            kind::SUBMIT_TICKET => tickets.handle_submission(request).boxed(),
+            kind::DELEGATE_TICKET => tickets.handle_delegation(request).boxed(),
+            kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
+                tickets.handle_forward(request).boxed()
+            }
             _ => future::err(Reason::Unsupported.into()).boxed(),
         }
     }

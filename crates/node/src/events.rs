@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use coreguard_protocol::{CoreIndex, Refusal, Slot, VerifiedGuarantee, WorkPackageHash};
+use coreguard_protocol::{
+    CoreIndex, EpochIndex, Refusal, Slot, VerifiedGuarantee, WorkPackageHash,
+    messages::{OwnTicket, TicketBody},
+};
 use serde::{Deserialize, Serialize};
 
 /// Something that happened on this validator.
@@ -14,6 +17,12 @@ pub enum Event {
     Stored { guarantee: VerifiedGuarantee, has_shard: bool },
     /// This validator finished its work as a guarantor of a package.
     PackageFinished(Box<Timeline>),
+    /// A ticket for `epoch` became durable in the pool. Each ticket is announced once.
+    #[allow(missing_docs)]
+    TicketPooled { epoch: EpochIndex, ticket: TicketBody },
+    /// One of this validator's own tickets has its outcome.
+    #[allow(missing_docs)]
+    TicketDecided { epoch: EpochIndex, ticket: OwnTicket },
 }
 
 /// A point on a package's path through one guarantor.

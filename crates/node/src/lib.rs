@@ -9,6 +9,7 @@
 //! | `assurer` | Verifies and durably stores pushed shards, then signs assurances |
 //! | `reads` | Serves guarantees, shards, segments and bundles |
 //! | `sync` | Checks the clock, follows the schedule, finds missed guarantees, repairs shards and expires data |
+//! | `tickets` | Makes, forwards and pools lottery tickets |
 //!
 //! Everything that a node takes from its host comes through an [`Environment`].
 
@@ -25,6 +26,7 @@ mod node;
 mod reads;
 mod request;
 mod sync;
+mod tickets;
 
 pub use config::{Config, ConfigError, ImportPath, Settings};
 pub use environment::Environment;

@@ -5,8 +5,9 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use coreguard_coding::Exports;
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, Role};
 use coreguard_protocol::{
-    Network, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee, development,
-    messages::{GuaranteeKey, NodeStatus},
+    EpochIndex, Network, Refusal, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
+    VerifiedGuarantee, development,
+    messages::{GuaranteeKey, LotteryStatus, NodeStatus, TicketMessage},
 };
 use coreguard_recovery::{LocalSource, Recovery, RecoveryConfig};
 use coreguard_runtime::{Pool, run_blocking};
@@ -23,6 +24,7 @@ use crate::{
     guarantor::Guarantor,
     reads::Reads,
     sync::{SavedState, SyncState, Synchronizer},
+    tickets::Tickets,
 };
 
 /// A subscriber that falls further behind loses events, and is told so.
@@ -134,6 +136,7 @@ impl Node {
             synchronizer: Synchronizer::start(context.clone(), saved.schedule, assurer.clone()),
             guarantor: Guarantor::new(context.clone(), assurer.clone()),
             reads: Reads::new(context.clone()),
+            tickets: Tickets::start(context.clone()),
             assurer,
             context,
         });
@@ -169,6 +172,26 @@ impl Node {
     /// Returns where imported segments came from, and which peers were slow or wrong.
     pub fn get_recovery_stats(&self) -> coreguard_recovery::Stats {
         self.services.context.recovery.get_stats()
+    }
+
+    /// Returns the pool and the validator's own tickets for `epoch`: the current epoch or, by
+    /// default, the next.
+    pub async fn get_lottery_status(
+        &self,
+        epoch: Option<EpochIndex>,
+    ) -> Result<LotteryStatus, Refusal> {
+        self.services.tickets.get_status(epoch).await.map_err(|error| error.0)
+    }
+
+    /// Delivers a ticket that was made elsewhere with this validator's key. Unless it is refused,
+    /// an [`Event::TicketDecided`] follows by the half-lottery point.
+    pub async fn submit_ticket(&self, message: TicketMessage) -> Result<(), Refusal> {
+        self.services.tickets.submit(message).await.map_err(|error| error.0)
+    }
+
+    /// Sends a ticket to its proxy as plain JAMNP-S does: once, unchecked and without an outcome.
+    pub async fn send_ticket_to_proxy(&self, message: TicketMessage) -> Result<(), Refusal> {
+        self.services.tickets.send_to_proxy(message).await.map_err(|error| error.0)
     }
 
     /// Returns a receiver of all later events.

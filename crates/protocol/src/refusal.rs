@@ -86,6 +86,8 @@ pub enum Reason {
     LateTicket = 44,
     #[error("the peer has sent too many invalid tickets")]
     TooManyBadTickets = 45,
+    #[error("the network has no lottery: tickets_per_validator is 0")]
+    NoLottery = 46,
 }
 
 impl Reason {

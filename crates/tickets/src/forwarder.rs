@@ -10,7 +10,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Hash, Signature, ValIndex,
+    Hash, Public, Signature, ValIndex,
     messages::{Acknowledgement, TicketId},
     shuffle,
 };
@@ -41,7 +41,7 @@ pub struct Forwarder {
 
 impl Forwarder {
     /// Creates the schedule of `proxy` for ticket `id`, without recipients.
-    pub fn new(lottery: &Lottery, id: TicketId, proxy: ValIndex) -> Self {
+    pub fn new(lottery: &Lottery, id: TicketId, proxy: Public) -> Self {
         Self {
             timing: *lottery.timing(),
             validator_count: lottery.parameters().validator_count,

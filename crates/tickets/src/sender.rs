@@ -84,6 +84,11 @@ impl Sender {
         &self.missing
     }
 
+    /// Returns the number of validators that have acknowledged.
+    pub fn get_acknowledged_count(&self) -> u16 {
+        self.validator_count - self.missing.len() as u16
+    }
+
     /// Returns a request to send now. Its result goes to [`Self::handle_response`].
     pub fn poll_request(&mut self, now: Duration) -> Option<Request> {
         let is_final_phase = now >= self.get_final_phase_start();
@@ -153,7 +158,7 @@ impl Sender {
             return None;
         } else if !self.has_proxy_accepted {
             Some(TicketFailure::NoProxy)
-        } else if usize::from(self.validator_count) - self.missing.len() < self.quorum {
+        } else if usize::from(self.get_acknowledged_count()) < self.quorum {
             Some(TicketFailure::NoQuorum)
         } else {
             (!self.is_missing_confirmed()).then_some(TicketFailure::Unconfirmed)

@@ -82,6 +82,10 @@ fn get_percent(now: Duration) -> u32 {
     (now.saturating_sub(timing.window_start).as_nanos() * 100 / timing.window().as_nanos()) as u32
 }
 
+fn create_forwarder(proxy: ValIndex) -> Forwarder {
+    Forwarder::new(&LOTTERY, ID, LOTTERY.members().get_validator(proxy).ed25519)
+}
+
 fn list_non_proxies(count: usize) -> Vec<ValIndex> {
     (0..VALIDATOR_COUNT).filter(|index| !PROXIES.contains(index)).take(count).collect()
 }
@@ -103,8 +107,7 @@ fn simulate(faults: &Faults) -> Run {
             let proxy = request.proxy;
             let is_answered = faults.is_up(proxy, percent) && !faults.isolation.contains(&percent);
             let acknowledged: Option<Vec<_>> = is_answered.then(|| {
-                let forwarder =
-                    forwarders.entry(proxy).or_insert_with(|| Forwarder::new(&LOTTERY, ID, proxy));
+                let forwarder = forwarders.entry(proxy).or_insert_with(|| create_forwarder(proxy));
                 let recipients = request.should_forward.then(|| sender.missing().clone());
                 forwarder.set_recipients(recipients.unwrap_or_default(), now);
                 let acknowledgements = forwarder.get_acknowledgements(sender.missing());
@@ -232,7 +235,7 @@ fn withheld_acknowledgements_keep_the_rate_below_its_cap() {
 fn restarted_proxy_resumes_its_schedule_without_a_burst() {
     let timing = LOTTERY.timing();
     let collect_forwards = |start: Duration| {
-        let mut forwarder = Forwarder::new(&LOTTERY, ID, PROXIES[0]);
+        let mut forwarder = create_forwarder(PROXIES[0]);
         forwarder.set_recipients((0..VALIDATOR_COUNT).collect(), timing.submission);
         let (mut forwards, mut now) = (BTreeSet::new(), start);
         while let Some(time) = forwarder.get_next_time(now) {

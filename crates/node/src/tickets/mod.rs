@@ -1,0 +1,171 @@
+//! The ticket lottery. `coreguard-tickets` makes the decisions, and this module does their I/O.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `session` | One lottery's state, and the verification of proofs |
+//! | `sender` | Makes this validator's tickets and supervises their proxies |
+//! | `proxy` | Accepts tickets from senders and forwards them on schedule |
+//! | `recipient` | Pools forwarded tickets and acknowledges them |
+
+mod proxy;
+mod recipient;
+mod sender;
+mod session;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    EpochIndex, Reason, ValIndex,
+    messages::{
+        Delegation, LotteryStatus, MAX_DELEGATION_LEN, MAX_SMALL_MESSAGE_LEN, TicketMessage, kind,
+    },
+};
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_tickets::{Lottery, TicketPool, Timing};
+use tokio::{sync::Mutex, time::sleep};
+
+use self::session::Session;
+use crate::{
+    context::Context,
+    request::{Request, RequestError},
+};
+
+pub struct Tickets {
+    context: Arc<Context>,
+    /// By the epoch in which the tickets are used: the current one and the next.
+    sessions: Mutex<BTreeMap<EpochIndex, Arc<Session>>>,
+}
+
+impl Tickets {
+    pub fn start(context: Arc<Context>) -> Arc<Self> {
+        let this = Arc::new(Self { context: context.clone(), sessions: Mutex::default() });
+        if context.parameters().tickets_per_validator > 0 {
+            context.spawn(this.clone().follow_epochs());
+        }
+        this
+    }
+
+    /// Returns the lottery for `epoch`, by default the next one, with this validator's own tickets.
+    pub async fn get_status(
+        &self,
+        epoch: Option<EpochIndex>,
+    ) -> Result<LotteryStatus, RequestError> {
+        let current_epoch = self.get_current_epoch();
+        let epoch = epoch.unwrap_or(current_epoch.saturating_add(1));
+        if epoch == 0 || !(current_epoch..=current_epoch.saturating_add(1)).contains(&epoch) {
+            return Err(Reason::WrongTicketEpoch.into());
+        }
+        Ok(self.get_session(epoch).await?.get_status())
+    }
+
+    /// Takes responsibility for the delivery of a ticket that this validator's key made.
+    pub async fn submit(&self, message: TicketMessage) -> Result<(), RequestError> {
+        self.get_open_session(message.epoch).await?.submit(message.ticket).await
+    }
+
+    /// Sends `message` to its primary proxy once, whether or not it is valid or on time.
+    pub async fn send_to_proxy(&self, message: TicketMessage) -> Result<(), RequestError> {
+        self.get_session(message.epoch).await?.send_to_primary_proxy(message.ticket).await
+    }
+
+    /// Serves CE 131.
+    pub async fn handle_submission(&self, request: &mut Request) -> Result<(), RequestError> {
+        let message: TicketMessage = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let (session, peer) = self.admit(request, message.epoch).await?;
+        session.accept_submission(peer, message.ticket).await?;
+        request.reply_all([]).await
+    }
+
+    /// Serves CE 220.
+    pub async fn handle_delegation(&self, request: &mut Request) -> Result<(), RequestError> {
+        let delegation: Delegation = request.receive_last(MAX_DELEGATION_LEN).await?;
+        let (session, peer) = self.admit(request, delegation.message.epoch).await?;
+        request.reply(&session.accept_delegation(peer, delegation).await?).await
+    }
+
+    /// Serves CE 132 and CE 221.
+    pub async fn handle_forward(&self, request: &mut Request) -> Result<(), RequestError> {
+        let message: TicketMessage = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let (session, peer) = self.admit(request, message.epoch).await?;
+        if request.kind == kind::FORWARD_TICKET {
+            session.receive(peer, message.ticket).await?;
+            return request.reply_all([]).await;
+        }
+        request.reply(&session.receive_and_acknowledge(peer, message.ticket).await?).await
+    }
+
+    /// Serves CE 222.
+    pub async fn serve_status(&self, request: &mut Request) -> Result<(), RequestError> {
+        request.sender.set_class(TrafficClass::Background);
+        let epoch = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let mut status = self.get_status(epoch).await?;
+        // Tickets are anonymous, so only the holder of this validator's key learns which it made.
+        status.own_tickets.take_if(|_| request.peer != self.context.endpoint.local_id());
+        request.reply(&status).await
+    }
+
+    /// Returns the open lottery for `epoch`, and the peer's index among its members.
+    async fn admit(
+        &self,
+        request: &mut Request,
+        epoch: EpochIndex,
+    ) -> Result<(Arc<Session>, ValIndex), RequestError> {
+        request.sender.set_class(TrafficClass::Background);
+        let session = self.get_open_session(epoch).await?;
+        let peer = session.lottery.members().find_validator(&request.peer.0);
+        Ok((session, peer.ok_or(Reason::Forbidden)?))
+    }
+
+    async fn get_open_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
+        Timing::new(self.context.parameters(), epoch).check_open(self.context.clock.now())?;
+        self.get_session(epoch).await
+    }
+
+    async fn get_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
+        if self.context.parameters().tickets_per_validator == 0 {
+            return Err(Reason::NoLottery.into());
+        }
+        let mut sessions = self.sessions.lock().await;
+        if let Some(session) = sessions.get(&epoch) {
+            return Ok(session.clone());
+        }
+        let lottery = Lottery::new(&*self.context.chain, epoch).ok_or(Reason::UnknownEpoch)?;
+        let previous = sessions.values().next_back().map(Arc::as_ref);
+        let session = Session::open(self.context.clone(), lottery, previous).await?;
+        Ok(sessions.entry(epoch).or_insert(session).clone())
+    }
+
+    fn get_current_epoch(&self) -> EpochIndex {
+        self.context.parameters().get_epoch_index(self.context.get_current_slot())
+    }
+
+    /// Opens each lottery when its epoch starts, and removes the pools of past epochs.
+    async fn follow_epochs(self: Arc<Self>) {
+        let context = &self.context;
+        loop {
+            let epoch = self.get_current_epoch();
+            // After a restart, the previous lottery may have own tickets without an outcome.
+            let _ = self.get_session(epoch).await;
+            let next_slot = match self.get_session(epoch.saturating_add(1)).await {
+                Ok(_) => context.parameters().get_epoch_start(epoch.saturating_add(1)),
+                Err(_) => context.get_current_slot().saturating_add(1),
+            };
+            sleep(context.get_time_until(next_slot)).await;
+            self.expire_sessions().await;
+        }
+    }
+
+    async fn expire_sessions(&self) {
+        // A clock that jumped ahead must not delete acknowledged tickets.
+        let Some(time) = self.context.sync.get_agreed_time() else { return };
+        let parameters = self.context.parameters();
+        let first_kept_epoch = parameters.get_epoch_index(parameters.get_slot(time));
+        self.sessions.lock().await.retain(|&epoch, _| epoch >= first_kept_epoch);
+        let store = self.context.catalog.store.clone();
+        let expire = move || TicketPool::expire(&store, first_kept_epoch);
+        if let Err(error) = run_blocking(Pool::Background, expire).await {
+            tracing::warn!(%error, "cannot remove old ticket pools");
+        }
+    }
+}

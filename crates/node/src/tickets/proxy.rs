@@ -1,0 +1,166 @@
+//! Accepts tickets as their proxy, and forwards each on its [`Forwarder`]'s schedule.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
+
+use coreguard_protocol::{
+    MAX_CLOCK_SKEW, Reason, Signature, ValIndex,
+    messages::{
+        Acknowledgement, Delegation, MAX_SMALL_MESSAGE_LEN, TicketEnvelope, TicketId,
+        TicketMessage, kind,
+    },
+};
+use coreguard_tickets::{Assignment, Entry, Forwarder};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::timeout};
+
+use super::session::Session;
+use crate::request::RequestError;
+
+/// One ticket that this validator forwards.
+pub struct Duty {
+    id: TicketId,
+    message: TicketMessage,
+    /// The member that has proved that it made the ticket.
+    owner: OnceLock<ValIndex>,
+    forwarder: Mutex<Forwarder>,
+    recipients_changed: Notify,
+}
+
+impl Session {
+    /// Returns once this validator has durably agreed to forward `ticket` to every recipient.
+    pub async fn accept_submission(
+        self: &Arc<Self>,
+        sender: ValIndex,
+        ticket: TicketEnvelope,
+    ) -> Result<(), RequestError> {
+        let id = self.lottery.identify(&ticket)?;
+        if self.now() >= self.lottery.timing().on_time_end() + MAX_CLOCK_SKEW {
+            return Err(Reason::LateTicket.into());
+        }
+        if self.member_index != Some(self.lottery.get_proxies(id)[0]) {
+            return Err(Reason::WrongProxy.into());
+        }
+        if self.duties.lock().contains_key(&id) || self.pool.contains(id) {
+            return Err(Reason::DuplicateTicket.into());
+        }
+        let recipients = (0..self.lottery.parameters().validator_count).collect();
+        self.assign(sender, ticket, recipients).await.map(drop)
+    }
+
+    /// Applies the instruction of a ticket's maker, and returns the acknowledgements that it lacks.
+    pub async fn accept_delegation(
+        self: &Arc<Self>,
+        sender: ValIndex,
+        Delegation { message, ownership, missing, should_forward }: Delegation,
+    ) -> Result<Vec<Acknowledgement>, RequestError> {
+        let id = self.lottery.identify(&message.ticket)?;
+        if !self.member_index.is_some_and(|index| self.lottery.get_proxies(id).contains(&index)) {
+            return Err(Reason::WrongProxy.into());
+        }
+        let duty = self.duties.lock().get(&id).cloned();
+        if duty.as_ref().is_none_or(|duty| duty.owner.get() != Some(&sender)) {
+            let (lottery, ticket) = (self.lottery.clone(), message.ticket.clone());
+            let check = move || lottery.verify_ownership(&ticket, sender, &ownership).then_some(());
+            self.run_check(sender, check).await?;
+        }
+        let recipients = if should_forward { missing.clone() } else { BTreeSet::new() };
+        let duty = match duty {
+            Some(duty) => duty,
+            None if should_forward => {
+                self.assign(sender, message.ticket, recipients.clone()).await?
+            }
+            None => return Ok(Vec::new()),
+        };
+        duty.owner.get_or_init(|| sender);
+        duty.recipients_changed.notify_one();
+        let mut forwarder = duty.forwarder.lock();
+        forwarder.set_recipients(recipients, self.now());
+        Ok(forwarder.get_acknowledgements(&missing))
+    }
+
+    /// Starts to forward a durable `assignment`, unless its ticket is already being forwarded.
+    pub fn start_duty(self: &Arc<Self>, assignment: Assignment) -> Arc<Duty> {
+        let Assignment { ticket, accepted_at, recipients } = assignment;
+        let id = ticket.id();
+        let create_duty = || {
+            let mut forwarder = Forwarder::new(&self.lottery, id, self.context.key.public());
+            forwarder.set_recipients(recipients, accepted_at);
+            let duty = Arc::new(Duty {
+                id,
+                message: TicketMessage { epoch: self.lottery.epoch(), ticket },
+                owner: OnceLock::new(),
+                forwarder: Mutex::new(forwarder),
+                recipients_changed: Notify::new(),
+            });
+            self.context.spawn(self.clone().perform_duty(duty.clone()));
+            duty
+        };
+        self.duties.lock().entry(id).or_insert_with(create_duty).clone()
+    }
+
+    async fn assign(
+        self: &Arc<Self>,
+        sender: ValIndex,
+        ticket: TicketEnvelope,
+        recipients: BTreeSet<ValIndex>,
+    ) -> Result<Arc<Duty>, RequestError> {
+        self.verify(sender, ticket.clone()).await?;
+        let assignment = Assignment { ticket, accepted_at: self.now(), recipients };
+        self.store(Entry::Assigned(assignment.clone())).await?;
+        Ok(self.start_duty(assignment))
+    }
+
+    async fn perform_duty(self: Arc<Self>, duty: Arc<Duty>) {
+        let window_end = self.lottery.timing().window_end;
+        let is_reachable = |index| {
+            let peer = self.lottery.recipients().get_validator(index).to_peer();
+            !self.context.endpoint.get_peer_state(&peer.id).is_unreachable
+        };
+        let mut forwards = FuturesUnordered::new();
+        while self.now() < window_end {
+            let next_time = {
+                let (mut forwarder, now) = (duty.forwarder.lock(), self.now());
+                while let Some(index) = forwarder.poll_forward(now, is_reachable) {
+                    forwards.push(self.forward(&duty, index));
+                }
+                forwarder.get_next_time(now).unwrap_or(window_end)
+            };
+            tokio::select! {
+                biased;
+                Some(()) = forwards.next() => {}
+                () = duty.recipients_changed.notified() => {}
+                () = self.sleep_until(next_time) => {}
+            }
+        }
+        self.duties.lock().remove(&duty.id);
+    }
+
+    async fn forward(&self, duty: &Duty, validator: ValIndex) {
+        let exchange = self.request_acknowledgement(&duty.message, validator);
+        let signature = timeout(self.lottery.timing().request_timeout(), exchange).await;
+        // One signature costs less to verify than to hand to another thread. A forged one that
+        // reached the sender would discredit this proxy.
+        let signature = signature.ok().and_then(Result::ok).filter(|&signature| {
+            self.lottery
+                .verify_acknowledgements(duty.id, &[Acknowledgement { validator, signature }])
+        });
+        duty.forwarder.lock().handle_result(validator, signature, self.now());
+    }
+
+    async fn request_acknowledgement(
+        &self,
+        message: &TicketMessage,
+        validator: ValIndex,
+    ) -> Result<Signature, RequestError> {
+        let peer = self.lottery.recipients().get_validator(validator).to_peer();
+        if self.is_local(&peer) {
+            let own_index = self.member_index.ok_or(Reason::WrongProxy)?;
+            return self.receive_and_acknowledge(own_index, message.ticket.clone()).await;
+        }
+        self.query(&peer, kind::FORWARD_ACKNOWLEDGED_TICKET, message, MAX_SMALL_MESSAGE_LEN).await
+    }
+}

@@ -1,0 +1,204 @@
+//! Makes this validator's tickets, and supervises each with a [`Sender`] until it has an outcome.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Reason, ValIndex, codec,
+    messages::{
+        Acknowledgement, Delegation, MAX_ACKNOWLEDGEMENTS_LEN, OwnTicket, TicketBody,
+        TicketEnvelope, TicketFailure, TicketId, TicketMessage, TicketOutcome, kind,
+    },
+};
+use coreguard_recovery::send_request;
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_tickets::{Entry, Request, RingProver, Sender};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
+
+use super::session::Session;
+use crate::{Event, request::RequestError};
+
+impl Session {
+    /// Proves and submits each attempt that this validator has not submitted yet.
+    pub async fn generate_tickets(self: &Arc<Self>) {
+        let Some(index) = self.member_index.map(usize::from) else { return };
+        let mut attempts: BTreeSet<_> =
+            (0..self.lottery.parameters().tickets_per_validator).collect();
+        self.own_tickets.lock().values().for_each(|own| _ = attempts.remove(&own.body.attempt));
+        if attempts.is_empty() || self.now() >= self.lottery.timing().on_time_end() {
+            return;
+        }
+        let (ring, entropy) = (self.lottery.get_ring(), self.lottery.entropy());
+        let secret = self.context.seed.derive_keyset().bandersnatch;
+        if ring[index] != secret.public() {
+            return tracing::error!(
+                index,
+                "the schedule has another Bandersnatch key for this validator"
+            );
+        }
+        let prover = Arc::new(run_blocking(Pool::Background, move || RingProver::new(&ring)).await);
+        for attempt in attempts {
+            let (prover, secret) = (prover.clone(), secret.clone());
+            let prove = move || prover.prove(index, &secret, entropy, attempt);
+            if let Err(error) = self.submit(run_blocking(Pool::Background, prove).await).await {
+                return tracing::warn!(%error, attempt, "cannot submit a ticket");
+            }
+        }
+    }
+
+    /// Returns once `ticket` is durable and bound to get an outcome.
+    pub async fn submit(self: &Arc<Self>, ticket: TicketEnvelope) -> Result<(), RequestError> {
+        let own_index = self.member_index.ok_or(Reason::Forbidden)?;
+        let id = self.lottery.identify(&ticket)?;
+        if self.now() >= self.lottery.timing().on_time_end() {
+            return Err(Reason::LateTicket.into());
+        }
+        if self.own_tickets.lock().contains_key(&id) {
+            return Err(Reason::DuplicateTicket.into());
+        }
+        let verified = self.verify(own_index, ticket.clone()).await?;
+        self.store(Entry::Submitted(verified)).await?;
+        self.start_supervision(ticket);
+        Ok(())
+    }
+
+    /// Starts to supervise a durable `ticket`, unless that has started already.
+    pub fn start_supervision(self: &Arc<Self>, ticket: TicketEnvelope) {
+        let body = ticket.body();
+        self.own_tickets.lock().entry(body.id).or_insert_with(|| {
+            self.context.spawn(self.clone().supervise(body, ticket));
+            OwnTicket { body, acknowledged_count: 0, outcome: None }
+        });
+    }
+
+    /// Performs CE 131.
+    pub async fn send_to_primary_proxy(
+        self: &Arc<Self>,
+        ticket: TicketEnvelope,
+    ) -> Result<(), RequestError> {
+        let proxy = self.lottery.get_proxies(ticket.id())[0];
+        if self.member_index == Some(proxy) {
+            return self.accept_submission(proxy, ticket).await;
+        }
+        let peer = self.lottery.members().get_validator(proxy).to_peer();
+        let message = Some(codec::encode(&TicketMessage { epoch: self.lottery.epoch(), ticket }));
+        let exchange = async {
+            let (endpoint, class) = (&self.context.endpoint, TrafficClass::Background);
+            send_request(endpoint, &peer, kind::SUBMIT_TICKET, class, message)
+                .await?
+                .receive_end()
+                .await
+        };
+        Ok(timeout(self.lottery.timing().request_timeout(), exchange).await??)
+    }
+
+    async fn supervise(self: Arc<Self>, body: TicketBody, ticket: TicketEnvelope) {
+        let timing = self.lottery.timing();
+        let mut own_ticket = OwnTicket { body, acknowledged_count: 0, outcome: None };
+        own_ticket.outcome = Some(if self.now() < timing.decision_time() {
+            self.sleep_until(timing.submission).await;
+            self.deliver(&mut own_ticket, ticket).await
+        } else {
+            TicketOutcome::Failed(TicketFailure::SenderDown)
+        });
+        // The outcome is true even if the disk fails, which `store` logs.
+        let _ = self.store(Entry::Decided(own_ticket.clone())).await;
+        if let Some(TicketOutcome::Failed(failure)) = own_ticket.outcome {
+            tracing::warn!(%failure, attempt = body.attempt, "a ticket was not delivered");
+        }
+        self.own_tickets.lock().insert(body.id, own_ticket.clone());
+        self.context.emit(Event::TicketDecided { epoch: self.lottery.epoch(), ticket: own_ticket });
+    }
+
+    /// Runs the ticket's [`Sender`], and publishes its progress through `own_ticket`.
+    async fn deliver(
+        self: &Arc<Self>,
+        own_ticket: &mut OwnTicket,
+        ticket: TicketEnvelope,
+    ) -> TicketOutcome {
+        let (lottery, body) = (self.lottery.clone(), own_ticket.body);
+        let secret = self.context.seed.derive_keyset().bandersnatch;
+        let ownership =
+            run_blocking(Pool::Background, move || lottery.sign_ownership(body, &secret)).await;
+        let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
+        let mut sender = Sender::new(&self.lottery, body.id);
+        let mut is_submission = self.now() < self.lottery.timing().on_time_end();
+        let mut requests = FuturesUnordered::new();
+        loop {
+            let now = self.now();
+            if let Some(outcome) = sender.get_outcome(now) {
+                return outcome;
+            }
+            while let Some(request) = sender.poll_request(now) {
+                let delegation = Delegation {
+                    message: message.clone(),
+                    ownership: ownership.clone(),
+                    missing: sender.missing().clone(),
+                    should_forward: request.should_forward,
+                };
+                requests.push(self.ask_proxy(
+                    request,
+                    delegation,
+                    std::mem::take(&mut is_submission),
+                ));
+            }
+            tokio::select! {
+                biased;
+                Some((proxy, acknowledged)) = requests.next() => {
+                    sender.handle_response(proxy, acknowledged.as_deref(), self.now());
+                    own_ticket.acknowledged_count = sender.get_acknowledged_count();
+                    self.own_tickets.lock().insert(body.id, own_ticket.clone());
+                }
+                () = self.sleep_until(sender.get_next_time(now)) => {}
+            }
+        }
+    }
+
+    /// Returns the arguments of [`Sender::handle_response`]. A ticket's first request is JAMNP-S's.
+    async fn ask_proxy(
+        self: &Arc<Self>,
+        request: Request,
+        delegation: Delegation,
+        is_submission: bool,
+    ) -> (ValIndex, Option<Vec<ValIndex>>) {
+        let id = delegation.message.ticket.id();
+        let exchange = async {
+            if is_submission {
+                self.send_to_primary_proxy(delegation.message.ticket).await.map(|()| Vec::new())
+            } else {
+                self.delegate(request.proxy, delegation).await
+            }
+        };
+        let acknowledged = match timeout(request.timeout, exchange).await {
+            Ok(Ok(acknowledgements)) => self.verify_acknowledgements(id, acknowledgements).await,
+            _ => None,
+        };
+        (request.proxy, acknowledged)
+    }
+
+    async fn delegate(
+        self: &Arc<Self>,
+        proxy: ValIndex,
+        delegation: Delegation,
+    ) -> Result<Vec<Acknowledgement>, RequestError> {
+        if self.member_index == Some(proxy) {
+            return self.accept_delegation(proxy, delegation).await;
+        }
+        let peer = self.lottery.members().get_validator(proxy).to_peer();
+        self.query(&peer, kind::DELEGATE_TICKET, &delegation, MAX_ACKNOWLEDGEMENTS_LEN).await
+    }
+
+    async fn verify_acknowledgements(
+        &self,
+        id: TicketId,
+        acknowledgements: Vec<Acknowledgement>,
+    ) -> Option<Vec<ValIndex>> {
+        let lottery = self.lottery.clone();
+        let verify = move || {
+            let is_valid = lottery.verify_acknowledgements(id, &acknowledgements);
+            is_valid.then(|| acknowledgements.iter().map(|entry| entry.validator).collect())
+        };
+        run_blocking(Pool::Background, verify).await
+    }
+}

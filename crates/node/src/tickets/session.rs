@@ -1,0 +1,167 @@
+//! The state of one lottery on this validator.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    PeerDetails, Reason, ValIndex,
+    codec::{self, Decode, Encode},
+    messages::{LotteryStatus, OwnTicket, TicketEnvelope, TicketId},
+};
+use coreguard_recovery::exchange;
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_tickets::{Entry, Lottery, Penalties, RingVerifier, TicketPool, VerifiedTicket};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OnceCell, Semaphore, mpsc},
+    time::sleep,
+};
+
+use super::{
+    proxy::Duty,
+    recipient::{self, Deposit},
+};
+use crate::{context::Context, request::RequestError};
+
+/// Proofs that may wait for verification: about a second of CPU time.
+const MAX_QUEUED_PROOFS: usize = 256;
+
+pub struct Session {
+    pub context: Arc<Context>,
+    pub lottery: Lottery,
+    /// This validator's index among those that make and forward tickets.
+    pub member_index: Option<ValIndex>,
+    pub pool: Arc<TicketPool>,
+    pub deposits: mpsc::Sender<Deposit>,
+    pub duties: Mutex<BTreeMap<TicketId, Arc<Duty>>>,
+    pub own_tickets: Mutex<BTreeMap<TicketId, OwnTicket>>,
+    /// Built on first use, and shared between lotteries with the same ring.
+    verifier: Arc<OnceCell<Arc<RingVerifier>>>,
+    /// Held while a proof is verified. That limits tickets to one CPU, and it puts a peer's queued
+    /// proofs under the penalty for its earlier ones.
+    penalties: tokio::sync::Mutex<Penalties>,
+    proof_permits: Semaphore,
+}
+
+impl Session {
+    /// Loads the lottery's pool and resumes the duties recorded in it.
+    pub async fn open(
+        context: Arc<Context>,
+        lottery: Lottery,
+        previous: Option<&Self>,
+    ) -> Result<Arc<Self>, RequestError> {
+        let (store, epoch) = (context.catalog.store.clone(), lottery.epoch());
+        let (pool, recovered) =
+            run_blocking(Pool::Background, move || TicketPool::open(&store, epoch)).await?;
+        let pool = Arc::new(pool);
+        let same_ring =
+            previous.filter(|previous| previous.lottery.get_ring() == lottery.get_ring());
+        let decided = recovered.decided.into_iter().map(|ticket| (ticket.body.id, ticket));
+        let this = Arc::new(Self {
+            member_index: lottery.members().find_validator(&context.key.public()),
+            deposits: recipient::start_committer(&context, &lottery, pool.clone()),
+            duties: Mutex::default(),
+            own_tickets: Mutex::new(decided.collect()),
+            verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),
+            penalties: Penalties::new(lottery.timing()).into(),
+            proof_permits: Semaphore::new(MAX_QUEUED_PROOFS),
+            context,
+            lottery,
+            pool,
+        });
+        for assignment in recovered.assignments {
+            this.start_duty(assignment);
+        }
+        for ticket in recovered.undecided.into_values() {
+            this.start_supervision(ticket);
+        }
+        this.context.spawn(this.clone().prepare());
+        Ok(this)
+    }
+
+    pub fn get_status(&self) -> LotteryStatus {
+        let own_tickets = Some(self.own_tickets.lock().values().cloned().collect());
+        LotteryStatus { epoch: self.lottery.epoch(), pool: self.pool.list_tickets(), own_tickets }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.context.clock.now()
+    }
+
+    pub async fn sleep_until(&self, time: Duration) {
+        sleep(time.saturating_sub(self.now())).await;
+    }
+
+    pub fn is_local(&self, peer: &PeerDetails) -> bool {
+        peer.id == self.context.endpoint.local_id()
+    }
+
+    /// Sends `message` and decodes the one reply.
+    pub async fn query<T: Decode + Encode>(
+        &self,
+        peer: &PeerDetails,
+        kind: u8,
+        message: &impl Encode,
+        max_reply_len: usize,
+    ) -> Result<T, RequestError> {
+        let (endpoint, message) = (&self.context.endpoint, Some(codec::encode(message)));
+        let reply =
+            exchange(endpoint, peer, kind, TrafficClass::Background, message, max_reply_len);
+        Ok(codec::decode(&reply.await?)?)
+    }
+
+    pub async fn get_verifier(&self) -> Arc<RingVerifier> {
+        let build = || {
+            let ring = self.lottery.get_ring();
+            run_blocking(Pool::Background, move || Arc::new(RingVerifier::new(&ring)))
+        };
+        self.verifier.get_or_init(build).await.clone()
+    }
+
+    /// Verifies the proof of a ticket from member `peer`.
+    pub async fn verify(
+        &self,
+        peer: ValIndex,
+        ticket: TicketEnvelope,
+    ) -> Result<VerifiedTicket, RequestError> {
+        let (verifier, entropy) = (self.get_verifier().await, self.lottery.entropy());
+        self.run_check(peer, move || verifier.verify(entropy, ticket)).await
+    }
+
+    /// Runs an expensive `check` of data from member `peer`, who is penalized if it returns `None`.
+    pub async fn run_check<T: Send + 'static>(
+        &self,
+        peer: ValIndex,
+        check: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Result<T, RequestError> {
+        let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
+        let mut penalties = self.penalties.lock().await;
+        penalties.check(peer, self.now())?;
+        run_blocking(Pool::Background, check).await.ok_or_else(|| {
+            penalties.record_failure(peer, self.now());
+            Reason::BadTicket.into()
+        })
+    }
+
+    /// Makes `entry` durable now.
+    pub async fn store(&self, entry: Entry) -> Result<(), RequestError> {
+        let pool = self.pool.clone();
+        run_blocking(Pool::Short, move || pool.commit(vec![entry])).await?;
+        Ok(())
+    }
+
+    /// Builds the verifier ahead of the first ticket, then makes this validator's own tickets.
+    async fn prepare(self: Arc<Self>) {
+        let (timing, parameters) = (self.lottery.timing(), self.lottery.parameters());
+        let Some(index) = self.context.get_own_index() else { return };
+        if self.now() >= timing.window_end {
+            return;
+        }
+        let phase = f64::from(index) / f64::from(parameters.validator_count);
+        self.sleep_until(timing.get_proving_time(self.now(), phase)).await;
+        self.get_verifier().await;
+        if self.context.settings.is_ticket_generation_enabled {
+            self.generate_tickets().await;
+        }
+    }
+}
