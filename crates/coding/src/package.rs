@@ -111,16 +111,15 @@ impl ShardMatrix {
         head: Bytes,
         write_originals: impl FnOnce(&mut [u8]),
     ) -> Self {
-        let tail = initialize_bytes(code.shard_count() * row_len - head.len(), |tail| {
-            if row_len > 0 {
-                let (originals, parity) =
-                    tail.split_at_mut(code.recovery_threshold() * row_len - head.len());
-                write_originals(originals);
-                let rows: Vec<_> = head.chunks(row_len).chain(originals.chunks(row_len)).collect();
-                encode_parity(code, &rows, parity);
-            }
-        });
-        Self { head, tail, row_len }
+        let mut tail = vec![0; code.shard_count() * row_len - head.len()];
+        if row_len > 0 {
+            let (originals, parity) =
+                tail.split_at_mut(code.recovery_threshold() * row_len - head.len());
+            write_originals(originals);
+            let rows: Vec<_> = head.chunks(row_len).chain(originals.chunks(row_len)).collect();
+            encode_parity(code, &rows, parity);
+        }
+        Self { head, tail: tail.into(), row_len }
     }
 
     /// Returns the buffer that holds row `index`, and the row.
@@ -140,23 +139,6 @@ impl ShardMatrix {
         let (buffer, row) = self.locate_row(index);
         buffer.slice_ref(row)
     }
-}
-
-/// Returns `len` zero bytes after `initialize` has modified them.
-fn initialize_bytes(len: usize, initialize: impl FnOnce(&mut [u8])) -> Bytes {
-    // Faulting in tens of megabytes of 4 KiB pages takes longer than coding them.
-    #[cfg(target_os = "linux")]
-    if len >= 4 << 20 {
-        let mut mapping =
-            memmap2::MmapMut::map_anon(len).expect("out of memory is not recoverable");
-        // Only a hint: it fails on a kernel without transparent huge pages.
-        let _ = mapping.advise(memmap2::Advice::HugePage);
-        initialize(&mut mapping);
-        return Bytes::from_owner(mapping);
-    }
-    let mut buffer = vec![0; len];
-    initialize(&mut buffer);
-    buffer.into()
 }
 
 fn encode_bundle(code: Code, bundle: &Bytes) -> ShardMatrix {
