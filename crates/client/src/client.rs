@@ -16,6 +16,7 @@ use coreguard_protocol::{
     codec::{self, Decode, Encode},
     messages::{MAX_RECORD_LIST_LEN, kind},
 };
+use coreguard_recovery::{Recovery, RecoveryConfig, exchange};
 use coreguard_runtime::{Clock, Pool, SystemClock, run_blocking};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ use tokio::time::timeout;
 use crate::{Error, RequestError, submit::SlowGuarantors};
 
 /// The limit on one small request, including its handshake.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// This many validators are asked for records at once, and this many answers without a new record
 /// end the search. With a third of the validators down, all are down once in 729 times.
 const SCHEDULE_SAMPLE_SIZE: usize = 6;
@@ -41,7 +42,7 @@ pub struct ClientConfig {
     pub clock: Arc<dyn Clock>,
     /// Derives the connection key and every random choice. It is unrelated to the builder key.
     pub seed: Seed,
-    /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
+    /// The expected link rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: u32,
 }
 
@@ -58,6 +59,7 @@ impl ClientConfig {
 pub struct Client {
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) endpoint: Endpoint,
+    pub(crate) recovery: Recovery,
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
     rng: Arc<Mutex<ChaCha8Rng>>,
@@ -85,7 +87,16 @@ impl Client {
         let defaults = EndpointConfig::new(secret_key, schedule.network().id(), Role::Builder);
         let endpoint =
             Endpoint::new(EndpointConfig { link_mbit, seed: rng.random(), ..defaults }, socket)?;
+        let recovery_config =
+            RecoveryConfig { link_mbit, seed: rng.random(), ..Default::default() };
         Ok(Self {
+            recovery: Recovery::new(
+                endpoint.clone(),
+                schedule.clone(),
+                clock.clone(),
+                None,
+                recovery_config,
+            ),
             schedule,
             endpoint,
             clock,
@@ -192,14 +203,11 @@ impl Client {
         request: Option<Bytes>,
         max_response_len: usize,
     ) -> Result<T, RequestError> {
-        let exchange = async {
-            let peer = validator.to_peer();
-            let mut stream = self.endpoint.open(&peer, kind, TrafficClass::Critical).await?;
-            stream.send_all(request).await?;
-            stream.finish();
-            Ok(codec::decode(&stream.receive(max_response_len).await?)?)
-        };
-        timeout(REQUEST_TIMEOUT, exchange).await.map_err(|_| RequestError::Timeout)?
+        let (peer, class) = (validator.to_peer(), TrafficClass::Critical);
+        let response = exchange(&self.endpoint, &peer, kind, class, request, max_response_len);
+        let response =
+            timeout(REQUEST_TIMEOUT, response).await.map_err(|_| RequestError::Timeout)?;
+        Ok(codec::decode(&response?)?)
     }
 
     /// Returns all validator indices in random order.

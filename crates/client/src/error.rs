@@ -1,8 +1,11 @@
 //! Errors of the client outside a submission.
 
 use coreguard_protocol::{
-    CoreIndex, EpochIndex, Refusal, ScheduleError, ValIndex, codec::DecodeError,
+    CertificateError, CoreIndex, EpochIndex, Reason, Refusal, ScheduleError, ValIndex,
+    WorkPackageHash, WorkReportHash, codec::DecodeError, hex::to_hex, messages::GuaranteeKey,
 };
+use coreguard_recovery::find_refusal;
+use coreguard_refine::ReportError;
 
 /// Why a call of the client failed.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +26,28 @@ pub enum Error {
     UnknownCore { core: CoreIndex, core_count: CoreIndex },
     #[error("validator is {validator}, but must be below the validator count, {validator_count}")]
     UnknownValidator { validator: ValIndex, validator_count: ValIndex },
+    #[error("no validator knows {}: it was never guaranteed, or its retention has ended", format_key(.0))]
+    NotFound(GuaranteeKey),
+    #[error("guarantors signed different reports for package {}", to_hex(.0))]
+    Disputed(WorkPackageHash),
+    #[error("{actual} synced validators sent a listing, but {required} are required; retry later")]
+    TooFewListings { required: usize, actual: usize },
+    #[error("package {} did not publish a file; fetch its bundle or segments", to_hex(.0))]
+    NotAFile(WorkPackageHash),
+    #[error("the guarantors of package {} committed to an invalid bundle: {}", to_hex(.0), .1)]
+    InvalidBundle(WorkPackageHash, Reason),
+    #[error("the guarantors of package {} committed to the bundle of package {}", to_hex(.expected), to_hex(.actual))]
+    WrongPackage { expected: WorkPackageHash, actual: WorkPackageHash },
+    #[error("the report maps package {} to a segments root that its guarantee contradicts", to_hex(.0))]
+    FalseMapping(WorkPackageHash),
+    #[error("the guarantors signed report {}, but refine gives report {}", to_hex(.signed), to_hex(.computed))]
+    FalseReport { signed: WorkReportHash, computed: WorkReportHash },
+    #[error("cannot recompute the report: {0}")]
+    Report(ReportError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Recovery(#[from] coreguard_recovery::Error),
 }
 
 /// Why one request to one validator failed.
@@ -43,13 +68,14 @@ pub enum RequestError {
 
 impl From<coreguard_network::Error> for RequestError {
     fn from(error: coreguard_network::Error) -> Self {
-        parse_refusal(&error).map_or(Self::Transport(error), Self::Refused)
+        find_refusal(&error).map_or(Self::Transport(error), Self::Refused)
     }
 }
 
-/// Returns the refusal with which a validator ended a stream.
-pub(crate) fn parse_refusal(error: &coreguard_network::Error) -> Option<Refusal> {
-    use coreguard_network::Error::{Reset, Stopped};
-    let (Reset(code) | Stopped(code)) = error else { return None };
-    Refusal::from_stream_code(*code)
+fn format_key(key: &GuaranteeKey) -> String {
+    match key {
+        GuaranteeKey::Report(hash) => format!("report {}", to_hex(hash)),
+        GuaranteeKey::Package(hash) => format!("package {}", to_hex(hash)),
+        GuaranteeKey::SegmentsRoot(root) => format!("segments root {}", to_hex(root)),
+    }
 }

@@ -282,13 +282,15 @@ impl Attempt {
         limit: Duration,
     ) -> Option<f64> {
         let age = now - self.start_time;
+        // A guarantor resolves imports before it reads, so only an upload in motion has a rate.
         if self.progress.stage != Stage::Receiving
+            || !(1..received_len).contains(&self.progress.count)
             || age < MIN_UPLOAD_SAMPLE_TIME + self.round_trip_time * SLOW_START_ROUND_TRIPS
         {
             return None;
         }
         // The average understates a rate that is rising, and the last interval one that paused.
-        let recent_len = received_len.saturating_sub(self.progress.count);
+        let recent_len = received_len - self.progress.count;
         let recent_rate = f64::from(recent_len) / (now - self.last_advance_time).as_secs_f64();
         let rate = (f64::from(received_len) / age.as_secs_f64()).max(recent_rate);
         let remaining_len = (upload_len - received_len as usize) as f64;

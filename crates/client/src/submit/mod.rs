@@ -15,9 +15,10 @@ use coreguard_protocol::{
     Refusal, ValIndex, VerifiedGuarantee,
     messages::{Progress, Stage},
 };
+use coreguard_recovery::find_refusal;
 pub(crate) use guarantors::SlowGuarantors;
 
-use crate::{Error, SignedPackage, error::parse_refusal};
+use crate::{Error, SignedPackage};
 
 /// A callback for the events of a submission. It runs on the executor, so it must not block.
 pub type EventHandler = Arc<dyn Fn(SubmitEvent<'_>) + Send + Sync>;
@@ -99,7 +100,7 @@ impl AttemptError {
 
 impl From<coreguard_network::Error> for AttemptError {
     fn from(error: coreguard_network::Error) -> Self {
-        parse_refusal(&error).map_or(Self::Transport(error), Self::Refused)
+        find_refusal(&error).map_or(Self::Transport(error), Self::Refused)
     }
 }
 

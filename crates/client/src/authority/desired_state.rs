@@ -1,0 +1,127 @@
+//! The desired-state file: what the authority moves the schedule towards.
+
+use std::{fmt, str::FromStr};
+
+use coreguard_protocol::{
+    CodeHash, CoreIndex, Parameters, Public, Roster, RosterError, Validator,
+    hex::{Hex, parse_hex, to_hex},
+};
+use coreguard_refine::{BuilderAuthorizer, Program};
+use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay, serde_as};
+
+const PROGRAM_NAMES: [(&str, Program); 2] =
+    [("compute", Program::Compute), ("publish", Program::Publish)];
+
+/// The contents of a desired-state TOML file.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DesiredState {
+    /// The active programs. The default is the built-in ones.
+    #[serde(default = "ProgramId::get_builtins")]
+    pub programs: Vec<ProgramId>,
+    /// The key that takes over from the running authority.
+    #[serde_as(as = "Option<Hex>")]
+    pub next_authority: Option<Public>,
+    /// Who may submit to which cores.
+    #[serde(default)]
+    pub rollups: Vec<Rollup>,
+    /// The validators, by index.
+    pub validators: Vec<Validator>,
+}
+
+/// One builder key and the cores that accept it.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rollup {
+    /// The builder's Ed25519 public key.
+    #[serde_as(as = "Hex")]
+    pub builder: Public,
+    /// Its own core and any fallback cores.
+    pub cores: Vec<CoreIndex>,
+}
+
+/// A code hash, written as hexadecimal text or as the name of a built-in program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct ProgramId(pub CodeHash);
+
+/// Why a desired state is unusable.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum DesiredStateError {
+    #[error(transparent)]
+    Toml(#[from] toml::de::Error),
+    #[error("builder {} lists core {core}, but the core count is {core_count}", to_hex(.builder))]
+    UnknownCore { builder: Public, core: CoreIndex, core_count: CoreIndex },
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+}
+
+impl DesiredState {
+    /// Parses the text of a desired-state file.
+    pub fn from_toml(text: &str) -> Result<Self, DesiredStateError> {
+        Ok(toml::from_str(text)?)
+    }
+
+    /// Returns the text of a desired-state file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML representation")
+    }
+
+    /// Returns the roster that the state describes. The order of rollups and programs is irrelevant.
+    pub fn to_roster(&self, parameters: &Parameters) -> Result<Roster, DesiredStateError> {
+        let core_count = parameters.core_count();
+        let mut authorizers = vec![Vec::new(); core_count.into()];
+        for &Rollup { builder, ref cores } in &self.rollups {
+            for &core in cores {
+                (authorizers.get_mut(usize::from(core)))
+                    .ok_or(DesiredStateError::UnknownCore { builder, core, core_count })?
+                    .push(BuilderAuthorizer { core, builder }.hash());
+            }
+        }
+        let roster = Roster {
+            validators: self.validators.clone(),
+            authorizers: authorizers.into_iter().map(sort_unique).collect(),
+            code_hashes: sort_unique(self.programs.iter().map(|program| program.0).collect()),
+        };
+        roster.validate(parameters)?;
+        Ok(roster)
+    }
+}
+
+fn sort_unique<T: Ord>(mut items: Vec<T>) -> Vec<T> {
+    items.sort();
+    items.dedup();
+    items
+}
+
+impl ProgramId {
+    /// Returns the IDs of the built-in programs.
+    pub fn get_builtins() -> Vec<Self> {
+        Program::ALL.map(|program| Self(program.code_hash())).into()
+    }
+}
+
+impl FromStr for ProgramId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match PROGRAM_NAMES.iter().find(|(name, _)| text.trim().eq_ignore_ascii_case(name)) {
+            Some((_, program)) => Ok(Self(program.code_hash())),
+            None => parse_hex(text).map(Self).map_err(|error| {
+                format!("program {text:?} is not \"compute\", \"publish\" or a code hash: {error}")
+            }),
+        }
+    }
+}
+
+impl fmt::Display for ProgramId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match PROGRAM_NAMES.iter().find(|(_, program)| program.code_hash() == self.0) {
+            Some((name, _)) => formatter.write_str(name),
+            None => formatter.write_str(&to_hex(&self.0)),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Decides the next schedule record. No I/O.
+//!
+//! A record is a function of the authority's seed, the previous record, the target and (only after
+//! an outage longer than the horizon) the time. So an authority that lost its file and signs a
+//! range again normally signs the same bytes.
+
+use std::{num::NonZeroU32, sync::Arc};
+
+use coreguard_protocol::{
+    ChainView, EpochIndex, Network, NetworkError, Parameters, Public, Record, Roster, RosterError,
+    Schedule, Seed,
+};
+
+/// The horizon is signed in this many records. Fewer would delay changes; more would lengthen the
+/// history that a new client fetches.
+const RECORDS_PER_HORIZON: u32 = 4;
+
+/// What the authority moves the schedule towards.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// Validators, authorizers and programs.
+    pub roster: Arc<Roster>,
+    /// The key that should sign further records.
+    pub next_authority: Option<Public>,
+}
+
+/// The authority's secret, and how far ahead it signs.
+#[derive(Clone, Debug)]
+pub struct Planner {
+    /// Derives the signing key and each record's entropy seed.
+    pub seed: Seed,
+    /// The number of epochs after the current one that records must cover. It is both the longest
+    /// outage of the authority that the network survives, and the delay of every change.
+    pub horizon_epochs: NonZeroU32,
+}
+
+impl Planner {
+    /// One day with JAM's parameters.
+    pub const DEFAULT_HORIZON_EPOCHS: NonZeroU32 = NonZeroU32::new(24).expect("24 is not zero");
+
+    /// Creates a network whose first record covers the horizon.
+    pub fn create_network(
+        &self,
+        parameters: Parameters,
+        roster: Roster,
+    ) -> Result<Network, NetworkError> {
+        let first_record = Record {
+            first_epoch: 0,
+            epoch_count: self.horizon_epochs.saturating_add(1).get(),
+            seed: self.derive_record_seed(&parameters.genesis_time_ms.to_le_bytes(), 0),
+            next_authority: None,
+            roster: Arc::new(roster),
+        };
+        Network::new(parameters, self.seed.derive_signing_key().public(), first_record)
+    }
+
+    /// Returns the record that `schedule` needs in `current_epoch`, if it needs one.
+    pub fn plan_record(
+        &self,
+        schedule: &Schedule,
+        current_epoch: EpochIndex,
+        target: &Target,
+    ) -> Result<Option<Record>, RosterError> {
+        let (previous, horizon_epochs) = (schedule.get_last_record(), self.horizon_epochs.get());
+        let roster = step_roster(&previous.roster, &target.roster)?;
+        let first_epoch = previous.epochs().end;
+        // A handover does not wait for the horizon, in case the old key is at risk.
+        let next_authority = target.next_authority.filter(|key| *key != schedule.get_authority());
+        if first_epoch > current_epoch.saturating_add(horizon_epochs) && next_authority.is_none() {
+            return Ok(None);
+        }
+        // After an outage, one record spans the missed epochs, so that no more than one round of
+        // replacements takes effect without time to hand over shards.
+        let missed_epoch_count = current_epoch.saturating_sub(first_epoch);
+        let epoch_count =
+            missed_epoch_count.saturating_add(horizon_epochs.div_ceil(RECORDS_PER_HORIZON));
+        let seed = self.derive_record_seed(&schedule.network().id(), first_epoch);
+        Ok(Some(Record {
+            first_epoch,
+            epoch_count,
+            seed,
+            next_authority,
+            roster: Arc::new(roster),
+        }))
+    }
+
+    fn derive_record_seed(&self, network_context: &[u8], first_epoch: EpochIndex) -> [u8; 32] {
+        self.seed
+            .derive_random_seed(&[b"record", network_context, &first_epoch.to_le_bytes()].concat())
+    }
+}
+
+/// Returns `target`, except that replacements past the limit of one record are left for later ones.
+pub(super) fn step_roster(previous: &Roster, target: &Roster) -> Result<Roster, RosterError> {
+    let mut roster = target.clone();
+    let limit = previous.validators.len() / 6;
+    let replacements = (roster.validators.iter_mut().zip(&previous.validators))
+        .filter(|(new, old)| new.ed25519 != old.ed25519);
+    for (count, (new, old)) in replacements.enumerate() {
+        if previous.validators.iter().any(|other| other.ed25519 == new.ed25519) {
+            return Err(RosterError::MovedKey(new.ed25519));
+        }
+        if count >= limit {
+            *new = old.clone();
+        }
+    }
+    Ok(roster)
+}

@@ -1,0 +1,170 @@
+//! Listing guarantees (CE 208), and counting the holders of a few of them (CE 206).
+
+use std::{collections::BTreeSet, future::ready, ops::Range};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Assurance, CoreIndex, Epoch, Slot, ValIndex, VerifiedGuarantee, codec,
+    messages::{
+        GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN,
+        MAX_LISTED_GUARANTEES, MAX_SMALL_MESSAGE_LEN, kind,
+    },
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{StreamExt, future::join_all, stream};
+
+use crate::{Client, Error};
+
+/// A synced validator lacks only guarantees of the last few slots, and at least half of the live
+/// validators have even those once they are certified.
+const MAX_LISTER_COUNT: usize = 16;
+
+impl Client {
+    /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
+    ///
+    /// Each is verified. No proof of completeness exists, so the listings of several synced
+    /// validators are merged.
+    pub async fn list_guarantees(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        self.check_core(core)?;
+        let (parameters, epoch) = (self.parameters(), self.fetch_latest_epoch().await?);
+        // One more than the validators outside a quorum includes a holder of every certified package.
+        let lister_count = (usize::from(parameters.validator_count) - parameters.quorum() + 1)
+            .min(MAX_LISTER_COUNT);
+        let first_slot =
+            anchor_slots.start.max(parameters.get_oldest_retained_anchor(self.get_current_slot()));
+        let mut request =
+            ListRequest { first_slot, end_slot: anchor_slots.end, core: Some(core), after: None };
+        let (mut listers, mut guarantees) = (self.shuffle_validators(), Vec::new());
+        while request.first_slot < request.end_slot {
+            let pages = self.fetch_pages(&epoch, &listers, lister_count, request).await?;
+            // Beyond the end of the shortest full page, some listing is not known yet.
+            let last_position = pages
+                .iter()
+                .filter_map(|(_, page)| page.get(MAX_LISTED_GUARANTEES - 1))
+                .min()
+                .copied();
+            let is_in_round = |position: &&ListPosition| {
+                Some(**position) > request.after
+                    && last_position.is_none_or(|last| **position <= last)
+            };
+            let positions =
+                pages.iter().flat_map(|(_, page)| page).filter(is_in_round).copied().collect();
+            let mut found = self.find_listed(positions).await?;
+            found.retain(|guarantee| {
+                guarantee.core() == core && anchor_slots.contains(&guarantee.anchor_slot())
+            });
+
+            // A validator that invents entries could otherwise prolong the listing without end.
+            let verified: BTreeSet<_> = found.iter().map(get_position).collect();
+            for (lister, page) in &pages {
+                if page.iter().filter(is_in_round).any(|position| !verified.contains(position)) {
+                    listers.retain(|other| other != lister);
+                }
+            }
+            guarantees.extend(found);
+            if last_position.is_none() {
+                break;
+            }
+            request.after = last_position;
+        }
+        Ok(guarantees)
+    }
+
+    /// Returns up to `sample_count` packages from across the retention window, each with the number
+    /// of validators that sign for its shard now.
+    pub async fn sample_holder_counts(
+        &self,
+        sample_count: u32,
+    ) -> Result<Vec<(VerifiedGuarantee, usize)>, Error> {
+        let (epoch, slot) = (self.fetch_latest_epoch().await?, self.get_current_slot());
+        let oldest_slot = self.parameters().get_oldest_retained_anchor(slot);
+        let mut positions = BTreeSet::new();
+        for sample_index in 0..sample_count {
+            let offset =
+                u64::from(slot - oldest_slot) * u64::from(sample_index) / u64::from(sample_count);
+            // A package of the current slot may still be on its way to its holders.
+            let request = ListRequest {
+                first_slot: oldest_slot + offset as Slot,
+                end_slot: slot,
+                core: None,
+                after: None,
+            };
+            let Ok(pages) = self.fetch_pages(&epoch, &self.shuffle_validators(), 1, request).await
+            else {
+                break;
+            };
+            let mut entries = pages.into_iter().flat_map(|(_, page)| page);
+            positions.extend(entries.find(|position| !positions.contains(position)));
+        }
+        let guarantees = self.find_listed(positions).await?;
+        let holder_counts =
+            join_all(guarantees.iter().map(|guarantee| self.count_holders(&epoch, guarantee)))
+                .await;
+        Ok(guarantees.into_iter().zip(holder_counts).collect())
+    }
+
+    /// Returns the first `page_count` pages that synced validators among `listers` send.
+    async fn fetch_pages(
+        &self,
+        epoch: &Epoch,
+        listers: &[ValIndex],
+        page_count: usize,
+        request: ListRequest,
+    ) -> Result<Vec<(ValIndex, Vec<ListPosition>)>, Error> {
+        let fetch_page = |lister| async move {
+            let (validator, message) = (epoch.get_validator(lister), Some(codec::encode(&request)));
+            let ListResponse { is_synced, entries } = self
+                .send_request(validator, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN)
+                .await
+                .ok()?;
+            let is_ordered = entries.is_sorted_by(|left, right| left < right)
+                && entries.first().is_none_or(|first| Some(*first) > request.after);
+            (is_synced && is_ordered).then_some((lister, entries))
+        };
+        let responses =
+            stream::iter(listers.to_vec()).map(fetch_page).buffer_unordered(2 * page_count + 2);
+        let pages: Vec<_> = responses.filter_map(ready).take(page_count).collect().await;
+        if pages.len() < page_count {
+            return Err(Error::TooFewListings { required: page_count, actual: pages.len() });
+        }
+        Ok(pages)
+    }
+
+    /// Returns the guarantees at those of `positions` that exist.
+    async fn find_listed(
+        &self,
+        positions: BTreeSet<ListPosition>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let keys: Vec<_> =
+            positions.iter().map(|position| GuaranteeKey::Report(position.report_hash)).collect();
+        let found = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await?;
+        Ok((positions.into_iter().zip(found))
+            .filter_map(|(position, found)| {
+                found.into_iter().find(|guarantee| get_position(guarantee) == position)
+            })
+            .collect())
+    }
+
+    async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> usize {
+        let requests = (0..).zip(&epoch.roster().validators).map(|(index, validator)| async move {
+            let request = Some(codec::encode(&guarantee.report_hash()));
+            let response =
+                self.send_request(validator, kind::GET_ASSURANCE, request, MAX_SMALL_MESSAGE_LEN);
+            response.await.ok().filter(|assurance: &Assurance| assurance.validator == index)
+        });
+        let assurances: Vec<_> = join_all(requests).await.into_iter().flatten().collect();
+        let (schedule, guarantee, epoch_index) =
+            (self.schedule.clone(), guarantee.clone(), epoch.index());
+        let verify =
+            move || Assurance::verify_all(&*schedule, &guarantee, epoch_index, &assurances);
+        run_blocking(Pool::Short, verify).await.into_iter().filter(|&is_valid| is_valid).count()
+    }
+}
+
+fn get_position(guarantee: &VerifiedGuarantee) -> ListPosition {
+    ListPosition { anchor_slot: guarantee.anchor_slot(), report_hash: guarantee.report_hash() }
+}

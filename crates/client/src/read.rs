@@ -1,0 +1,156 @@
+//! Reading packages back: guarantees, bundles, segments, files, audits and fresh receipts.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_coding::Exports;
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Package, Refusal, SEGMENT_LEN, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
+    messages::GuaranteeKey,
+};
+use coreguard_recovery::{FetchOptions, SegmentSelection, Source};
+use coreguard_refine::{Program, Refiner, compute_report};
+use coreguard_runtime::{Pool, run_blocking};
+
+use crate::{Client, Error};
+
+/// Long enough for 25 MB of shards on a slow link. A fetch whose peers have all failed ends sooner.
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
+
+impl Client {
+    /// Returns the guarantee that `key` names. Of several with one segments root, it is the newest.
+    pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
+        self.fetch_latest_epoch().await?;
+        let guarantees = self.recovery.find_guarantees(&[key], TrafficClass::Reads).await?.concat();
+        if let (GuaranteeKey::Package(package_hash), [_, _, ..]) = (key, guarantees.as_slice()) {
+            return Err(Error::Disputed(package_hash));
+        }
+        guarantees
+            .into_iter()
+            .max_by_key(VerifiedGuarantee::anchor_slot)
+            .ok_or(Error::NotFound(key))
+    }
+
+    /// Returns the bundle of `guarantee`, checked against its erasure root and its package hash.
+    pub async fn fetch_bundle(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        source: Source,
+    ) -> Result<VerifiedBundle, Error> {
+        let encoded =
+            self.recovery.fetch_bundle(guarantee, self.prepare_read(source).await?).await?;
+        let (package_hash, mappings) =
+            (guarantee.package_hash(), guarantee.report().sr_lookup.clone());
+        run_blocking(Pool::Long, move || {
+            let to_error = |refusal: Refusal| Error::InvalidBundle(package_hash, refusal.reason);
+            let package =
+                Package::decode_from_bundle(&encoded).map_err(|error| to_error(error.into()))?;
+            if package.hash() != package_hash {
+                return Err(Error::WrongPackage { expected: package_hash, actual: package.hash() });
+            }
+            VerifiedBundle::verify(package, mappings, encoded).map_err(to_error)
+        })
+        .await
+    }
+
+    /// Returns the exports of `guarantee` at `indices`, concatenated, each checked against the
+    /// segments root.
+    pub async fn fetch_segments(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        indices: &[u16],
+        source: Source,
+    ) -> Result<Bytes, Error> {
+        let selection =
+            SegmentSelection { guarantees: vec![guarantee.clone()], indices: indices.into() };
+        let segments =
+            self.recovery.fetch_segments(&[selection], self.prepare_read(source).await?).await?;
+        let parts: Vec<&[u8]> =
+            segments.iter().flatten().map(|segment| &segment.data()[..]).collect();
+        Ok(parts.concat().into())
+    }
+
+    /// Returns the file that a package from [`PackageBuilder::publish`](crate::PackageBuilder::publish)
+    /// exported.
+    pub async fn fetch_file(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        source: Source,
+    ) -> Result<Bytes, Error> {
+        let file_len = get_file_len(guarantee).ok_or(Error::NotAFile(guarantee.package_hash()))?;
+        let indices: Vec<u16> = (0..guarantee.export_count()).collect();
+        Ok(self.fetch_segments(guarantee, &indices, source).await?.slice(..file_len))
+    }
+
+    /// Rebuilds the bundle from shards, reruns refine, and returns the bundle if the report is the
+    /// same and no retained guarantee contradicts its mappings.
+    pub async fn audit(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        refiner: Arc<dyn Refiner>,
+    ) -> Result<VerifiedBundle, Error> {
+        let bundle = self.fetch_bundle(guarantee, Source::Shards).await?;
+        self.audit_mappings(&bundle).await?;
+        let (code, input) = (self.parameters().code(), bundle.clone());
+        let compute_hash =
+            move || compute_report(&*refiner, code, &input).map(|computed| computed.report.hash());
+        let (signed, computed) = (
+            guarantee.report_hash(),
+            run_blocking(Pool::Long, compute_hash).await.map_err(Error::Report)?,
+        );
+        if signed == computed { Ok(bundle) } else { Err(Error::FalseReport { signed, computed }) }
+    }
+
+    /// Asks the validators that now hold the shards of `guarantee` for a fresh receipt.
+    pub async fn collect_receipt(
+        &self,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<VerifiedReceipt, Error> {
+        self.fetch_latest_epoch().await?;
+        let certificate = self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?;
+        let (schedule, guarantee) = (self.schedule.clone(), guarantee.clone());
+        Ok(run_blocking(Pool::Short, move || {
+            VerifiedReceipt::new(&schedule, guarantee, certificate)
+        })
+        .await?)
+    }
+
+    /// A report takes its mappings from its guarantors, so refine alone would reproduce a false one.
+    async fn audit_mappings(&self, bundle: &VerifiedBundle) -> Result<(), Error> {
+        let keys: Vec<_> =
+            bundle.mappings().keys().map(|hash| GuaranteeKey::Package(*hash)).collect();
+        let exporters = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await?;
+        for ((package_hash, root), guarantees) in bundle.mappings().iter().zip(exporters) {
+            if guarantees.iter().any(|guarantee| guarantee.segments_root() != *root) {
+                return Err(Error::FalseMapping(*package_hash));
+            }
+        }
+        Ok(())
+    }
+
+    async fn prepare_read(&self, source: Source) -> Result<FetchOptions, Error> {
+        self.fetch_latest_epoch().await?;
+        Ok(FetchOptions { source, class: TrafficClass::Reads, timeout: READ_TIMEOUT })
+    }
+}
+
+/// Returns whether the package of `guarantee` published exactly `file`.
+pub fn is_published_file(guarantee: &VerifiedGuarantee, file: &[u8]) -> bool {
+    get_file_len(guarantee) == Some(file.len()) && {
+        let mut segments = file.to_vec();
+        segments.resize(file.len().next_multiple_of(SEGMENT_LEN), 0);
+        Exports::new(segments.into())
+            .is_ok_and(|exports| exports.root() == guarantee.segments_root().0)
+    }
+}
+
+/// Returns the output of the package's only work item, if that is a successful `publish`.
+fn get_file_len(guarantee: &VerifiedGuarantee) -> Option<usize> {
+    let [digest] = &guarantee.report().results[..] else { return None };
+    let file_len = u32::from_le_bytes(digest.result.as_ref().ok()?[..].try_into().ok()?) as usize;
+    let is_file = digest.code_hash == Program::Publish.code_hash()
+        && file_len.div_ceil(SEGMENT_LEN) == usize::from(guarantee.export_count());
+    is_file.then_some(file_len)
+}
