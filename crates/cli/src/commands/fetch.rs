@@ -1,0 +1,86 @@
+//! `coreguard fetch`.
+
+use std::{ops::RangeInclusive, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use coreguard_client::Source;
+
+use crate::{
+    inputs::PackageArgs,
+    output::{Report, check_output, write_output},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// The package with its extrinsics, imported segments and their proofs
+    Bundle(Args),
+    /// Exported segments of 4,104 bytes each, concatenated
+    Segments {
+        #[command(flatten)]
+        args: Args,
+        /// Segment indices in output order, such as 7 or 0-3,9 (inclusive) [default: all]
+        #[arg(long = "index", value_name = "RANGE", value_delimiter = ',', value_parser = parse_index_range)]
+        ranges: Vec<RangeInclusive<u16>>,
+    },
+    /// The file that `submit` published
+    File(Args),
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    package: PackageArgs,
+    /// Where to write the result
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Rebuild from the assurers' shards, even if a guarantor still has the whole data
+    #[arg(long)]
+    from_shards: bool,
+}
+
+pub async fn run(command: Command) -> Result<Report> {
+    let (Command::Bundle(args) | Command::Segments { args, .. } | Command::File(args)) = &command;
+    check_output(&args.output, &[&args.package.network.network_file])?;
+    let source = if args.from_shards { Source::Shards } else { Source::Any };
+    (args.package)
+        .run_with_guarantee(async |client, guarantee| {
+            let contents = match &command {
+                Command::Bundle(_) => {
+                    client.fetch_bundle(&guarantee, source).await?.encoded().clone()
+                }
+                Command::File(_) => client.fetch_file(&guarantee, source).await?,
+                Command::Segments { ranges, .. } => {
+                    let indices = match ranges.as_slice() {
+                        [] => (0..guarantee.export_count()).collect(),
+                        ranges => expand_ranges(ranges)?,
+                    };
+                    client.fetch_segments(&guarantee, &indices, source).await?
+                }
+            };
+            write_output(&args.output, &contents)?;
+            let report = Report::from_guarantee(client.parameters(), &guarantee);
+            Ok(report.with("byte_count", contents.len()))
+        })
+        .await
+}
+
+/// Parses `INDEX` or `FIRST-LAST`.
+pub fn parse_index_range(text: &str) -> Result<RangeInclusive<u16>, String> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.trim().parse(), last.trim().parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err(format!(
+            "{text:?} is not a segment index, or a range FIRST-LAST with FIRST <= LAST"
+        )),
+    }
+}
+
+fn expand_ranges(ranges: &[RangeInclusive<u16>]) -> Result<Vec<u16>> {
+    let index_count: usize = ranges.iter().map(ExactSizeIterator::len).sum();
+    let limit = jam_types::max_exports() as usize;
+    ensure!(
+        index_count <= limit,
+        "--index selects {index_count} segments, but the limit is {limit}"
+    );
+    Ok(ranges.iter().cloned().flatten().collect())
+}

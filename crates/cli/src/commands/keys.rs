@@ -1,0 +1,58 @@
+//! `coreguard keygen` and `coreguard show-key`.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use anyhow::Result;
+use coreguard_client::files::SECRET_MODE;
+use coreguard_protocol::{Seed, hex::to_hex};
+
+use crate::{
+    inputs::load_seed,
+    output::{Report, create_output},
+};
+
+#[derive(clap::Args)]
+pub struct GenerateArgs {
+    /// The key file to create, with mode 0600. An existing file is never overwritten
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    format: FormatArgs,
+}
+
+#[derive(clap::Args)]
+pub struct ShowArgs {
+    /// The key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    format: FormatArgs,
+}
+
+#[derive(clap::Args)]
+struct FormatArgs {
+    /// Print a [[validators]] entry for the desired-state file, with this public address
+    #[arg(long, value_name = "IP:PORT")]
+    address: Option<SocketAddr>,
+}
+
+pub fn generate(args: GenerateArgs) -> Result<Report> {
+    let seed = Seed::generate();
+    create_output(&args.output, &seed.to_key_file(), SECRET_MODE)?;
+    Ok(describe_key(&seed, args.format))
+}
+
+pub fn show(args: ShowArgs) -> Result<Report> {
+    Ok(describe_key(&load_seed(&args.key)?, args.format))
+}
+
+fn describe_key(seed: &Seed, format: FormatArgs) -> Report {
+    let keyset = seed.derive_keyset();
+    let (ed25519, bandersnatch) =
+        (to_hex(&keyset.ed25519.public()), to_hex(&keyset.bandersnatch.public()));
+    let report = Report::default().with("ed25519", &*ed25519).with("bandersnatch", &*bandersnatch);
+    let Some(address) = format.address else { return report };
+    report.with("address", address.to_string()).with_text(format!(
+        "\n[[validators]]\ned25519 = \"{ed25519}\"\nbandersnatch = \"{bandersnatch}\"\naddress = \"{address}\"\n"
+    ))
+}

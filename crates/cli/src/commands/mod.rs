@@ -1,0 +1,15 @@
+//! One module per command, each with its arguments and its implementation.
+
+pub mod audit;
+pub mod commit;
+pub mod demo;
+pub mod devnet;
+pub mod fetch;
+pub mod keys;
+pub mod list;
+pub mod network;
+pub mod node;
+pub mod receipt;
+pub mod status;
+pub mod submit;
+pub mod verify;

@@ -1,0 +1,131 @@
+//! `coreguard network`.
+
+use std::{num::NonZeroU32, path::PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use coreguard_client::{
+    Client,
+    authority::{Authority, DesiredState, Planner},
+    files::PUBLIC_MODE,
+};
+use coreguard_protocol::{Network, Parameters, ValIndex};
+use coreguard_runtime::{Clock, SystemClock};
+
+use crate::{
+    inputs::{NetworkArg, ParameterArgs, load_seed, read_text},
+    output::{Report, create_output, format_time},
+    process::{run_interruptible, run_until_shutdown},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write the network.json of a new network, which starts now
+    Create(CreateArgs),
+    /// Keep the schedule signed ahead, following a desired-state file
+    Authority(AuthorityArgs),
+    /// Print a network's ID and parameters, offline
+    Show(NetworkArg),
+}
+
+#[derive(clap::Args)]
+struct PlanArgs {
+    /// The authority's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The TOML file that lists validators, rollups and programs
+    #[arg(long, value_name = "FILE")]
+    desired_state: PathBuf,
+    /// Epochs to keep signed ahead: the authority's tolerated downtime, and the delay of each change
+    #[arg(long, value_name = "EPOCHS", default_value_t = Planner::DEFAULT_HORIZON_EPOCHS)]
+    horizon_epochs: NonZeroU32,
+}
+
+#[derive(clap::Args)]
+pub struct CreateArgs {
+    #[command(flatten)]
+    plan: PlanArgs,
+    /// The file to create. An existing file is never overwritten
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    parameters: ParameterArgs,
+}
+
+#[derive(clap::Args)]
+pub struct AuthorityArgs {
+    #[command(flatten)]
+    network: NetworkArg,
+    #[command(flatten)]
+    plan: PlanArgs,
+    /// Where signed records are kept [default: the key file's path with .records appended]
+    #[arg(long, value_name = "FILE")]
+    records: Option<PathBuf>,
+    /// Exit once the records that are due have reached a quorum of validators
+    #[arg(long)]
+    once: bool,
+}
+
+pub fn run(command: Command) -> Result<Report> {
+    match command {
+        Command::Create(args) => create_network(args),
+        Command::Authority(args) if args.once => run_interruptible(run_authority(args)),
+        Command::Authority(args) => {
+            Ok(run_until_shutdown(run_authority(args))?.unwrap_or_default())
+        }
+        Command::Show(network) => Ok(describe_network(&network.load()?)),
+    }
+}
+
+impl PlanArgs {
+    fn load_planner(&self) -> Result<Planner> {
+        Ok(Planner { seed: load_seed(&self.key)?, horizon_epochs: self.horizon_epochs })
+    }
+}
+
+fn create_network(args: CreateArgs) -> Result<Report> {
+    let (planner, path) = (args.plan.load_planner()?, &args.plan.desired_state);
+    let describe_error = || format!("{} is invalid", path.display());
+    let state = DesiredState::from_toml(&read_text(path)?).with_context(describe_error)?;
+    let validator_count = ValIndex::try_from(state.validators.len()).unwrap_or(ValIndex::MAX);
+    let parameters = args.parameters.apply(Parameters::new(validator_count, SystemClock.now()));
+    parameters.validate().map_err(|message| anyhow!(message))?;
+    let roster = state.to_roster(&parameters).with_context(describe_error)?;
+    let network = planner.create_network(parameters, roster)?;
+    create_output(&args.output, &network.to_json(), PUBLIC_MODE)?;
+    Ok(describe_network(&network))
+}
+
+async fn run_authority(args: AuthorityArgs) -> Result<Report> {
+    let client = Client::connect(args.network.load()?)?;
+    let records_path =
+        args.records.unwrap_or_else(|| args.plan.key.with_added_extension("records"));
+    let mut authority = Authority::open(client.clone(), args.plan.load_planner()?, records_path)?;
+    if args.once {
+        authority.advance(&authority.load_target(&args.plan.desired_state)?).await?;
+    } else {
+        authority.run(&args.plan.desired_state).await?;
+        tracing::info!("the authority is handed over; run this command with the new key");
+    }
+    client.close().await;
+    let schedule = client.schedule();
+    Ok(Report::default()
+        .with("schedule_end_epoch", schedule.end_epoch())
+        .with_hex("authority", &schedule.get_authority()))
+}
+
+fn describe_network(network: &Network) -> Report {
+    let parameters = network.parameters();
+    Report::default()
+        .with_hex("network_id", &network.id())
+        .with_hex("first_authority", &network.authority())
+        .with("genesis_time", format_time(parameters.get_slot_start(0)))
+        .with("validator_count", parameters.validator_count)
+        .with("core_count", parameters.core_count())
+        .with("quorum", parameters.quorum())
+        .with("recovery_threshold", parameters.recovery_threshold())
+        .with("slot_ms", parameters.slot_ms)
+        .with("rotation_slots", parameters.rotation_slots)
+        .with("epoch_slots", parameters.epoch_slots)
+        .with("retention_slots", parameters.retention_slots)
+        .with("tickets_per_validator", parameters.tickets_per_validator)
+}

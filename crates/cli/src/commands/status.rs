@@ -1,0 +1,84 @@
+//! `coreguard status`.
+
+use anyhow::{Result, ensure};
+use coreguard_client::{NetworkStatus, ValidatorStatus};
+use coreguard_protocol::{MAX_CLOCK_SKEW, ValIndex};
+
+use crate::{
+    inputs::NetworkArg,
+    output::{Report, format_time},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    network: NetworkArg,
+    /// How many retained packages to count the holders of
+    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u8).range(..=64))]
+    samples: u8,
+}
+
+pub async fn run(args: Args) -> Result<Report> {
+    (args.network)
+        .run_with_client(async |client| {
+            let (status, parameters) = (client.fetch_network_status().await?, client.parameters());
+            ensure!(status.count_live() > 0, coreguard_client::Error::NoValidatorAnswered);
+            let samples = client.sample_holder_counts(args.samples.into()).await?;
+            let fewest_holders = samples.iter().min_by_key(|(_, holder_count)| holder_count);
+
+            // The median is right even while some validators lie or lag.
+            let mut end_epochs: Vec<_> = status
+                .validators
+                .iter()
+                .flatten()
+                .map(|status| status.node.schedule_end_epoch)
+                .collect();
+            end_epochs.sort_unstable();
+            let end_epoch = end_epochs[end_epochs.len() / 2];
+            let next_rotation_slot = parameters.get_rotation(status.slot).end;
+            let format_slot = |slot| format_time(parameters.get_slot_start(slot));
+            let is_skewed = |status: &ValidatorStatus| {
+                u128::from(status.clock_offset_ms.unsigned_abs()) > MAX_CLOCK_SKEW.as_millis()
+            };
+            let is_syncing = |status: &ValidatorStatus| status.node.first_signable_anchor.is_none();
+            Ok(Report::default()
+                .with_hex("network_id", &client.network().id())
+                .with("slot", status.slot)
+                .with("epoch", parameters.get_epoch_index(status.slot))
+                .with("validator_count", parameters.validator_count)
+                .with("live_count", status.count_live())
+                .with("quorum", parameters.quorum())
+                .with("has_quorum", status.count_live() >= parameters.quorum())
+                .with(
+                    "unreachable_validators",
+                    select_validators(&status, |status| status.is_none()),
+                )
+                .with(
+                    "syncing_validators",
+                    select_validators(&status, |status| status.is_some_and(is_syncing)),
+                )
+                .with(
+                    "skewed_validators",
+                    select_validators(&status, |status| status.is_some_and(is_skewed)),
+                )
+                .with("cores_without_pair", status.get_cores_without_pair())
+                .with("next_rotation_slot", next_rotation_slot)
+                .with("next_rotation_time", format_slot(next_rotation_slot))
+                .with("schedule_end_epoch", end_epoch)
+                .with("schedule_end_time", format_slot(parameters.get_epoch_start(end_epoch)))
+                .with("sampled_package_count", samples.len())
+                .with("fewest_holders", fewest_holders.map(|(_, holder_count)| *holder_count))
+                .with("recovery_threshold", parameters.recovery_threshold()))
+        })
+        .await
+}
+
+fn select_validators(
+    status: &NetworkStatus,
+    is_selected: impl Fn(Option<&ValidatorStatus>) -> bool,
+) -> Vec<ValIndex> {
+    (0..)
+        .zip(&status.validators)
+        .filter_map(|(index, result)| is_selected(result.as_ref().ok()).then_some(index))
+        .collect()
+}

@@ -1,0 +1,127 @@
+//! Arguments and input files that several commands share.
+
+use std::{
+    fs::{self, File},
+    io::Read,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use coreguard_client::Client;
+use coreguard_protocol::{
+    Network, Parameters, Seed, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, hex::parse_hex,
+    messages::GuaranteeKey,
+};
+
+/// The network that a command uses.
+#[derive(clap::Args)]
+pub struct NetworkArg {
+    /// The network's network.json
+    #[arg(long = "network", value_name = "FILE")]
+    pub network_file: PathBuf,
+}
+
+impl NetworkArg {
+    pub fn load(&self) -> Result<Network> {
+        load_network(&self.network_file)
+    }
+
+    /// Runs `task` with a client, then closes its connections so that validators can free them.
+    pub async fn run_with_client<T>(
+        &self,
+        task: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let client = Client::connect(self.load()?)?;
+        let result = task(&client).await;
+        client.close().await;
+        result
+    }
+}
+
+/// One guaranteed package.
+#[derive(clap::Args)]
+pub struct PackageArgs {
+    #[command(flatten)]
+    pub network: NetworkArg,
+    /// The package hash
+    #[arg(long, value_name = "HASH", value_parser = parse_hex::<WorkPackageHash>)]
+    package: WorkPackageHash,
+}
+
+impl PackageArgs {
+    /// Runs `task` with a client and the package's guarantee.
+    pub async fn run_with_guarantee<T>(
+        &self,
+        task: impl AsyncFnOnce(&Client, VerifiedGuarantee) -> Result<T>,
+    ) -> Result<T> {
+        let key = GuaranteeKey::Package(self.package);
+        (self.network)
+            .run_with_client(async |client| task(client, client.find_guarantee(key).await?).await)
+            .await
+    }
+}
+
+/// Changes to JAM's parameters, for a new network.
+#[derive(clap::Args, Default)]
+pub struct ParameterArgs {
+    /// The length of a slot [default: 6000]
+    #[arg(long, value_name = "MS")]
+    pub slot_ms: Option<u32>,
+    /// Slots between two changes of a core's guarantors [default: 10]
+    #[arg(long, value_name = "SLOTS")]
+    pub rotation_slots: Option<Slot>,
+    /// Slots in an epoch [default: 600]
+    #[arg(long, value_name = "SLOTS")]
+    pub epoch_slots: Option<Slot>,
+    /// Slots for which data is kept after its signing window [default: 403200, or 28 days of 6 s slots]
+    #[arg(long, value_name = "SLOTS")]
+    pub retention_slots: Option<Slot>,
+    /// Lottery tickets per validator and epoch; 0 disables the lottery [default: 2]
+    #[arg(long, value_name = "COUNT")]
+    pub tickets_per_validator: Option<u8>,
+}
+
+impl ParameterArgs {
+    /// Returns `base` with the options that were given.
+    pub fn apply(&self, base: Parameters) -> Parameters {
+        Parameters {
+            slot_ms: self.slot_ms.unwrap_or(base.slot_ms),
+            rotation_slots: self.rotation_slots.unwrap_or(base.rotation_slots),
+            epoch_slots: self.epoch_slots.unwrap_or(base.epoch_slots),
+            retention_slots: self.retention_slots.unwrap_or(base.retention_slots),
+            tickets_per_validator: self.tickets_per_validator.unwrap_or(base.tickets_per_validator),
+            ..base
+        }
+    }
+}
+
+/// Parses a validator count that a network may have.
+pub fn parse_validator_count(text: &str) -> Result<ValIndex, String> {
+    let count = text.parse().map_err(|error| format!("{error}"))?;
+    Parameters::new(count, Default::default()).validate().map(|()| count)
+}
+
+pub fn load_network(path: &Path) -> Result<Network> {
+    Network::from_json(&read_text(path)?)
+        .with_context(|| format!("{} is not a valid network file", path.display()))
+}
+
+pub fn load_seed(path: &Path) -> Result<Seed> {
+    (read_text(path)?.parse())
+        .with_context(|| format!("{} is not a key file from `coreguard keygen`", path.display()))
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a file of at most `max_len` bytes, without reading the rest of a longer one.
+pub fn read_bytes(path: &Path, max_len: usize) -> Result<Bytes> {
+    let mut contents = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(max_len as u64 + 1).read_to_end(&mut contents))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(contents.len() <= max_len, "{} exceeds the limit of {max_len} bytes", path.display());
+    Ok(contents.into())
+}

@@ -1,0 +1,99 @@
+//! The `coreguard` command. `docs/cli.md` is its manual.
+//!
+//! Results go to standard output, and progress and logs to standard error. The exit status is 0 on
+//! success, 1 on failure and 2 on a usage error.
+
+mod commands;
+mod devnet;
+mod inputs;
+mod output;
+mod process;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::{
+    commands::{
+        audit, commit, demo, fetch, keys, list, network, node, receipt, status, submit, verify,
+    },
+    output::Report,
+    process::run_interruptible,
+};
+
+/// A JAM-style network of guarantors and assurers for rollup work packages.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the result as one JSON object, and logs as JSON lines
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a small network, submit two packages, kill a third of it and rebuild both
+    Demo(demo::Args),
+    /// Run a network of validator processes on loopback until interrupted
+    Devnet(commands::devnet::Args),
+    /// Run one validator
+    Node(node::Args),
+    /// Publish a file and wait for its receipt
+    Submit(submit::Args),
+    /// Rebuild and verify a package's bundle, segments or file
+    #[command(subcommand)]
+    Fetch(fetch::Command),
+    /// Check a receipt offline
+    Verify(verify::Args),
+    /// List the guaranteed packages of a core
+    List(list::Args),
+    /// Collect a fresh receipt from the assurers
+    Receipt(receipt::Args),
+    /// Rebuild a bundle from shards, rerun refine and compare the report
+    Audit(audit::Args),
+    /// Compute the erasure root and segments root of local files
+    Commit(commit::Args),
+    /// Generate a secret key for a validator, builder or authority
+    Keygen(keys::GenerateArgs),
+    /// Print the public keys of a key file
+    ShowKey(keys::ShowArgs),
+    /// Create a network, or keep its schedule signed
+    #[command(subcommand)]
+    Network(network::Command),
+    /// Show the health of the whole network
+    Status(status::Args),
+}
+
+fn main() -> ExitCode {
+    let Cli { command, json } = Cli::parse();
+    process::install_logger(json);
+    match run_command(command).and_then(|report| report.print(json)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::print_progress(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<Report> {
+    match command {
+        Command::Demo(args) => run_interruptible(demo::run(args)),
+        Command::Devnet(args) => commands::devnet::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Submit(args) => run_interruptible(submit::run(args)),
+        Command::Fetch(command) => run_interruptible(fetch::run(command)),
+        Command::Verify(args) => verify::run(args),
+        Command::List(args) => run_interruptible(list::run(args)),
+        Command::Receipt(args) => run_interruptible(receipt::run(args)),
+        Command::Audit(args) => run_interruptible(audit::run(args)),
+        Command::Commit(args) => commit::run(args),
+        Command::Keygen(args) => keys::generate(args),
+        Command::ShowKey(args) => keys::show(args),
+        Command::Network(command) => network::run(command),
+        Command::Status(args) => run_interruptible(status::run(args)),
+    }
+}

@@ -1,0 +1,127 @@
+//! What commands print and write.
+
+use std::{
+    fmt::{self, Display},
+    io::{self, Write},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use coreguard_client::files;
+use coreguard_protocol::{
+    Parameters, VerifiedGuarantee, VerifiedReceipt, codec::Encode, hex::to_hex,
+};
+use serde_json::Value;
+
+/// A command's result: named values, printed as aligned lines or as one JSON object.
+#[derive(Default)]
+#[must_use]
+pub struct Report {
+    fields: Vec<(&'static str, Value)>,
+    /// Replaces the aligned lines.
+    text: Option<String>,
+}
+
+impl Report {
+    /// Describes a guaranteed package.
+    pub fn from_guarantee(parameters: &Parameters, guarantee: &VerifiedGuarantee) -> Self {
+        let expiry_slot = parameters.get_expiry_slot(guarantee.anchor_slot());
+        Self::default()
+            .with_hex("package_hash", &guarantee.package_hash())
+            .with_hex("report_hash", &guarantee.report_hash())
+            .with_hex("erasure_root", &guarantee.erasure_root())
+            .with_hex("segments_root", &guarantee.segments_root())
+            .with("export_count", guarantee.export_count())
+            .with("core", guarantee.core())
+            .with("anchor_slot", guarantee.anchor_slot())
+            .with("signers", guarantee.signers().collect::<Vec<_>>())
+            .with("retention_end_slot", expiry_slot)
+            .with("retention_end_time", format_time(parameters.get_slot_start(expiry_slot)))
+    }
+
+    /// Describes a certified package.
+    pub fn from_receipt(parameters: &Parameters, receipt: &VerifiedReceipt) -> Self {
+        Self::from_guarantee(parameters, receipt.guarantee())
+            .with("assurance_count", receipt.certificate().assurances.len())
+    }
+
+    pub fn with(mut self, name: &'static str, value: impl Into<Value>) -> Self {
+        self.fields.push((name, value.into()));
+        self
+    }
+
+    pub fn with_hex(self, name: &'static str, value: &impl Encode) -> Self {
+        self.with(name, to_hex(value))
+    }
+
+    /// Sets what is printed without `--json`.
+    pub fn with_text(self, text: String) -> Self {
+        Self { text: Some(text), ..self }
+    }
+
+    pub fn into_json(self) -> Value {
+        self.fields.into_iter().collect()
+    }
+
+    pub fn print(self, is_json: bool) -> Result<()> {
+        match (self.fields.is_empty(), is_json) {
+            (true, _) => Ok(()),
+            (false, true) => print_text(format_args!("{}\n", self.into_json())),
+            (false, false) => print_text(self),
+        }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(text) = &self.text {
+            return formatter.write_str(text);
+        }
+        let width = self.fields.iter().map(|(name, _)| name.len()).max().unwrap_or(0);
+        self.fields.iter().try_for_each(|(name, value)| match value {
+            Value::String(text) => writeln!(formatter, "{name:width$}  {text}"),
+            Value::Null => writeln!(formatter, "{name:width$}  -"),
+            value => writeln!(formatter, "{name:width$}  {value}"),
+        })
+    }
+}
+
+/// Writes to standard output. A reader that has closed its pipe is not an error.
+pub fn print_text(text: impl Display) -> Result<()> {
+    match write!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that is closed.
+pub fn print_progress(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Formats a time since the Unix epoch as in RFC 3339.
+pub fn format_time(time: Duration) -> String {
+    jiff::Timestamp::from_second(time.as_secs() as i64).unwrap_or(jiff::Timestamp::MAX).to_string()
+}
+
+/// Checks, before any work is done, that `path` can be written and is none of `inputs`.
+pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
+    if let Ok(target) = path.canonicalize()
+        && inputs.iter().any(|input| input.canonicalize().is_ok_and(|input| input == target))
+    {
+        bail!("cannot write {}: it is also an input of this command", path.display());
+    }
+    files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces the file at `path` atomically.
+pub fn write_output(path: &Path, contents: &[u8]) -> Result<()> {
+    files::replace_file(path, contents).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes a file that must not exist yet.
+pub fn create_output(path: &Path, contents: &str, mode: u32) -> Result<()> {
+    files::create_file(path, contents.as_bytes(), mode)
+        .with_context(|| format!("cannot create {}", path.display()))
+}
