@@ -6,12 +6,12 @@
 use std::{fs, io, marker::PhantomData, path::Path};
 
 use coreguard_protocol::{
-    CoreIndex, Slot, ValIndex, WorkPackageHash, WorkReportHash,
+    ReportGuarantee, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{scenario::FaultKind, timebase::Timestamp};
+use crate::timebase::Timestamp;
 
 /// One entry of a validator's history file, which spans its restarts.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -28,10 +28,16 @@ pub struct ValidatorRecord {
 pub enum ValidatorEvent {
     /// The process started.
     Started,
-    /// A report signature left the process. It is recorded each time, before it is sent.
-    ReportSigned { package_hash: WorkPackageHash, report_hash: WorkReportHash },
-    /// An assurance left the process. It is recorded before it is sent.
-    Assured { report_hash: WorkReportHash, anchor_slot: Slot, core: CoreIndex },
+    /// The refiner ran for a package.
+    Refined { package_hash: WorkPackageHash },
+    /// A report signature left the process: each time on its own, or for the first time inside a
+    /// guarantee. A reply to a shared bundle does not name the package.
+    ReportSigned { package_hash: Option<WorkPackageHash>, report_hash: WorkReportHash },
+    /// A guarantee that the validator signed left it for the first time.
+    Guaranteed(Box<ReportGuarantee>),
+    /// An assurance left the process. The prefix is that of the package hash, or of the report hash
+    /// if the assurance was requested by that.
+    Assured { subject_prefix: [u8; 8] },
     /// The time that a package spent in each pipeline stage, in pipeline order.
     Timeline { package_hash: WorkPackageHash, is_lead: bool, stages: Vec<NamedValue> },
     /// Counters since the last `Started`. Names of import sources start with `imports.`.
@@ -40,19 +46,6 @@ pub enum ValidatorEvent {
 
 /// A counter, or a stage and its duration in microseconds.
 pub type NamedValue = (String, u64);
-
-/// One fault's effect on one validator, as it was applied.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Strike {
-    /// The fault.
-    pub kind: FaultKind,
-    /// The affected index.
-    pub validator: ValIndex,
-    /// When the fault took effect.
-    pub start_time: Timestamp,
-    /// When it was undone, or was due to be.
-    pub end_time: Timestamp,
-}
 
 /// The resource use of one host's validators at one time. Each host samples at every slot start
 /// and at the end of every expectation's range.
@@ -66,8 +59,6 @@ pub struct ResourceSample {
     pub rss_bytes: u64,
     /// CPU time of all validator processes so far, including ended ones.
     pub cpu_seconds: f64,
-    /// Bytes that they have sent so far.
-    pub sent_bytes: u64,
     /// Bytes that they have written to disk so far.
     pub written_bytes: u64,
 }

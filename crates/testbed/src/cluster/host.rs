@@ -1,0 +1,146 @@
+//! What this machine can offer a run: CPUs, memory, disk space and file descriptors.
+
+use std::{fs, io, time::Duration};
+
+use coreguard_protocol::{ChainView, SEGMENT_LEN};
+use rustix::{
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+    thread::{CpuSet, sched_getaffinity},
+};
+
+use super::Layout;
+use crate::{NotRunnable, scenario::Scenario};
+
+/// Covers process start and the nodes' first synchronization.
+const MIN_STARTUP: Duration = Duration::from_secs(4);
+/// Three times the CPU time of one handshake, both sides together.
+const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(3_000);
+/// Lower bounds, so that only a run that cannot fit is refused.
+const MEMORY_PER_NODE: u64 = 8 << 20;
+const MEMORY_PER_CONNECTION: u64 = 32 << 10;
+/// The guarantee, proof and history record that accompany each stored shard.
+const DISK_OVERHEAD_PER_SHARD: f64 = 1_000.0;
+const DESCRIPTORS_PER_NODE: u64 = 3;
+
+/// The CPUs that this process may use, and how validators share them.
+#[derive(Debug)]
+pub(super) struct CpuPlan {
+    cpus: Vec<usize>,
+    /// The scenario's `cpu_cores`.
+    cap: Option<usize>,
+    /// The number of validator indices on this host.
+    validator_count: usize,
+}
+
+impl CpuPlan {
+    pub fn new(scenario: &Scenario, host_count: usize) -> Result<Self, NotRunnable> {
+        let allowed = sched_getaffinity(None)
+            .map_err(|error| NotRunnable(format!("cannot read the CPU affinity: {error}")))?;
+        let cap = scenario.cluster.cpu_cores;
+        if let Some(cap) = cap.filter(|cap| cap.fract() != 0.0) {
+            return Err(NotRunnable(format!("CPU affinity cannot enforce cpu_cores = {cap}")));
+        }
+        Ok(Self {
+            cpus: (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect(),
+            cap: cap.map(|cap| cap as usize),
+            validator_count: usize::from(scenario.cluster.validators).div_ceil(host_count),
+        })
+    }
+
+    /// Returns the CPUs of this host's `ordinal`-th validator, or none if it may use all.
+    pub fn get_affinity(&self, ordinal: usize) -> Vec<usize> {
+        let count = self.cap.unwrap_or(0).min(self.cpus.len());
+        self.cpus.iter().copied().cycle().skip(ordinal * count).take(count).collect()
+    }
+
+    /// Returns the number of executor threads of each validator.
+    pub fn get_thread_count(&self) -> usize {
+        (self.cpus.len() / self.validator_count).clamp(1, self.cap.unwrap_or(usize::MAX))
+    }
+
+    /// Returns a time in which a full mesh of `total_count` validators forms.
+    pub fn estimate_startup(&self, total_count: usize) -> Duration {
+        let connections_per_cpu = self.validator_count * total_count / 2 / self.cpus.len();
+        MIN_STARTUP + STARTUP_CPU_PER_CONNECTION * connections_per_cpu as u32
+    }
+
+    /// Says how `cpu_cores` is enforced.
+    pub fn describe(&self) -> String {
+        let (validator_count, cpu_count) = (self.validator_count, self.cpus.len());
+        match self.cap {
+            None => format!("no cap; {validator_count} validators share {cpu_count} CPUs"),
+            Some(cap) if cap * validator_count <= cpu_count => {
+                format!("affinity to {cap} of {cpu_count} CPUs, not shared between validators")
+            }
+            Some(cap) => format!(
+                "affinity to at most {cap} CPUs, some shared: {validator_count} validators have \
+                 {cpu_count} CPUs"
+            ),
+        }
+    }
+}
+
+/// Says how `link_mbit`, `rtt_ms` and `loss` are enforced.
+pub(super) fn describe_links(scenario: &Scenario) -> String {
+    let cluster = &scenario.cluster;
+    let effects = [
+        cluster.link_mbit.map(|rate| format!("{rate} Mbit/s each way behind a drop-tail queue")),
+        (!cluster.rtt_ms.is_empty()).then(|| format!("delay of {} regions", cluster.rtt_ms.len())),
+        (cluster.loss > 0.0).then(|| format!("loss of {} per datagram", cluster.loss)),
+    ];
+    match effects.into_iter().flatten().collect::<Vec<_>>().join(", ") {
+        effects if effects.is_empty() => "no cap, delay or loss".into(),
+        effects => format!("emulated around each UDP socket: {effects}"),
+    }
+}
+
+/// Refuses a run that this machine cannot hold, and raises the limit on open files.
+pub(super) fn check_capacity(scenario: &Scenario, layout: &Layout) -> io::Result<()> {
+    let validator_count = u64::from(scenario.cluster.validators);
+    let local_count = validator_count.div_ceil(layout.host_count as u64);
+    check_limit("machines", scenario.vms.unwrap_or(1) as u64, layout.host_count as u64)?;
+
+    let memory_bytes = local_count * (MEMORY_PER_NODE + validator_count * MEMORY_PER_CONNECTION);
+    let available_kib = read_field(&fs::read_to_string("/proc/meminfo")?, "MemAvailable:");
+    check_limit("MiB of memory", memory_bytes >> 20, available_kib.unwrap_or(0) >> 10)?;
+
+    let disk_bytes = local_count * estimate_disk_bytes(scenario, layout);
+    let disk = rustix::fs::statvfs(layout.get_scratch_directory())?;
+    check_limit("MiB of disk space", disk_bytes >> 20, (disk.f_bavail * disk.f_frsize) >> 20)?;
+
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let descriptor_count = DESCRIPTORS_PER_NODE * local_count + layout.rollups.len() as u64 + 128;
+    check_limit("open files", descriptor_count, maximum.unwrap_or(u64::MAX))?;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+fn check_limit(unit: &str, needed: u64, available: u64) -> io::Result<()> {
+    if needed > available {
+        return Err(io::Error::other(format!("it needs {needed} {unit}, but has {available}")));
+    }
+    Ok(())
+}
+
+/// Returns the number after `key` in the text of a `/proc` file.
+pub(super) fn read_field(text: &str, key: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next()?.parse().ok())
+}
+
+/// Estimates what one validator stores at its peak, from one draw per rollup and slot.
+fn estimate_disk_bytes(scenario: &Scenario, layout: &Layout) -> u64 {
+    let parameters = layout.schedule.parameters();
+    let threshold = parameters.recovery_threshold() as f64;
+    let mut rng = scenario.derive_rng("disk estimate");
+    let mut byte_count = 0.0;
+    for (slot, rollup) in (0..scenario.slots.ceil() as u32)
+        .flat_map(|slot| layout.rollups.iter().map(move |rollup| (slot, rollup)))
+    {
+        let load = scenario.rollups[rollup.class].get_load(slot.into());
+        let segment_count = load.imports.draw(&mut rng) + load.exports.draw(&mut rng);
+        let bundle_len = load.bytes.draw(&mut rng).min(jam_types::max_input().into());
+        let package_len = bundle_len + segment_count * SEGMENT_LEN as f64;
+        byte_count += load.per_slot * (package_len / threshold + DISK_OVERHEAD_PER_SHARD);
+    }
+    let retained_share = (f64::from(parameters.get_expiry_slot(0)) / scenario.slots).min(1.0);
+    (byte_count * retained_share) as u64
+}

@@ -1,0 +1,111 @@
+//! The faults that alter or withhold outgoing messages: `mute`, `corrupt_replies` and `wrong_mapping`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coreguard_network::{Interceptor, MessageContext};
+use coreguard_protocol::{
+    SEGMENT_LEN, codec,
+    messages::{ShareHeader, kind},
+};
+use parking_lot::Mutex;
+use rand::{Rng, rngs::SmallRng};
+
+use super::{fault_state::FaultState, recorder::Recorder, sabotage::Forger};
+use crate::scenario::FaultKind;
+
+/// Applies faults to each outgoing message, and records what is left of it.
+pub(super) struct FaultyInterceptor {
+    pub faults: Arc<FaultState>,
+    pub recorder: Arc<Recorder>,
+    pub forger: Option<Forger>,
+    pub segment_shard_len: usize,
+    pub rng: Mutex<SmallRng>,
+}
+
+/// Returns whether the message is part of a reply with shards, segments or a bundle.
+fn is_served_data(context: &MessageContext) -> bool {
+    use kind::*;
+    !context.is_initiator
+        && matches!(
+            context.kind,
+            GET_SHARD
+                | GET_BUNDLE_SHARD
+                | GET_SEGMENT_SHARDS
+                | GET_JUSTIFIED_SEGMENT_SHARDS
+                | GET_HELD_SEGMENT_SHARDS
+                | GET_BUNDLE
+                | GET_SEGMENTS
+        )
+}
+
+fn is_share_header(context: &MessageContext) -> bool {
+    matches!(context.kind, kind::SHARE_BUNDLE | kind::RELAY_BUNDLE)
+        && context.is_initiator
+        && context.message_index == 0
+}
+
+impl FaultyInterceptor {
+    /// Alters each shard, segment or proof in `message` with `probability`.
+    fn corrupt(&self, context: &MessageContext, message: Bytes, probability: f64) -> Bytes {
+        use kind::*;
+        let item_len = match (context.kind, context.message_index) {
+            (GET_SEGMENT_SHARDS | GET_JUSTIFIED_SEGMENT_SHARDS | GET_HELD_SEGMENT_SHARDS, 0)
+            | (GET_SHARD, 1) => self.segment_shard_len,
+            (GET_SEGMENTS, 0) => SEGMENT_LEN,
+            _ => usize::MAX,
+        };
+        // Sparing the flags of CE 207 keeps the reply well-formed, and so harder to reject.
+        let min_altered_byte = if context.kind == GET_HELD_SEGMENT_SHARDS { 2 } else { 0 };
+        let (mut message, mut rng) = (Vec::from(message), self.rng.lock());
+        for item in message.chunks_mut(item_len).filter(|_| rng.random_bool(probability)) {
+            if let Some(byte) = item.iter_mut().rfind(|byte| **byte >= min_altered_byte) {
+                *byte = !*byte;
+            }
+        }
+        message.into()
+    }
+
+    /// Maps each package to a random root. A header without mappings gains one.
+    fn falsify_mappings(&self, message: Bytes) -> Bytes {
+        let Ok(mut header) = codec::decode::<ShareHeader>(&message) else { return message };
+        let draw_hash = || self.rng.lock().random::<[u8; 32]>();
+        let mut package_hashes: Vec<_> = header.mappings.keys().copied().collect();
+        if package_hashes.is_empty() {
+            package_hashes.push(draw_hash().into());
+        }
+        header.mappings =
+            package_hashes.into_iter().map(|hash| (hash, draw_hash().into())).collect();
+        codec::encode(&header)
+    }
+}
+
+impl Interceptor for FaultyInterceptor {
+    fn intercept(&self, context: &MessageContext, mut message: Bytes) -> Option<Bytes> {
+        if is_served_data(context) {
+            if self.faults.is_active(FaultKind::Mute) {
+                return None;
+            }
+            if let Some(probability) = self.faults.get_value(FaultKind::CorruptReplies) {
+                message = self.corrupt(context, message, probability);
+            }
+        } else if is_share_header(context) && self.faults.is_active(FaultKind::WrongMapping) {
+            message = self.falsify_mappings(message);
+        }
+        if let Some(forged) =
+            self.forger.as_ref().and_then(|forger| forger.forge(context, &message))
+        {
+            message = forged;
+        }
+        self.recorder.record_message(context, &message);
+        Some(message)
+    }
+
+    /// Only bulk data is written in parts, and holding it back would delay a shared bundle.
+    fn should_intercept_parts(&self, context: &MessageContext) -> bool {
+        is_served_data(context)
+            && [FaultKind::Mute, FaultKind::CorruptReplies]
+                .iter()
+                .any(|&kind| self.faults.is_active(kind))
+    }
+}

@@ -1,0 +1,177 @@
+//! Records the signatures that leave a validator.
+//!
+//! Each record is one `write` that returns before its message is queued, so no SIGKILL separates
+//! them. A node's own assurance inside a certificate is left to the builder that receives it.
+
+use std::{
+    collections::HashSet,
+    fs::File,
+    hash::{BuildHasher, RandomState},
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use coreguard_network::MessageContext;
+use coreguard_protocol::{
+    ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
+    codec::{Decode, Encode},
+    messages::{GroupUpdate, GuaranteeLookup, ReportSignature, Status, kind},
+};
+use parking_lot::Mutex;
+
+use super::fault_state::FaultState;
+use crate::{
+    history::{HistoryReader, ValidatorEvent, ValidatorRecord},
+    timebase::get_timestamp,
+};
+
+/// Bounds the memory of [`Departures::seen_messages`].
+const MAX_SEEN_MESSAGES: usize = 256;
+
+pub(super) struct Recorder {
+    file: File,
+    index: ValIndex,
+    first_held_slot: Slot,
+    faults: Arc<FaultState>,
+    /// The packages that earlier processes of this node refined, and so may have signed.
+    earlier_packages: HashSet<WorkPackageHash>,
+    departures: Mutex<Departures>,
+}
+
+/// What has left this node, in this process or an earlier one.
+#[derive(Default)]
+struct Departures {
+    signed_reports: HashSet<WorkReportHash>,
+    guaranteed_reports: HashSet<WorkReportHash>,
+    /// Hashes of recent messages with guarantees. One goes to hundreds of peers and is decoded once.
+    seen_messages: HashSet<u64>,
+    hasher: RandomState,
+}
+
+fn decode<T: Decode>(mut message: &[u8]) -> Option<T> {
+    T::decode(&mut message).ok()
+}
+
+impl Recorder {
+    /// Continues the history at `path`.
+    pub fn open(
+        path: &Path,
+        index: ValIndex,
+        first_held_slot: Slot,
+        faults: Arc<FaultState>,
+    ) -> io::Result<Self> {
+        let (mut earlier_packages, mut departures, mut len) =
+            (HashSet::new(), Departures::default(), 0);
+        for record in HistoryReader::<ValidatorRecord>::open(path)? {
+            len += record.encoded_size() as u64;
+            match record.event {
+                ValidatorEvent::Refined { package_hash } => earlier_packages.insert(package_hash),
+                ValidatorEvent::ReportSigned { report_hash, .. } => {
+                    departures.signed_reports.insert(report_hash)
+                }
+                ValidatorEvent::Guaranteed(guarantee) => {
+                    departures.guaranteed_reports.insert(guarantee.report.hash())
+                }
+                _ => continue,
+            };
+        }
+        let file = File::options().append(true).open(path)?;
+        // A kill may have truncated the last record, whose message then never left.
+        file.set_len(len)?;
+        let departures = Mutex::new(departures);
+        Ok(Self { file, index, first_held_slot, faults, earlier_packages, departures })
+    }
+
+    /// Appends `event`. A failure ends the process, because an incomplete history proves nothing.
+    pub fn append(&self, event: ValidatorEvent) {
+        let record = ValidatorRecord { time: get_timestamp(), event };
+        let mut bytes = Vec::with_capacity(128);
+        record.encode_to(&mut bytes);
+        if let Err(error) = (&self.file).write_all(&bytes) {
+            eprintln!("cannot write the history: {error}");
+            std::process::exit(1);
+        }
+    }
+
+    pub fn was_refined_before_restart(&self, package_hash: &WorkPackageHash) -> bool {
+        self.earlier_packages.contains(package_hash)
+    }
+
+    /// Records this node's signatures in an outgoing message.
+    pub fn record_message(&self, context: &MessageContext, message: &[u8]) {
+        let MessageContext { is_initiator, message_index, .. } = *context;
+        let subject: Option<[u8; 32]> = None;
+        match (context.kind, is_initiator, message_index) {
+            (kind::PUSH_SHARD | kind::GET_ASSURANCE, false, _) => self.record_assurance(subject),
+            (kind::PUSH_SHARD | kind::ANNOUNCE_GUARANTEE, true, 0) if self.is_new(message) => {
+                decode(message).into_iter().for_each(|guarantee| self.record_guarantee(guarantee));
+            }
+            (kind::SHARE_BUNDLE | kind::RELAY_BUNDLE, false, _) => {
+                if let Some(ReportSignature { report_hash, .. }) = decode(message) {
+                    self.record_signature(None, report_hash);
+                }
+            }
+            (kind::UPDATE_GROUP, true, 1..) => match decode(message) {
+                Some(GroupUpdate::Signed(signed)) => {
+                    self.record_signature(subject.map(Into::into), signed.report_hash);
+                }
+                Some(GroupUpdate::Guaranteed(guarantee)) => self.record_guarantee(*guarantee),
+                Some(GroupUpdate::Assured(assurances))
+                    if assurances.iter().any(|assurance| assurance.validator == self.index) =>
+                {
+                    self.record_assurance(subject);
+                }
+                _ => {}
+            },
+            (kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE, false, _) => {
+                if let Some(Status::Guaranteed(guarantee)) = decode(message) {
+                    self.record_guarantee(*guarantee);
+                }
+            }
+            (kind::FIND_GUARANTEES, false, _) => {
+                if let Some(GuaranteeLookup::Found(guarantees)) = decode(message) {
+                    guarantees.into_iter().for_each(|guarantee| self.record_guarantee(guarantee));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn is_new(&self, message: &[u8]) -> bool {
+        let Departures { seen_messages, hasher, .. } = &mut *self.departures.lock();
+        if seen_messages.len() == MAX_SEEN_MESSAGES {
+            seen_messages.clear();
+        }
+        seen_messages.insert(hasher.hash_one(message))
+    }
+
+    fn record_assurance(&self, subject: Option<[u8; 32]>) {
+        let subject_prefix = subject.unwrap_or_default().as_chunks().0[0];
+        self.append(ValidatorEvent::Assured { subject_prefix });
+    }
+
+    fn record_signature(&self, package_hash: Option<WorkPackageHash>, report_hash: WorkReportHash) {
+        self.append(ValidatorEvent::ReportSigned { package_hash, report_hash });
+        self.departures.lock().signed_reports.insert(report_hash);
+        self.faults.trigger();
+    }
+
+    /// A guarantee is served for its whole retention, so only a signature's first departure counts.
+    fn record_guarantee(&self, guarantee: ReportGuarantee) {
+        let is_signer = guarantee.signatures.iter().any(|entry| entry.val_index == self.index);
+        if !is_signer || guarantee.slot < self.first_held_slot {
+            return;
+        }
+        let (package_hash, report_hash) =
+            (guarantee.report.package_spec.hash, guarantee.report.hash());
+        if !self.departures.lock().signed_reports.contains(&report_hash) {
+            self.record_signature(Some(package_hash), report_hash);
+        }
+        // The lock keeps another thread from sending the guarantee before its record is written.
+        let mut departures = self.departures.lock();
+        if departures.guaranteed_reports.insert(report_hash) {
+            self.append(ValidatorEvent::Guaranteed(Box::new(guarantee)));
+        }
+    }
+}

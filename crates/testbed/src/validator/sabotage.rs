@@ -1,0 +1,60 @@
+//! Deliberate defects, with which tests show that the checker can fail.
+//!
+//! Unlike a fault, a defect is absent from the plan, so the checker takes the node for honest.
+
+use bytes::Bytes;
+use coreguard_network::MessageContext;
+use coreguard_protocol::{
+    SigningKey, WorkReportHash, codec, get_guarantee_message,
+    messages::{GroupUpdate, ReportSignature, Status, kind},
+};
+use serde::{Deserialize, Serialize};
+
+/// A defect of every validator of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sabotage {
+    /// Signs a second report of each package for its co-guarantors.
+    SignsTwice,
+    /// Does not sync the files that hold shards.
+    AssuresBeforeFsync,
+    /// Computes a different result for each package with imports, as if false segments had
+    /// passed for want of a proof check.
+    UsesUnverifiedImports,
+    /// Reports guarantees with only one signature to builders.
+    ReportsOneSignature,
+}
+
+/// Applies the defects that show in messages.
+pub(super) struct Forger {
+    pub sabotage: Sabotage,
+    pub key: SigningKey,
+}
+
+impl Forger {
+    /// Returns the message to send instead of `message`, if any.
+    pub fn forge(&self, context: &MessageContext, message: &[u8]) -> Option<Bytes> {
+        match (self.sabotage, context.kind, context.is_initiator) {
+            (Sabotage::SignsTwice, kind::UPDATE_GROUP, true) => {
+                let GroupUpdate::Signed(signed) = codec::decode(message).ok()? else { return None };
+                let report_hash = WorkReportHash::from(signed.report_hash.0.map(|byte| !byte));
+                let signature = self.key.sign(&get_guarantee_message(report_hash));
+                Some(codec::encode(&GroupUpdate::Signed(ReportSignature {
+                    report_hash,
+                    signature,
+                })))
+            }
+            (
+                Sabotage::ReportsOneSignature,
+                kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE,
+                false,
+            ) => {
+                let Status::Guaranteed(mut guarantee) = codec::decode(message).ok()? else {
+                    return None;
+                };
+                guarantee.signatures.truncate(1);
+                Some(codec::encode(&Status::Guaranteed(guarantee)))
+            }
+            _ => None,
+        }
+    }
+}

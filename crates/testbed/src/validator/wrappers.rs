@@ -1,0 +1,151 @@
+//! The faults of a node's clock, refiner and disk.
+
+use std::{
+    io,
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use coreguard_protocol::CodeHash;
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
+use coreguard_runtime::{Clock, SystemClock};
+use coreguard_store::{File, FileLock, FileSystem};
+use rustix::io::Errno;
+
+use super::{Sabotage, fault_state::FaultState, recorder::Recorder};
+use crate::{history::ValidatorEvent, scenario::FaultKind};
+
+/// Applies `clock_skew`.
+pub(super) struct FaultyClock(pub Arc<FaultState>);
+
+impl Clock for FaultyClock {
+    fn now(&self) -> Duration {
+        let Some(skew_ms) = self.0.get_value(FaultKind::ClockSkew) else {
+            return SystemClock.now();
+        };
+        let (now, skew) = (SystemClock.now(), Duration::from_secs_f64(skew_ms.abs() / 1e3));
+        if skew_ms < 0.0 { now.saturating_sub(skew) } else { now + skew }
+    }
+}
+
+/// Applies `slow_refine` and `wrong_report`. After a restart it also changes the result of each
+/// package refined before, so that only the signing log prevents a second report.
+pub(super) struct FaultyRefiner {
+    pub faults: Arc<FaultState>,
+    pub recorder: Arc<Recorder>,
+    pub sabotage: Option<Sabotage>,
+}
+
+impl Refiner for FaultyRefiner {
+    fn has_program(&self, code_hash: &CodeHash) -> bool {
+        BuiltinRefiner.has_program(code_hash)
+    }
+
+    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
+        let (start, package_hash) = (Instant::now(), input.package.hash());
+        let mut output = BuiltinRefiner.refine(input)?;
+        if let Some(multiplier) = self.faults.get_value(FaultKind::SlowRefine) {
+            // Spinning would slow the validators that share this CPU too.
+            thread::sleep(start.elapsed().mul_f64(multiplier - 1.0));
+        }
+        // Each cause has its own effect, so that two together do not repeat an earlier report.
+        let alterations = [
+            self.faults.is_active(FaultKind::WrongReport),
+            self.recorder.was_refined_before_restart(&package_hash),
+            self.sabotage == Some(Sabotage::UsesUnverifiedImports) && !input.imports.is_empty(),
+        ];
+        for (byte, is_altered) in output.result.iter_mut().flatten().zip(alterations) {
+            *byte ^= u8::from(is_altered);
+        }
+        self.recorder.append(ValidatorEvent::Refined { package_hash });
+        Ok(output)
+    }
+}
+
+/// Applies `disk_full`, and stops the disk from the instant of a `power_loss` until the kill.
+#[derive(Clone)]
+pub(super) struct FaultyDisk<T> {
+    pub inner: T,
+    pub faults: Arc<FaultState>,
+    pub sabotage: Option<Sabotage>,
+}
+
+impl<T> FaultyDisk<T> {
+    fn block_without_power(&self) {
+        if self.faults.is_active(FaultKind::PowerLoss) {
+            loop {
+                thread::park();
+            }
+        }
+    }
+
+    fn check_space(&self) -> io::Result<()> {
+        if self.faults.is_active(FaultKind::DiskFull) { Err(Errno::NOSPC.into()) } else { Ok(()) }
+    }
+}
+
+impl FileSystem for FaultyDisk<Arc<dyn FileSystem>> {
+    fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+        if create && !path.exists() {
+            self.check_space()?;
+        }
+        // Only shards go unsynced, so that the node still starts after a power loss.
+        let is_section = path.parent().is_some_and(|parent| parent.ends_with("sections"));
+        let (faults, sabotage) = (self.faults.clone(), self.sabotage.filter(|_| is_section));
+        Ok(Arc::new(FaultyDisk { inner: self.inner.open(path, create)?, faults, sabotage }))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.inner.rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.inner.remove(path)
+    }
+
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        self.inner.list(directory)
+    }
+
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        self.inner.create_directory(directory)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.block_without_power();
+        self.inner.sync_directory(directory)
+    }
+
+    fn lock(&self, path: &Path) -> io::Result<FileLock> {
+        self.inner.lock(path)
+    }
+}
+
+impl File for FaultyDisk<Arc<dyn File>> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.inner.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.check_space()?;
+        self.inner.write_at(data, offset)
+    }
+
+    fn get_len(&self) -> io::Result<u64> {
+        self.inner.get_len()
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        if len > self.inner.get_len()? {
+            self.check_space()?;
+        }
+        self.inner.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.block_without_power();
+        if self.sabotage == Some(Sabotage::AssuresBeforeFsync) { Ok(()) } else { self.inner.sync() }
+    }
+}
