@@ -4,11 +4,11 @@ use crate::Error;
 use crate::directory::NamedFile;
 
 /// The length of the zeros written after a small append that extends the file. Later appends
-/// overwrite allocated blocks, so their sync needs no file system journal commit.
-/// `fallocate` does not achieve that: see `journal/store.md`.
+/// overwrite initialized blocks, so their sync changes neither the length nor the extents.
+/// `journal/store.md` compares this with `fallocate` and `O_DIRECT`.
 const PREFILL_LEN: usize = 256 << 10;
 
-/// A larger append is not followed by zeros: writing it twice costs more than a journal commit.
+/// A larger append is not followed by zeros: that would halve the disk's usable bandwidth.
 const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN / 4;
 
 /// A file that grows by durable appends.

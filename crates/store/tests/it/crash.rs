@@ -179,6 +179,20 @@ fn appends_resume_when_the_disk_does() {
     }
 }
 
+#[test]
+fn a_shorter_append_leaves_nothing_of_a_failed_one() {
+    let disk = MemoryFileSystem::new(4);
+    let (store, records) = (open_store(&disk), create_records(60, 60));
+    store.append(&records[..1]).unwrap();
+    // The write succeeds; the sync and the truncation after it fail.
+    disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations: 1 }));
+    store.append(&records[2..]).unwrap_err();
+    disk.set_fault(None);
+    store.append(&records[1..2]).unwrap();
+    disk.crash();
+    assert_eq!(list_all(&open_store(&disk)).len(), 2);
+}
+
 /// The sync fails, and the process dies before it can truncate the unwritten bytes.
 #[test]
 fn a_batch_that_only_the_page_cache_holds_is_durable_once_it_is_reported() {

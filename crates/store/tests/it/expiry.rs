@@ -33,6 +33,19 @@ fn expiry_keeps_every_retained_anchor_despite_backfill_and_restarts() {
 }
 
 #[test]
+fn a_section_expires_exactly_after_its_newest_anchor() {
+    let store = open_store(&MemoryFileSystem::new(6));
+    let records = create_records(30, 1);
+    records.chunks(1).for_each(|batch| append_and_maintain(&store, batch));
+    for end in [9, 19, 29, 30] {
+        store.expire(end).unwrap();
+        // A retention of 80 slots gives sections of 10.
+        assert_eq!(list_all(&store).len() as u32, 30 - end / 10 * 10);
+        assert_stored(&store, &records[end as usize..]);
+    }
+}
+
+#[test]
 fn disk_usage_follows_the_retention_window() {
     let (disk, rng) = (MemoryFileSystem::new(2), &mut ChaCha8Rng::seed_from_u64(2));
     let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
