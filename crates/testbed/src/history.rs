@@ -1,4 +1,4 @@
-//! What a run records: what left each validator, and what builders and readers sent and received.
+//! What a run records: what left each validator.
 //!
 //! A history file is a sequence of encoded records. A killed writer may leave a truncated last
 //! record, which readers ignore.
@@ -61,6 +61,14 @@ pub struct ResourceSample {
     pub cpu_seconds: f64,
     /// Bytes that they have written to disk so far.
     pub written_bytes: u64,
+}
+
+impl ResourceSample {
+    /// Returns the mean resident memory of the running validators, in millions of bytes.
+    pub fn get_mean_rss_mb(&self) -> Option<f64> {
+        (self.running_count > 0)
+            .then(|| self.rss_bytes as f64 / f64::from(self.running_count) / 1e6)
+    }
 }
 
 /// The size of one running validator's data directory at the end of an expectation's range.

@@ -1,13 +1,23 @@
 //! Runs a network of validator processes under a scenario's load and faults, then checks the
 //! recorded history against the protocol's promises.
+//!
+//! [`run_scenario`] starts a [`cluster`], offers the [`workload`], runs the [`checker`] and returns
+//! this host's [`summary`]. A [`report`] merges the summaries of all hosts.
 
+pub mod checker;
 pub mod cluster;
 pub mod faults;
 pub mod history;
 pub mod link;
+pub mod report;
+mod run;
 pub mod scenario;
+pub mod summary;
 pub mod timebase;
 pub mod validator;
+pub mod workload;
+
+pub use run::{RunOptions, run_scenario};
 
 /// The runner cannot emulate the scenario here. The run is "not run", which is exit code 3.
 #[derive(Debug, thiserror::Error)]

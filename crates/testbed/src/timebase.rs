@@ -45,6 +45,11 @@ impl Timebase {
         (time as i64 - self.start_time as i64) as f64 / self.slot_us() as f64
     }
 
+    /// Returns the scenario's slot at which the network's `slot` starts.
+    pub fn to_run_slot(&self, slot: Slot) -> f64 {
+        f64::from(slot) - f64::from(self.first_slot)
+    }
+
     /// Returns the network's slot at `time`.
     pub fn get_network_slot(&self, time: Timestamp) -> Slot {
         self.first_slot.saturating_add_signed(self.get_run_slot(time).floor() as i32)

@@ -10,7 +10,7 @@ use coreguard_protocol::{
     development::{build_roster, get_authority_seed},
     messages::{MAX_LISTED_RECORDS, MAX_SMALL_MESSAGE_LEN, kind},
 };
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::Program;
 
 use super::NodeSpec;
 use crate::{
@@ -41,11 +41,8 @@ pub(super) fn build_unchanging(
     }
     let parameters = scenario.get_parameters(genesis_time / 1_000);
     let mut authorizers = vec![Vec::new(); parameters.core_count().into()];
-    for rollup in rollups {
-        let builder = Seed::from(rollup.key_seed).derive_signing_key().public();
-        for &core in [&rollup.core].into_iter().chain(&rollup.fallback_cores) {
-            authorizers[usize::from(core)].push(BuilderAuthorizer { core, builder }.hash());
-        }
+    for authorizer in rollups.iter().flat_map(Rollup::list_authorizers) {
+        authorizers[usize::from(authorizer.core)].push(authorizer.hash());
     }
     let addresses = nodes.iter().map(|node| node.address);
     let roster = build_roster(addresses, authorizers, Program::ALL.map(Program::code_hash).into());

@@ -5,7 +5,8 @@ mod faults;
 mod rollups;
 mod validation;
 
-use coreguard_protocol::{CoreIndex, Parameters, Slot, ValIndex, codec::Encode};
+use coreguard_protocol::{CoreIndex, Parameters, Seed, Slot, ValIndex, codec::Encode};
+use coreguard_refine::BuilderAuthorizer;
 pub use dist::{Dist, SlotRange};
 pub use faults::{Fault, FaultKind, Pick, Trigger};
 use rand::{SeedableRng, seq::SliceRandom};
@@ -47,6 +48,20 @@ pub struct Scenario {
     pub reads: Vec<Reads>,
     #[serde(default)]
     pub expect: Vec<Expectation>,
+    /// The file's `slot_ms`, if it is overridden.
+    #[serde(skip)]
+    written_slot_ms: Option<u32>,
+}
+
+/// Departures from a scenario, for experiments. The report names them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+pub struct Overrides {
+    /// Replaces the slot length; offsets within a slot scale with it
+    #[arg(long, value_name = "MS")]
+    pub slot_ms: Option<u32>,
+    /// Replaces the run length, and drops the faults, reads and expectations that start later
+    #[arg(long, value_name = "COUNT")]
+    pub slots: Option<f64>,
 }
 
 /// The machines that a scenario needs.
@@ -170,12 +185,41 @@ pub struct Rollup {
     pub key_seed: [u8; 32],
 }
 
+impl Rollup {
+    /// Iterates over its builder's authorizers: one per core that accepts it.
+    pub fn list_authorizers(&self) -> impl Iterator<Item = BuilderAuthorizer> {
+        let builder = Seed::from(self.key_seed).derive_signing_key().public();
+        let cores = [&self.core].into_iter().chain(&self.fallback_cores);
+        cores.map(move |&core| BuilderAuthorizer { core, builder })
+    }
+}
+
 impl Scenario {
     /// Parses and validates the text of a scenario file.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         let scenario: Self = toml::from_str(text)?;
         scenario.validate().map_err(ScenarioError::Value)?;
         Ok(scenario)
+    }
+
+    /// Returns the scenario with `overrides` applied.
+    pub fn apply_overrides(mut self, overrides: &Overrides) -> Result<Self, ScenarioError> {
+        if let Some(slot_ms) = overrides.slot_ms {
+            self.written_slot_ms = Some(std::mem::replace(&mut self.cluster.slot_ms, slot_ms));
+        }
+        if let Some(slots) = overrides.slots {
+            self.slots = slots;
+            self.faults.retain(|fault| fault.slots.start < slots);
+            self.reads.retain(|reads| reads.slots.start < slots);
+            self.expect.retain(|expectation| expectation.slots.start < slots);
+        }
+        self.validate().map_err(ScenarioError::Value)?;
+        Ok(self)
+    }
+
+    /// Returns the slot length that `offset_ms` refers to.
+    pub fn get_written_slot_ms(&self) -> f64 {
+        self.written_slot_ms.unwrap_or(self.cluster.slot_ms).into()
     }
 
     /// Derives 32 bytes from the seed, distinct for each `purpose`, such as `("faults", 2u32)`.

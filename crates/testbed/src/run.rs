@@ -1,0 +1,130 @@
+//! One host's part of a run, from the first process to its summary.
+
+use std::{
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+
+use crate::{
+    NotRunnable,
+    checker::{ValidatorHistory, check_host},
+    cluster::{Cluster, Deployment, Layout, Outcome},
+    scenario::{Hardware, Overrides, Scenario},
+    summary::{HostDescription, RunIdentity, Summary, add_counters},
+    timebase::{Timestamp, get_time_until, get_timestamp},
+    workload::{ClientHistory, Workload},
+};
+
+/// Lets guarantors finish scattering the last packages, and the last resource sample be taken.
+const DRAIN_TIME: Duration = Duration::from_secs(1);
+
+/// How and where to run a scenario.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// Departures from the scenario.
+    pub overrides: Overrides,
+    /// The machines.
+    pub deployment: Deployment,
+    /// Receives logs, histories and receipts, and holds the validators' data during the run.
+    pub directory: PathBuf,
+}
+
+/// Runs this host's share of the scenario in `scenario_text` and checks its records.
+///
+/// It needs a multi-threaded Tokio runtime. Dropping the future ends the validators and deletes
+/// their data. An error that is a [`NotRunnable`] means that the run did not start.
+pub async fn run_scenario(scenario_text: &str, options: &RunOptions) -> anyhow::Result<Summary> {
+    let RunOptions { overrides, deployment, directory } = options;
+    let scenario = Scenario::parse(scenario_text)?.apply_overrides(overrides)?;
+    check_support(&scenario, deployment)?;
+    let workload = Workload::new(&scenario)?;
+    eprintln!("starting {} validators in {}", scenario.cluster.validators, directory.display());
+    let mut cluster = Cluster::start(&scenario, deployment, directory).await?;
+    let layout = cluster.layout().clone();
+    let time_left = get_time_until(layout.timebase.start_time);
+    eprintln!("the validators are ready; slot 0 starts in {time_left:.1?}");
+
+    let clients = workload.run(&cluster, directory.join("receipts")).await?;
+    tokio::time::sleep(DRAIN_TIME).await;
+    let outcome = cluster.stop().await;
+    let run = RunIdentity {
+        scenario_text: scenario_text.into(),
+        overrides: overrides.clone(),
+        is_hedging_enabled: !deployment.no_hedging,
+        timebase: layout.timebase,
+        host_count: layout.host_count,
+    };
+
+    eprintln!("checking {} packages and the disks", clients.packages.len());
+    let (start, end_time) = (Instant::now(), get_timestamp());
+    let summarize = move || summarize_host(run, &layout, clients, outcome, end_time);
+    let summary = tokio::task::spawn_blocking(summarize).await??;
+    eprintln!("checked in {:.1?}", start.elapsed());
+    Ok(summary)
+}
+
+fn check_support(scenario: &Scenario, deployment: &Deployment) -> Result<(), NotRunnable> {
+    if scenario.hardware == Hardware::Cluster && deployment.hosts.is_empty() {
+        return Err(NotRunnable("hardware = \"cluster\" needs --hosts".into()));
+    }
+    if scenario.tickets.is_some() {
+        return Err(NotRunnable("this runner does not support [tickets]".into()));
+    }
+    Ok(())
+}
+
+fn summarize_host(
+    run: RunIdentity,
+    layout: &Layout,
+    clients: ClientHistory,
+    outcome: Outcome,
+    end_time: Timestamp,
+) -> anyhow::Result<Summary> {
+    let ValidatorHistory { signatures, guarantees, timelines, mut counters } =
+        ValidatorHistory::read(layout)?;
+    let (mut tallies, guarantees) =
+        check_host(layout, &outcome.plan, &clients, guarantees, end_time)?;
+    let end_slot = layout.timebase.get_run_slot(end_time);
+    for message in outcome.unexpected_exits {
+        tallies.processes.record(end_slot, Err(message));
+    }
+    tallies.processes.item_count = layout.list_local_nodes().count() as u64;
+    add_counters(&mut counters, clients.counters);
+    let mut injections = outcome.plan.injections;
+    injections.retain(|injection| layout.nodes[injection.node].is_local);
+    Ok(Summary {
+        run,
+        host_index: layout.host_index,
+        host: HostDescription {
+            hardware: describe_hardware().context("cannot describe the hardware")?,
+            commit: env!("COREGUARD_COMMIT").into(),
+            cpu_enforcement: outcome.cpu_enforcement,
+            link_enforcement: outcome.link_enforcement,
+        },
+        packages: clients.packages.into_iter().map(|record| record.outcome).collect(),
+        reads: clients.reads.into_iter().map(|record| record.outcome).collect(),
+        guarantees,
+        signatures,
+        timelines,
+        counters,
+        injections,
+        samples: outcome.samples,
+        disk_samples: outcome.disk_samples,
+        tallies,
+    })
+}
+
+fn describe_hardware() -> anyhow::Result<String> {
+    let read_field = |path: &str, name: &str| {
+        let text = fs::read_to_string(path)?;
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.split_once(':'));
+        anyhow::Ok(value.map_or("unknown", |(_, value)| value.trim()).to_owned())
+    };
+    let cpu_count = std::thread::available_parallelism()?;
+    let model = read_field("/proc/cpuinfo", "model name")?;
+    let memory = read_field("/proc/meminfo", "MemTotal")?;
+    Ok(format!("{cpu_count} CPUs ({model}), {memory} of memory"))
+}

@@ -1,0 +1,150 @@
+//! The bytes of a package, which the builder and the checker both derive from the seed.
+
+use std::{hint::black_box, time::Instant};
+
+use bytes::Bytes;
+use coreguard_client::{PackageBuilder, SignedPackage, Work};
+use coreguard_protocol::{ImportSpec, SigningKey, WorkPackage, codec};
+use coreguard_refine::{BuilderAuthorizer, Program};
+use jam_std_common::{hash_raw, max_import_footprint_in_bundle};
+use jam_types::ExtrinsicSpec;
+
+use super::imports::Import;
+
+/// The round count and the package ID.
+const PAYLOAD_LEN: usize = 12;
+/// The authorizer's configuration and token count as input.
+const AUTHORIZATION_LEN: usize = 34 + 64;
+/// Large inputs are split as `PackageBuilder::publish` splits a file.
+const MAX_EXTRINSIC_COUNT: usize = 16;
+const MIN_EXTRINSIC_LEN: usize = 16 << 10;
+/// Gas for reading the largest input and writing the most exports.
+const MAX_DATA_GAS: u64 = 4_000_000;
+
+/// Converts refine time to rounds of [`Program::Compute`] on this CPU.
+#[derive(Clone, Copy, Debug)]
+pub struct Calibration {
+    rounds_per_ms: f64,
+}
+
+impl Calibration {
+    /// Times the program. The fastest sample counts, so that refine never takes less than planned.
+    pub fn measure() -> Self {
+        const ROUND_COUNT: u64 = 2_000_000;
+        let rates = (0..40).map(|_| {
+            let start = Instant::now();
+            black_box(Program::run_rounds(black_box(1), black_box(ROUND_COUNT)));
+            ROUND_COUNT as f64 / (start.elapsed().as_secs_f64() * 1e3)
+        });
+        Self { rounds_per_ms: rates.fold(0.0, f64::max) }
+    }
+
+    /// Returns the rounds that take `refine_ms`.
+    pub fn count_rounds(self, refine_ms: f64) -> u64 {
+        (refine_ms * self.rounds_per_ms) as u64
+    }
+
+    /// Returns the longest refine time that fits the gas limit.
+    pub fn get_max_refine_ms(self) -> f64 {
+        (jam_types::max_refine_gas() - MAX_DATA_GAS) as f64 / self.rounds_per_ms
+    }
+}
+
+/// Everything that determines a valid package, apart from its core and anchor slot.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Content {
+    pub id: u32,
+    /// Derives the extrinsics.
+    pub seed: [u8; 32],
+    pub round_count: u64,
+    /// The length of payload and extrinsics, from [`clip_input_len`].
+    pub input_len: usize,
+    pub imports: Vec<Import>,
+    pub export_count: usize,
+}
+
+/// Returns the length nearest to `input_len` that fits a package with `import_count` imports and
+/// has at least one extrinsic.
+pub fn clip_input_len(input_len: usize, import_count: usize) -> usize {
+    let imports_len = import_count * max_import_footprint_in_bundle() as usize;
+    let max_len = jam_types::max_input() as usize - AUTHORIZATION_LEN - imports_len;
+    input_len.clamp(PAYLOAD_LEN + 1, max_len)
+}
+
+impl Content {
+    /// Returns the payload. It is unique, so its hash in a report identifies the package.
+    pub fn get_payload(&self) -> Vec<u8> {
+        [&self.round_count.to_le_bytes()[..], &self.id.to_le_bytes()].concat()
+    }
+
+    /// Returns the number of imported segments.
+    pub fn count_imports(&self) -> usize {
+        self.imports.iter().map(|import| import.indices.len()).sum()
+    }
+
+    /// Generates and hashes the extrinsics, which takes about 2 ms per MB.
+    pub fn build_work(&self) -> Work {
+        let mut builder = PackageBuilder::new(Program::Compute.code_hash())
+            .payload(&self.get_payload())
+            .export_count(self.export_count);
+        let mut data = generate_bytes(&self.seed, self.input_len - PAYLOAD_LEN);
+        let extrinsic_len = data.len().div_ceil(MAX_EXTRINSIC_COUNT).max(MIN_EXTRINSIC_LEN);
+        while !data.is_empty() {
+            builder = builder.extrinsic(data.split_to(extrinsic_len.min(data.len())));
+        }
+        for import in &self.imports {
+            for &index in &import.indices {
+                builder = builder.import(import.root, index);
+            }
+        }
+        builder.build().expect("sizes and counts are clipped to the limits")
+    }
+}
+
+/// The one change that makes a valid package invalid.
+#[derive(Clone, Debug)]
+pub enum Alteration {
+    /// Adds an extrinsic that takes the input one byte past the limit.
+    ExceedInputLimit,
+    /// Inverts one byte of the last extrinsic.
+    CorruptExtrinsic,
+    /// Adds an import, for which the package must have room.
+    AddImport(ImportSpec),
+}
+
+impl Alteration {
+    /// Alters `package`, which was built from `content`, and authorizes the result with `key`.
+    pub fn apply(self, content: &Content, package: &mut SignedPackage, key: &SigningKey) {
+        let mut contents: WorkPackage =
+            codec::decode(&package.encoded).expect("the client encoded the package");
+        let item = &mut contents.items[0];
+        match self {
+            Self::ExceedInputLimit => {
+                let len =
+                    clip_input_len(usize::MAX, content.count_imports()) - content.input_len + 1;
+                let data = generate_bytes(&hash_raw(&content.seed), len);
+                let spec = ExtrinsicSpec { hash: hash_raw(&data).into(), len: len as u32 };
+                item.extrinsics.try_push(spec).expect("there are at most 17 extrinsics");
+                package.extrinsics.push(data);
+            }
+            Self::CorruptExtrinsic => {
+                let extrinsic = package.extrinsics.last_mut().expect("there is an extrinsic");
+                let mut data = extrinsic.to_vec();
+                data[0] ^= 0xff;
+                *extrinsic = data.into();
+            }
+            Self::AddImport(import) => {
+                item.import_segments.try_push(import).expect("the builder left room for an import");
+            }
+        }
+        BuilderAuthorizer::sign(&mut contents, package.core, key);
+        package.encoded = codec::encode(&contents);
+    }
+}
+
+fn generate_bytes(seed: &[u8; 32], len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}

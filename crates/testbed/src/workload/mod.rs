@@ -1,0 +1,289 @@
+//! This host's builders and readers.
+//!
+//! `plan` draws every arrival from the seed. A `builder` chooses `imports`, derives the package's
+//! `content`, submits it, keeps a `trace` and may `resend` it. A `reader` rebuilds available
+//! packages. `remote` learns of packages whose builders run on other hosts.
+
+mod builder;
+mod content;
+mod imports;
+mod plan;
+mod reader;
+mod remote;
+mod resend;
+#[cfg(test)]
+mod tests;
+mod trace;
+
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
+
+use coreguard_client::{Client, ClientConfig};
+use coreguard_network::quinn::AsyncUdpSocket;
+use coreguard_protocol::{ChainView, CoreIndex, Group, Seed, Slot, VerifiedGuarantee};
+use coreguard_recovery::{Recovery, RecoveryConfig};
+use coreguard_runtime::SystemClock;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use self::{
+    builder::Builder,
+    imports::{Catalog, UnreadShare},
+    plan::{PlannedPackage, PlannedRead, plan_packages, plan_reads},
+    reader::{AvailablePackage, Reader},
+    remote::{Follower, list_remote_exporters},
+};
+pub use self::{
+    content::{Calibration, Content},
+    reader::{ReadDigests, ReadRecord},
+    trace::PackageRecord,
+};
+use crate::{
+    NotRunnable,
+    cluster::{Cluster, Layout},
+    scenario::{ImportPick, Load, Scenario},
+    summary::PackageOutcome,
+    timebase::{get_time_until, get_timestamp},
+};
+
+/// A builder or reader gives up this many slots after the due time.
+const GIVE_UP_SLOTS: f64 = 5.0;
+
+/// The load of a whole run, before it starts.
+pub struct Workload {
+    scenario: Scenario,
+    calibration: Calibration,
+    packages: Vec<PlannedPackage>,
+    reads: Vec<PlannedRead>,
+}
+
+/// What this host's builders and readers sent and got.
+#[allow(missing_docs)]
+pub struct ClientHistory {
+    pub packages: Vec<PackageRecord>,
+    pub reads: Vec<ReadRecord>,
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// What this host's builders and readers share.
+struct Context {
+    scenario: Scenario,
+    layout: Arc<Layout>,
+    calibration: Calibration,
+    receipt_directory: PathBuf,
+    catalog: Mutex<Catalog>,
+    available_packages: Mutex<Vec<AvailablePackage>>,
+    counters: Mutex<BTreeMap<String, u64>>,
+    /// Tasks that end with the run: resends, warm-ups and progress.
+    background_tasks: TaskTracker,
+    ended: CancellationToken,
+}
+
+impl Workload {
+    /// Plans the load and calibrates refine, so call it while the CPU is idle.
+    pub fn new(scenario: &Scenario) -> Result<Self, NotRunnable> {
+        let (rollups, calibration) = (scenario.list_rollups(), Calibration::measure());
+        let (packages, reads) = (plan_packages(scenario, &rollups), plan_reads(scenario, &rollups));
+        let max_ms = calibration.get_max_refine_ms();
+        if let Some(package) = packages.iter().find(|package| package.refine_ms > max_ms) {
+            return Err(NotRunnable(format!(
+                "refine_ms is {:.0}, but the gas limit allows {max_ms:.0} ms on this CPU",
+                package.refine_ms
+            )));
+        }
+        Ok(Self { scenario: scenario.clone(), calibration, packages, reads })
+    }
+
+    /// Offers this host's share to `cluster`, and returns once the last slot and every submission
+    /// and read have ended. Receipts are saved in `receipt_directory`.
+    pub async fn run(
+        self,
+        cluster: &Cluster,
+        receipt_directory: PathBuf,
+    ) -> anyhow::Result<ClientHistory> {
+        let Self { scenario, calibration, packages, reads } = self;
+        fs::create_dir_all(&receipt_directory)?;
+        let layout = cluster.layout();
+        let context =
+            Arc::new(Context::new(scenario, layout.clone(), calibration, receipt_directory));
+        let _end_on_drop = context.ended.clone().drop_guard();
+
+        let mut submissions = JoinSet::new();
+        for packages in packages.chunk_by(|left, right| left.rollup == right.rollup) {
+            let rollup = packages[0].rollup;
+            if layout.is_local_rollup(rollup) {
+                let client = context.create_client(cluster.bind_builder_socket(rollup)?, rollup)?;
+                let key = Seed::from(layout.rollups[rollup].key_seed).derive_signing_key();
+                let builder = Arc::new(Builder { context: context.clone(), rollup, client, key });
+                context.spawn_background(builder.clone().warm_up_connections());
+                submissions.extend(
+                    packages.iter().map(|package| builder.clone().offer_package(package.clone())),
+                );
+            }
+        }
+        let mut reader_count = 0;
+        let mut create_reader_client = || {
+            let socket = cluster.bind_reader_socket(reader_count)?;
+            reader_count += 1;
+            context.create_client(socket, layout.rollups.len() + reader_count)
+        };
+        let exporters = list_remote_exporters(&context);
+        if !exporters.is_empty() {
+            let follower = Follower::new(context.clone(), create_reader_client()?, exporters);
+            context.spawn_background(follower.run());
+        }
+        // The host of a package's builder reads it, because only that host can derive its bytes.
+        let reads: Vec<_> =
+            reads.into_iter().filter(|read| layout.is_local_rollup(read.rollup)).collect();
+        let mut pending_reads = JoinSet::new();
+        for reads in reads.chunk_by(|left, right| left.table == right.table) {
+            let reader = Arc::new(Reader::new(context.clone(), create_reader_client()?));
+            context.spawn_background(reader.clone().warm_up_connections(reads[0].due_slot.floor()));
+            pending_reads
+                .extend(reads.iter().map(|read| reader.clone().perform_read(read.clone())));
+        }
+        context.spawn_background(context.clone().print_progress());
+
+        context.sleep_until(context.scenario.slots).await;
+        let (traces, reads) = tokio::join!(submissions.join_all(), pending_reads.join_all());
+        context.ended.cancel();
+        context.background_tasks.close();
+        context.background_tasks.wait().await;
+        Ok(ClientHistory {
+            packages: traces.iter().map(|trace| trace.get_record()).collect(),
+            reads: reads.into_iter().flatten().collect(),
+            counters: context.counters.lock().clone(),
+        })
+    }
+}
+
+impl Context {
+    fn new(
+        scenario: Scenario,
+        layout: Arc<Layout>,
+        calibration: Calibration,
+        receipt_directory: PathBuf,
+    ) -> Self {
+        let picks_unread = |rollup: &usize| {
+            let class = &scenario.rollups[layout.rollups[*rollup].class];
+            class.loads().any(|load| load.import_pick == ImportPick::Unread)
+        };
+        let mut unread_hosts: Vec<usize> = (0..layout.rollups.len())
+            .filter(picks_unread)
+            .map(|rollup| rollup % layout.host_count)
+            .collect();
+        unread_hosts.sort_unstable();
+        unread_hosts.dedup();
+        let unread_share = UnreadShare {
+            residue: unread_hosts.partition_point(|&host| host < layout.host_index),
+            modulus: unread_hosts.len().max(1),
+        };
+        let mut rng = scenario.derive_rng("ranking");
+        Self {
+            catalog: Mutex::new(Catalog::new(layout.rollups.len(), unread_share, &mut rng)),
+            scenario,
+            layout,
+            calibration,
+            receipt_directory,
+            available_packages: Mutex::default(),
+            counters: Mutex::default(),
+            background_tasks: TaskTracker::new(),
+            ended: CancellationToken::new(),
+        }
+    }
+
+    fn create_client(
+        &self,
+        socket: Arc<dyn AsyncUdpSocket>,
+        index: usize,
+    ) -> anyhow::Result<Client> {
+        let mut config = ClientConfig::new(self.layout.schedule.clone(), socket);
+        let purpose = ("client", self.layout.host_index as u32, index as u32);
+        config.seed = self.scenario.derive_seed(purpose).into();
+        if let Some(link_mbit) = self.scenario.cluster.link_mbit {
+            config.link_mbit = link_mbit.ceil() as u32;
+        }
+        Ok(Client::new(config)?)
+    }
+
+    /// It shares the connections of `client` and has no cache.
+    fn create_recovery(&self, client: &Client) -> Recovery {
+        let config = RecoveryConfig { seed: self.scenario.seed, ..RecoveryConfig::default() };
+        let (endpoint, schedule) = (client.endpoint().clone(), self.layout.schedule.clone());
+        Recovery::new(endpoint, schedule, Arc::new(SystemClock), None, config)
+    }
+
+    fn spawn_background(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.background_tasks.spawn(self.ended.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn sleep_until(&self, run_slot: f64) {
+        let time = self.layout.timebase.get_time(run_slot);
+        // The timer and the wall clock may drift apart, and a package must not be anchored early.
+        while get_timestamp() < time {
+            tokio::time::sleep(get_time_until(time)).await;
+        }
+    }
+
+    fn get_elapsed_ms(&self, due_slot: f64) -> f64 {
+        get_timestamp().saturating_sub(self.layout.timebase.get_time(due_slot)) as f64 / 1e3
+    }
+
+    fn get_network_slot(&self, run_slot: f64) -> Slot {
+        self.layout.timebase.get_network_slot(self.layout.timebase.get_time(run_slot))
+    }
+
+    fn get_guarantors(&self, core: CoreIndex, slot: Slot) -> Group {
+        let epoch = self.layout.schedule.get_epoch_at(slot);
+        epoch
+            .and_then(|epoch| epoch.get_guarantors(core, slot))
+            .expect("the schedule covers the run")
+    }
+
+    fn get_load(&self, package: &PlannedPackage) -> &Load {
+        let class = self.layout.rollups[package.rollup].class;
+        self.scenario.rollups[class].get_load(package.slot.into())
+    }
+
+    /// Returns the rollups that `importer` imports from under `load`.
+    fn list_exporters(&self, importer: usize, load: &Load) -> Vec<usize> {
+        let is_exporter = |&rollup: &usize| {
+            let class = &self.scenario.rollups[self.layout.rollups[rollup].class];
+            (load.import_from.iter()).any(|name| {
+                name == "any" || *name == class.name || (name == "self" && rollup == importer)
+            })
+        };
+        (0..self.layout.rollups.len()).filter(is_exporter).collect()
+    }
+
+    /// Offers a local package to importers and, once it is available, to readers.
+    fn add_source(
+        &self,
+        outcome: &PackageOutcome,
+        guarantee: &VerifiedGuarantee,
+        is_available: bool,
+    ) {
+        self.catalog.lock().insert(outcome.rollup, guarantee, is_available);
+        if is_available {
+            let PackageOutcome { id, rollup, due_slot, .. } = *outcome;
+            let package = AvailablePackage { id, rollup, due_slot, guarantee: guarantee.clone() };
+            self.available_packages.lock().push(package);
+        }
+    }
+
+    fn add_to_counter(&self, name: &str, amount: u64) {
+        *self.counters.lock().entry(name.into()).or_default() += amount;
+    }
+
+    async fn print_progress(self: Arc<Self>) {
+        for slot in 1u32.. {
+            self.sleep_until(slot.into()).await;
+            let [receipt_count, given_up_count] = ["builders.receipts", "builders.given_up"]
+                .map(|name| self.counters.lock().get(name).copied().unwrap_or(0));
+            let slots = self.scenario.slots;
+            eprintln!(
+                "slot {slot} of {slots}: {receipt_count} receipts, {given_up_count} given up"
+            );
+        }
+    }
+}
