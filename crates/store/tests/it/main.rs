@@ -1,5 +1,7 @@
 //! Tests of the store through its public API.
 
+#![cfg(test)]
+
 mod crash;
 mod damage;
 mod expiry;
