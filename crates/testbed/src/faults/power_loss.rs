@@ -46,6 +46,7 @@ impl Journal {
             return Ok(());
         }
         fs::create_dir_all(self.get_undo_directory())?;
+        fs::create_dir_all(&self.data_directory)?;
         transfer_tree(&self.data_directory, &self.get_durable_root(), &|source, target| {
             fs::hard_link(source, target)
         })
