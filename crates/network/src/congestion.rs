@@ -26,6 +26,8 @@ const MAX_WINDOW_PACKETS: u64 = 8_192;
 const TOLERATED_LOSS: f64 = 0.02;
 /// Loss above this fraction is congestion even without queueing delay, as at a policer.
 const HEAVY_LOSS: f64 = 0.2;
+/// A smaller loss may be one burst that met other senders' bursts, which says little about the path.
+const BURST_LOSS_BYTES: u64 = 256 << 10;
 const QUEUE_THRESHOLD: Duration = Duration::from_millis(5);
 /// A reduced rate doubles, up to the link rate, for each such interval without congestion.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(3);
@@ -67,6 +69,8 @@ struct Round {
     lost_bytes: u64,
     max_queue_delay: Duration,
     is_window_limited: bool,
+    /// Whether packets sent before the last rate change were reported lost.
+    has_earlier_loss: bool,
 }
 
 impl Round {
@@ -78,6 +82,7 @@ impl Round {
             lost_bytes: 0,
             max_queue_delay,
             is_window_limited: false,
+            has_earlier_loss: false,
         }
     }
 }
@@ -126,8 +131,9 @@ impl PathState {
         let has_queue = round.max_queue_delay > QUEUE_THRESHOLD;
         let loss_threshold = if has_queue { TOLERATED_LOSS } else { HEAVY_LOSS };
         let factor = if round.lost_bytes > 2 * self.mtu && loss > loss_threshold {
-            (0.85 * (1.0 - loss)).max(0.25)
-        } else if round.is_window_limited {
+            let min_factor = if round.lost_bytes > BURST_LOSS_BYTES { 0.05 } else { 0.5 };
+            (0.85 * (1.0 - loss)).max(min_factor)
+        } else if round.is_window_limited && !round.has_earlier_loss {
             if has_queue { 1.25 } else { 2.0 }
         } else {
             return;
@@ -194,6 +200,8 @@ impl Controller for Path {
         // Packets sent at an earlier rate say nothing about the current one.
         if sent >= state.rate_changed_at {
             state.round.lost_bytes += lost_bytes;
+        } else {
+            state.round.has_earlier_loss = true;
         }
         if let Some(feedback) = &mut state.feedback {
             feedback.lost_bytes += lost_bytes;

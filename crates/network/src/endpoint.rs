@@ -7,9 +7,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    EndpointConfig, Error, Interceptor, MessageContext, PeerDetails, PeerId, Result, Stream,
-    TrafficClass,
-    engine::{Engine, EngineHandle, run_driver},
+    EndpointConfig, Error, Interceptor, PeerDetails, PeerId, Result, Stream, TrafficClass,
+    engine::{Engine, EngineHandle, StreamKey, run_driver},
+    interceptor::Interception,
     quic::QuicSettings,
 };
 
@@ -135,17 +135,14 @@ impl Endpoint {
             self.engine.lock().poll_open(context, peer, is_new, kind, class)
         })
         .await?;
-        let context = MessageContext { peer: peer.id, kind, is_initiator: true, message_index: 0 };
-        Ok(Stream::new(self.engine.clone(), key, context, self.interceptor.clone()))
+        Ok(self.wrap_stream(key, peer.id, kind, true))
     }
 
     /// Returns the next stream that a peer opened, or `None` once the endpoint is closed.
     pub async fn accept(&self) -> Option<Incoming> {
         let accepted = poll_fn(|context| self.engine.lock().poll_accept(context)).await?;
         let (peer, kind) = (accepted.peer, accepted.kind);
-        let context = MessageContext { peer, kind, is_initiator: false, message_index: 0 };
-        let stream =
-            Stream::new(self.engine.clone(), accepted.key, context, self.interceptor.clone());
+        let stream = self.wrap_stream(accepted.key, peer, kind, false);
         Some(Incoming { peer, is_validator: accepted.is_validator, kind, stream })
     }
 
@@ -157,5 +154,11 @@ impl Endpoint {
     /// Returns the current counters.
     pub fn get_stats(&self) -> EndpointStats {
         self.engine.lock().get_stats()
+    }
+
+    fn wrap_stream(&self, key: StreamKey, peer: PeerId, kind: u8, is_initiator: bool) -> Stream {
+        let attach =
+            |interceptor| Arc::new(Interception::new(interceptor, peer, kind, is_initiator));
+        Stream::new(self.engine.clone(), key, self.interceptor.clone().map(attach))
     }
 }

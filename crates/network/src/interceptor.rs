@@ -1,5 +1,7 @@
 //! The hook through which tests record and corrupt outgoing messages.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 
 use crate::PeerId;
@@ -15,6 +17,9 @@ pub struct MessageContext {
     pub is_initiator: bool,
     /// The number of messages sent on the stream before this one.
     pub message_index: usize,
+    /// The first 32 bytes of the stream's first message, whichever side sent it. `None` if that
+    /// message, or its first part, is shorter or still to come.
+    pub subject: Option<[u8; 32]>,
 }
 
 /// Sees each whole outgoing message right before it is queued for transmission.
@@ -26,5 +31,45 @@ pub trait Interceptor: Send + Sync {
     /// back until the last is written, so a test that measures latency should decline.
     fn should_intercept_parts(&self, _context: &MessageContext) -> bool {
         true
+    }
+}
+
+/// An interceptor attached to one stream, shared by both halves.
+pub(crate) struct Interception {
+    interceptor: Arc<dyn Interceptor>,
+    peer: PeerId,
+    kind: u8,
+    is_initiator: bool,
+    subject: OnceLock<Option<[u8; 32]>>,
+}
+
+impl Interception {
+    pub fn new(
+        interceptor: Arc<dyn Interceptor>,
+        peer: PeerId,
+        kind: u8,
+        is_initiator: bool,
+    ) -> Self {
+        Self { interceptor, peer, kind, is_initiator, subject: OnceLock::new() }
+    }
+
+    /// Notes content that was sent or received.
+    pub fn observe(&self, content: &[u8]) {
+        self.subject.get_or_init(|| content.first_chunk().copied());
+    }
+
+    pub fn intercept(&self, message_index: usize, message: Bytes) -> Option<Bytes> {
+        self.observe(&message);
+        self.interceptor.intercept(&self.get_context(message_index), message)
+    }
+
+    pub fn should_intercept_parts(&self, message_index: usize) -> bool {
+        self.interceptor.should_intercept_parts(&self.get_context(message_index))
+    }
+
+    fn get_context(&self, message_index: usize) -> MessageContext {
+        let Self { peer, kind, is_initiator, .. } = *self;
+        let subject = self.subject.get().copied().flatten();
+        MessageContext { peer, kind, is_initiator, message_index, subject }
     }
 }

@@ -5,6 +5,7 @@
 //! state machine. Callers see only peers and [`Stream`]s; connections are dialed, probed and
 //! replaced underneath.
 
+mod ack_delay;
 mod config;
 mod congestion;
 mod endpoint;

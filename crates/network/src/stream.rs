@@ -11,8 +11,9 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::{
-    Error, Interceptor, MessageContext, Result, TrafficClass,
+    Error, Result, TrafficClass,
     engine::{EngineHandle, StreamKey},
+    interceptor::Interception,
 };
 
 const PREFIX_LEN: usize = size_of::<u32>();
@@ -28,8 +29,8 @@ pub struct Stream {
 pub struct SendHalf {
     engine: Arc<EngineHandle>,
     key: StreamKey,
-    context: MessageContext,
-    interceptor: Option<Arc<dyn Interceptor>>,
+    interception: Option<Arc<Interception>>,
+    message_index: usize,
     /// Bytes left to write in the current message.
     remaining_len: usize,
     /// The parts of the current message, if they are held back for the interceptor.
@@ -41,6 +42,7 @@ pub struct SendHalf {
 pub struct ReceiveHalf {
     engine: Arc<EngineHandle>,
     key: StreamKey,
+    interception: Option<Arc<Interception>>,
     /// The length of a message whose prefix a cancelled call has consumed.
     pending_len: Option<usize>,
     /// Bytes left to read in the current message.
@@ -79,11 +81,12 @@ impl SendHalf {
         }
         let prefix = encode_prefix(len)?;
         self.remaining_len = len;
-        if self.interceptor.as_ref().is_some_and(|i| i.should_intercept_parts(&self.context)) {
+        if self.interception.as_ref().is_some_and(|i| i.should_intercept_parts(self.message_index))
+        {
             self.held_parts = Some(BytesMut::new());
             return Ok(());
         }
-        self.context.message_index += 1;
+        self.message_index += 1;
         self.write_chunks([prefix]).await
     }
 
@@ -94,7 +97,10 @@ impl SendHalf {
         }
         check_part(part.len(), self.remaining_len)?;
         self.remaining_len -= part.len();
-        let Some(held_parts) = &mut self.held_parts else { return self.write_chunks([part]).await };
+        let Some(held_parts) = &mut self.held_parts else {
+            observe(&self.interception, &part);
+            return self.write_chunks([part]).await;
+        };
         held_parts.extend_from_slice(&part);
         match self.held_parts.take_if(|_| self.remaining_len == 0) {
             Some(message) => self.send(message).await,
@@ -117,12 +123,12 @@ impl SendHalf {
     }
 
     fn intercept(&mut self, message: Bytes) -> Option<Bytes> {
-        let message = match &self.interceptor {
+        let message = match &self.interception {
             Some(_) if self.is_stalled => None,
-            Some(interceptor) => interceptor.intercept(&self.context, message),
+            Some(interception) => interception.intercept(self.message_index, message),
             None => Some(message),
         };
-        self.context.message_index += 1;
+        self.message_index += 1;
         self.is_stalled = message.is_none();
         message
     }
@@ -156,6 +162,7 @@ impl ReceiveHalf {
         let Some(len) = self.peek_len(max_len).await? else { return Ok(None) };
         let message = self.read(len).await?.ok_or(Error::UnexpectedEnd)?;
         self.pending_len = None;
+        observe(&self.interception, &message);
         Ok(Some(message))
     }
 
@@ -183,6 +190,7 @@ impl ReceiveHalf {
         check_part(len, self.remaining_len)?;
         let part = self.read(len).await?.ok_or(Error::UnexpectedEnd)?;
         self.remaining_len -= len;
+        observe(&self.interception, &part);
         Ok(part)
     }
 
@@ -228,20 +236,20 @@ impl Stream {
     pub(crate) fn new(
         engine: Arc<EngineHandle>,
         key: StreamKey,
-        context: MessageContext,
-        interceptor: Option<Arc<dyn Interceptor>>,
+        interception: Option<Arc<Interception>>,
     ) -> Self {
         let send = SendHalf {
             engine: engine.clone(),
             key,
-            context,
-            interceptor,
+            interception: interception.clone(),
+            message_index: 0,
             remaining_len: 0,
             held_parts: None,
             is_stalled: false,
         };
         let partial = BytesMut::new();
-        let receive = ReceiveHalf { engine, key, pending_len: None, remaining_len: 0, partial };
+        let receive =
+            ReceiveHalf { engine, key, interception, pending_len: None, remaining_len: 0, partial };
         Self { send, receive }
     }
 
@@ -313,6 +321,12 @@ impl Stream {
     /// See [`ReceiveHalf::read_exact`].
     pub async fn read_exact(&mut self, len: usize) -> Result<Bytes> {
         self.receive.read_exact(len).await
+    }
+}
+
+fn observe(interception: &Option<Arc<Interception>>, content: &[u8]) {
+    if let Some(interception) = interception {
+        interception.observe(content);
     }
 }
 

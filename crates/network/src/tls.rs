@@ -22,7 +22,7 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 
-use crate::{EndpointConfig, PeerId, Role};
+use crate::{EndpointConfig, PeerId, Role, ack_delay::WithAckDelay};
 
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] =
@@ -34,8 +34,8 @@ const BUILDER_SUFFIX: &str = "/builder";
 /// An identity and the TLS configurations that present it.
 pub(crate) struct Tls {
     pub local_id: PeerId,
-    pub client: Arc<QuicClientConfig>,
-    pub server: Arc<QuicServerConfig>,
+    pub client: Arc<WithAckDelay<QuicClientConfig>>,
+    pub server: Arc<WithAckDelay<QuicServerConfig>>,
 }
 
 impl Tls {
@@ -52,6 +52,8 @@ impl Tls {
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange; the data is public")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            // The default list starts with P-384, which triples the cost of a handshake.
+            kx_groups: vec![provider::kx_group::X25519, provider::kx_group::SECP256R1],
             ..provider::default_provider()
         });
         let verifier = Arc::new(PeerVerifier(provider.clone()));
@@ -79,8 +81,8 @@ impl Tls {
 
         Ok(Self {
             local_id,
-            client: Arc::new(client.try_into()?),
-            server: Arc::new(server.try_into()?),
+            client: Arc::new(WithAckDelay(Arc::new(client.try_into()?))),
+            server: Arc::new(WithAckDelay(Arc::new(server.try_into()?))),
         })
     }
 }

@@ -135,7 +135,8 @@ impl Engine {
         let is_expendable = self.is_expendable(key);
         let connection = &mut self.connections[key];
         let is_drained = connection.quic.is_drained();
-        let deadline = if is_drained { None } else { connection.get_deadline(is_expendable) };
+        let deadline =
+            if is_drained { None } else { connection.get_deadline(is_expendable, self.started_at) };
         let previous = std::mem::replace(&mut connection.deadline, deadline);
         if previous != deadline {
             if let Some(previous) = previous {

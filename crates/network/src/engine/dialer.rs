@@ -102,7 +102,7 @@ impl Engine {
         match self.quic.connect(now, config, address, id.to_text().as_str()) {
             Ok(connecting) => {
                 let key = self.insert_connection(connecting, path, Some(id), now);
-                self.connections[key].liveness.expect_acknowledgement(now);
+                self.connections[key].liveness.expect_acknowledgement(0, now);
                 self.peers.entry(id.0).and_modify(|peer| peer.connection = Some(key));
                 self.dialer.slots.push_back((now + SLOT_TIMEOUT, key));
                 self.stats.dial_count += 1;

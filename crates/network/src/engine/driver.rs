@@ -107,10 +107,7 @@ impl Driver {
             engine.prober.get_deadline().filter(|_| !engine.is_closed),
         ];
         let deadline = deadlines.into_iter().flatten().min();
-        if has_work
-            || !is_socket_drained
-            || deadline.is_some_and(|at| self.is_due(context, at, now))
-        {
+        if has_work || !is_socket_drained || self.is_due(context, deadline, now) {
             context.waker().wake_by_ref();
         } else {
             engine.driver_waker = Some(context.waker().clone());
@@ -119,7 +116,12 @@ impl Driver {
     }
 
     /// Returns whether `deadline` has passed, and otherwise arranges a wake-up for it.
-    fn is_due(&mut self, context: &mut Context, deadline: Instant, now: Instant) -> bool {
+    fn is_due(&mut self, context: &mut Context, deadline: Option<Instant>, now: Instant) -> bool {
+        let Some(deadline) = deadline else {
+            // Replacing the timer cancels it; a new one is not armed before its first poll.
+            self.timer.set(sleep_until(now.into()));
+            return false;
+        };
         if deadline <= now {
             return true;
         }
@@ -204,9 +206,7 @@ impl Driver {
             else {
                 break;
             };
-            let segment_size = transmit.segment_size.unwrap_or(transmit.size);
-            engine.stats.sent_datagrams += transmit.size.div_ceil(segment_size) as u64;
-            engine.record_transmission(key, transmit.size, now);
+            engine.record_transmission(key, &transmit, now);
             self.unsent = Some(transmit);
             ready!(self.flush(context))?;
         }

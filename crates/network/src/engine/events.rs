@@ -79,9 +79,7 @@ impl Engine {
             self.deadlines.pop_first();
             let connection = &mut self.connections[key];
             connection.deadline = None;
-            if connection.get_quic_deadline().is_some_and(|deadline| deadline <= now) {
-                connection.quic.handle_timeout(now);
-            }
+            connection.quic.handle_timeout(now);
             self.check_liveness(key, now);
             self.mark_dirty(key);
         }

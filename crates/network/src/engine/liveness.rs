@@ -13,26 +13,35 @@ use super::{
     ConnectionKey, Engine,
     connection::{CloseReason, Connection},
 };
-use crate::{Error, PeerId, congestion::Feedback};
+use crate::{
+    Error, PeerId,
+    ack_delay::{MAX_ACK_DELAY, postpone_deadline},
+    congestion::Feedback,
+};
 
 /// Silence on a connection with open streams after which it is pinged.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Time without acknowledgement, beyond two round trips, after which the peer is unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1_200);
-/// The same, after which callers that wait for a handshake fail.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// The same, after which open streams fail.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same, after which the connection is closed. Also the lifetime of an unused connection
-/// outside the mesh.
+/// Time without an answer to a dial after which the callers that wait for it fail.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Lifetime of an unanswered connection, and of an unused one outside the mesh.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
 /// Limit on a handshake from its first answer. A peer that restarts during one sends no reset.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Round trips that a pause inflated must not postpone the next detection without bound.
-const MAX_RTT_ALLOWANCE: Duration = Duration::from_secs(8);
-/// Floor on the retransmission of a last packet. On a busy host, QUIC's own timeout of about 30 ms
-/// mostly retransmits packets that were merely waiting for the peer's CPU.
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RTT: Duration = Duration::from_secs(4);
+/// Time without acknowledgement, beyond one and a half round trips, after which a ping checks for
+/// tail loss. It applies when several packets are outstanding, which peers acknowledge at once.
+/// Further pings follow at doubling intervals.
+const TAIL_PING_TIMEOUT: Duration = Duration::from_millis(25);
+/// The same for a lone packet, whose acknowledgement peers delay.
+const LONE_PING_TIMEOUT: Duration = Duration::from_millis(600);
+/// Limits the pings that datagrams from an unreachable peer trigger.
+const MIN_PING_SPACING: Duration = Duration::from_millis(200);
 
 /// Time between probes of one peer.
 const PROBE_INTERVAL: Duration = Duration::from_millis(750);
@@ -52,31 +61,32 @@ enum Stage {
 pub(super) struct Liveness {
     /// Since when an acknowledgement is outstanding.
     unanswered_since: Option<Instant>,
+    /// An estimate of the bytes that await it.
+    unanswered_bytes: usize,
     stage: Stage,
     first_received_at: Option<Instant>,
     received_at: Instant,
     pinged_at: Instant,
     /// When a stream was last opened or released.
     pub used_at: Instant,
-    /// When the connection ran out of data to send, if nothing was received since.
-    pub flushed_at: Option<Instant>,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
         Self {
             unanswered_since: None,
+            unanswered_bytes: 0,
             stage: Stage::Waiting,
             first_received_at: None,
             received_at: now,
             pinged_at: now,
             used_at: now,
-            flushed_at: None,
         }
     }
 
-    pub fn expect_acknowledgement(&mut self, now: Instant) {
+    pub fn expect_acknowledgement(&mut self, byte_count: usize, now: Instant) {
         self.unanswered_since.get_or_insert(now);
+        self.unanswered_bytes += byte_count;
     }
 
     pub fn has_failed_callers(&self) -> bool {
@@ -97,18 +107,16 @@ impl Connection {
         self.path.allow_probe();
         self.quic.ping();
         self.liveness.pinged_at = now;
-        self.liveness.expect_acknowledgement(now);
+
+        self.liveness.expect_acknowledgement(0, now);
     }
 
     /// Returns when the connection next needs attention.
-    pub fn get_deadline(&mut self, is_expendable: bool) -> Option<Instant> {
+    pub fn get_deadline(&mut self, is_expendable: bool, epoch: Instant) -> Option<Instant> {
         let action_deadline = self.get_next_action(is_expendable).map(|(deadline, _)| deadline);
-        [self.get_quic_deadline(), action_deadline].into_iter().flatten().min()
-    }
-
-    pub fn get_quic_deadline(&mut self) -> Option<Instant> {
-        let floor = self.liveness.flushed_at.map(|flushed_at| flushed_at + MIN_PROBE_TIMEOUT);
-        Some(self.quic.poll_timeout()?).max(floor)
+        let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
+        let adjust = |at| if is_quiet { postpone_deadline(at, epoch) } else { at };
+        [self.quic.poll_timeout().map(adjust), action_deadline].into_iter().flatten().min()
     }
 
     fn get_next_action(&self, is_expendable: bool) -> Option<(Instant, Action)> {
@@ -123,14 +131,7 @@ impl Connection {
         let handshake_start = liveness.first_received_at.filter(|_| !self.is_established);
         let handshake_expiry = handshake_start.map(|start| (start + HANDSHAKE_TIMEOUT, give_up));
         let next_action = if let Some(unanswered_since) = liveness.unanswered_since {
-            let (timeout, action) = match liveness.stage {
-                Stage::Waiting => (UNREACHABLE_TIMEOUT, Action::MarkUnreachable),
-                Stage::Unreachable if self.is_established => (STREAM_TIMEOUT, Action::FailCallers),
-                Stage::Unreachable => (DIAL_TIMEOUT, Action::FailCallers),
-                Stage::CallersFailed => (CONNECTION_TIMEOUT, give_up),
-            };
-            let allowance = (2 * self.path.get_latest_rtt()).min(MAX_RTT_ALLOWANCE);
-            Some((unanswered_since + allowance + timeout, action))
+            Some(self.get_silence_action(unanswered_since))
         } else if !self.streams.is_empty() || !self.is_established {
             Some((liveness.received_at.max(liveness.used_at) + PING_INTERVAL, Action::Ping))
         } else {
@@ -138,6 +139,34 @@ impl Connection {
             is_expendable.then_some((idle_expiry, Action::Close(CloseReason::Idle)))
         };
         [next_action, handshake_expiry].into_iter().flatten().min_by_key(|(deadline, _)| *deadline)
+    }
+
+    /// Returns the next escalation for traffic that is unanswered since `since`.
+    fn get_silence_action(&self, since: Instant) -> (Instant, Action) {
+        // The latest sample reacts at once to added delay, but includes the peer's ACK delay.
+        let latest_rtt = self.path.get_latest_rtt().saturating_sub(MAX_ACK_DELAY);
+        let rtt = self.quic.rtt().max(latest_rtt).min(MAX_RTT);
+        let (timeout, action) = match (self.liveness.stage, self.is_established) {
+            (Stage::Waiting, true) => {
+                let is_bulk = self.liveness.unanswered_bytes > self.quic.current_mtu().into();
+                let first_ping =
+                    rtt * 3 / 2 + if is_bulk { TAIL_PING_TIMEOUT } else { LONE_PING_TIMEOUT };
+                let next_ping = first_ping.max(2 * (self.liveness.pinged_at - since));
+                let limit = 2 * rtt + UNREACHABLE_TIMEOUT;
+                if next_ping < limit {
+                    (next_ping, Action::Ping)
+                } else {
+                    (limit, Action::MarkUnreachable)
+                }
+            }
+            (Stage::Waiting, false) => (UNREACHABLE_TIMEOUT, Action::MarkUnreachable),
+            (Stage::Unreachable, true) => (2 * rtt + STREAM_TIMEOUT, Action::FailCallers),
+            (Stage::Unreachable, false) => (DIAL_TIMEOUT, Action::FailCallers),
+            (Stage::CallersFailed, _) => {
+                (CONNECTION_TIMEOUT, Action::Close(CloseReason::Unanswered))
+            }
+        };
+        (since + timeout, action)
     }
 }
 
@@ -171,16 +200,17 @@ impl Engine {
         let liveness = &mut connection.liveness;
         liveness.first_received_at.get_or_insert(now);
         liveness.received_at = now;
-        liveness.flushed_at = None;
-        let was_unreachable = liveness.stage > Stage::Waiting;
+        let was_unreachable = liveness.stage >= Stage::Unreachable;
         if let Some(feedback) = feedback {
-            liveness.unanswered_since = (feedback.in_flight_bytes > 0).then_some(now);
+            liveness.unanswered_bytes =
+                feedback.in_flight_bytes as usize + connection.backlog_bytes;
+            liveness.unanswered_since = (liveness.unanswered_bytes > 0).then_some(now);
             liveness.stage = Stage::Waiting;
-            if was_unreachable && connection.is_established {
+            if connection.is_established {
+                self.prefer_connection(key);
                 self.handle_peer_answered(key, now);
             }
-            self.prefer_connection(key);
-        } else if was_unreachable && now >= liveness.pinged_at + MIN_PROBE_TIMEOUT {
+        } else if was_unreachable && now >= liveness.pinged_at + MIN_PING_SPACING {
             connection.send_ping(now);
         }
     }
@@ -229,7 +259,9 @@ impl Engine {
 
     /// Returns whether the peer was unreachable.
     pub(super) fn mark_reachable(&mut self, id: PeerId) -> bool {
-        let Some(peer) = self.peers.get_mut(&id.0) else { return false };
+        let Some(peer) = self.peers.get_mut(&id.0).filter(|peer| peer.is_unreachable) else {
+            return false;
+        };
         peer.waiters.wake_all();
         std::mem::take(&mut peer.is_unreachable)
     }

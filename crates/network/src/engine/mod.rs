@@ -49,6 +49,7 @@ pub(crate) struct Engine {
     settings: QuicSettings,
     quic: quinn_proto::Endpoint,
     is_ipv6: bool,
+    started_at: Instant,
     connections: SlotMap<ConnectionKey, Box<Connection>>,
     connection_keys: HashMap<ConnectionHandle, ConnectionKey>,
     /// Accepted connections that are still handshaking.
@@ -81,6 +82,7 @@ impl Engine {
         Self {
             quic: settings.build_endpoint(!socket.may_fragment()),
             is_ipv6: address.is_ipv6(),
+            started_at: now,
             connections: SlotMap::default(),
             connection_keys: HashMap::new(),
             incoming_handshake_count: 0,

@@ -210,6 +210,7 @@ impl Engine {
             }
         }
         self.mark_reachable(id);
+        self.wake_peer_waiters(key);
     }
 
     /// Switches to a spare connection that proved alive, if the preferred initiator dialed it.

@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{Chunks, ReadError};
 
-use super::{Engine, StreamKey, streams::encode_code, wake};
+use super::{Engine, StreamKey, streams::encode_varint, wake};
 use crate::{Error, Result};
 
 #[derive(Default)]
@@ -92,7 +92,7 @@ impl Engine {
         wake(&mut stream.receive.waker);
         let connection_key = stream.connection;
         let quic = &mut self.connections[connection_key].quic;
-        if quic.recv_stream(stream.id).stop(encode_code(code)).is_ok() {
+        if quic.recv_stream(stream.id).stop(encode_varint(code)).is_ok() {
             self.mark_dirty(connection_key);
         }
     }

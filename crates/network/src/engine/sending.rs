@@ -10,10 +10,10 @@ use std::{
     time::Instant,
 };
 
-use bytes::Bytes;
-use quinn_proto::WriteError;
+use bytes::{Buf, Bytes};
+use quinn_proto::{Dir, Transmit, WriteError};
 
-use super::{ConnectionKey, Engine, StreamKey, streams::encode_code, wake};
+use super::{ConnectionKey, Engine, StreamKey, streams::encode_varint, wake};
 use crate::{Error, Result, TrafficClass, scheduler::Position};
 
 /// A queue of at most this many bytes bypasses the scheduler and the pacer.
@@ -23,6 +23,8 @@ const MAX_BYPASS_BYTES: usize = 4 << 10;
 const SHORT_QUEUE_BYTES: usize = 512 << 10;
 /// An upper estimate of the QUIC header, STREAM frame header and authentication tag.
 const PACKET_OVERHEAD: usize = 48;
+/// The IPv4 and UDP headers.
+const UDP_OVERHEAD: usize = 28;
 
 pub(super) struct SendState {
     class: TrafficClass,
@@ -140,7 +142,7 @@ impl Engine {
         }
         let connection_key = stream.connection;
         let quic = &mut self.connections[connection_key].quic;
-        if quic.send_stream(stream.id).reset(encode_code(code)).is_ok() {
+        if quic.send_stream(stream.id).reset(encode_varint(code)).is_ok() {
             // The backlog may have been this stream's, and then it will never be transmitted.
             self.connections[connection_key].backlog_bytes = 0;
             self.resume_parked_streams(connection_key);
@@ -230,7 +232,7 @@ impl Engine {
         {
             let mut part = [chunk.slice(..chunk.len().min(max_len - len))];
             result = quic_stream.write_chunks(&mut part).map(|written| {
-                bytes::Buf::advance(chunk, written.bytes);
+                chunk.advance(written.bytes);
                 len += written.bytes;
             });
             state.queue.pop_front_if(|chunk| chunk.is_empty());
@@ -238,9 +240,17 @@ impl Engine {
         state.queued_bytes -= len;
         let is_complete = state.queue.is_empty();
         let has_sent_end = is_complete && state.is_delivering() && quic_stream.finish().is_ok();
+        if has_sent_end && stream.id.initiator() != connection.quic.side() {
+            // Returns the stream's credit now, in the reply's packet. quinn would wait for the reply's
+            // acknowledgement and then need a packet of its own.
+            let limit = connection.quic.max_concurrent_streams(Dir::Bi);
+            for count in [limit + 1, limit] {
+                connection.quic.set_max_concurrent_streams(Dir::Bi, encode_varint(count));
+            }
+        }
         if len > 0 || has_sent_end {
             connection.backlog_bytes += len;
-            connection.liveness.expect_acknowledgement(now);
+            connection.liveness.expect_acknowledgement(len, now);
         }
         if state.queued_bytes <= SHORT_QUEUE_BYTES {
             wake(&mut state.waker);
@@ -254,15 +264,19 @@ impl Engine {
         len
     }
 
-    /// Accounts for `len` bytes that the connection transmitted.
-    pub(super) fn record_transmission(&mut self, key: ConnectionKey, len: usize, now: Instant) {
-        self.stats.sent_bytes += len as u64;
-        self.pacer.record_sent(len, now);
+    /// Accounts for a batch of datagrams that the connection transmitted.
+    pub(super) fn record_transmission(
+        &mut self,
+        key: ConnectionKey,
+        batch: &Transmit,
+        now: Instant,
+    ) {
+        let datagram_count = batch.size.div_ceil(batch.segment_size.unwrap_or(batch.size));
+        self.stats.sent_datagrams += datagram_count as u64;
+        self.stats.sent_bytes += batch.size as u64;
+        self.pacer.record_sent(batch.size + datagram_count * UDP_OVERHEAD, now);
         let connection = &mut self.connections[key];
-        connection.backlog_bytes = connection.backlog_bytes.saturating_sub(len);
-        let is_last_packet_short = !len.is_multiple_of(connection.quic.current_mtu().into());
-        let is_flushed = connection.backlog_bytes == 0 && is_last_packet_short;
-        connection.liveness.flushed_at = is_flushed.then_some(now);
+        connection.backlog_bytes = connection.backlog_bytes.saturating_sub(batch.size);
         self.resume_parked_streams(key);
     }
 

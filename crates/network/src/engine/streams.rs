@@ -34,8 +34,8 @@ pub(crate) struct Accepted {
     pub kind: u8,
 }
 
-pub(super) fn encode_code(code: u64) -> VarInt {
-    VarInt::from_u64(code).unwrap_or(VarInt::MAX)
+pub(super) fn encode_varint(value: u64) -> VarInt {
+    VarInt::from_u64(value).unwrap_or(VarInt::MAX)
 }
 
 impl Engine {

@@ -1,3 +1,10 @@
-//! Integration tests of the transport.
+//! Integration tests of the transport. All but `sockets` run on a simulated network in virtual time.
 
+mod echo;
+mod failures;
+mod fixtures;
+mod outsiders;
+mod scheduling;
+mod simulation;
 mod sockets;
+mod streams;

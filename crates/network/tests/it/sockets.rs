@@ -1,31 +1,50 @@
 //! Transfers over the operating system's sockets.
 
-use bytes::Bytes;
-use coreguard_network::*;
+use coreguard_network::{Endpoint, EndpointConfig, Error, Role, TrafficClass, bind_socket};
+use futures::future::try_join_all;
+
+use crate::echo::{Request, create_config, get_details, spawn_server};
+
+fn bind_endpoint(config: EndpointConfig) -> Result<Endpoint, Error> {
+    Endpoint::new(config, bind_socket(([127, 0, 0, 1], 0).into()).expect("a free port exists"))
+}
 
 #[tokio::test]
-async fn smoke() {
-    let create = |index: u8, role| {
-        let socket = bind_socket("127.0.0.1:0".parse().unwrap()).unwrap();
-        Endpoint::new(EndpointConfig::new([index; 32], [9; 32], role), socket).unwrap()
-    };
-    let (server, client) = (create(1, Role::Validator), create(2, Role::Builder));
-    let details = PeerDetails { id: server.local_id(), addr: server.local_address().into() };
-    tokio::spawn(async move {
-        while let Some(mut incoming) = server.accept().await {
-            let message = incoming.stream.receive(1 << 24).await.unwrap();
-            incoming.stream.receive_end().await.unwrap();
-            incoming.stream.send(message).await.unwrap();
-            incoming.stream.finish();
-        }
-    });
-    for len in [0, 100, 5_000, 77_000, 12_000_000].into_iter().chain([10; 100]) {
-        let message = Bytes::from(vec![3; len]);
-        let mut stream = client.open(&details, 200, TrafficClass::Critical).await.unwrap();
-        stream.send(message.clone()).await.unwrap();
-        stream.finish();
-        assert!(stream.receive(len).await.unwrap() == message);
-        stream.receive_end().await.unwrap();
+async fn hundreds_of_simultaneous_senders_all_complete() {
+    let server = bind_endpoint(create_config(0, Role::Validator)).unwrap();
+    spawn_server(&server);
+    let details = get_details(&server);
+    let mut clients = Vec::new();
+    for index in 1..=300 {
+        let client = bind_endpoint(create_config(index, Role::Builder)).unwrap();
+        client.connect(&details).await.unwrap();
+        clients.push(client);
     }
-    client.close().await;
+    // 23 MB are sent before the server's task runs, which overflows its socket buffer.
+    let request = Request::new(TrafficClass::Shards, 77_000);
+    try_join_all(clients.iter().map(|client| request.send(client, &details))).await.unwrap();
+    assert!(server.get_stats().receive_buffer_bytes.unwrap() > 0);
+}
+
+#[tokio::test]
+async fn loopback_uses_large_datagrams_and_close_releases_the_port() {
+    let server = bind_endpoint(create_config(0, Role::Validator)).unwrap();
+    let client = bind_endpoint(create_config(1, Role::Builder)).unwrap();
+    spawn_server(&server);
+    let request = Request::new(TrafficClass::Critical, 12_000_000);
+    request.send(&client, &get_details(&server)).await.unwrap();
+    let stats = client.get_stats();
+    assert!(stats.sent_bytes / stats.sent_datagrams > 6_000, "{stats:?}");
+
+    server.close().await;
+    assert!(server.accept().await.is_none());
+    assert_eq!(server.connect(&get_details(&client)).await, Err(Error::Closed));
+    bind_socket(server.local_address()).unwrap();
+}
+
+#[tokio::test]
+async fn invalid_mtu_is_refused() {
+    let config = EndpointConfig { mtu: 500, ..create_config(0, Role::Builder) };
+    let message = bind_endpoint(config).err().unwrap().to_string();
+    assert_eq!(message, "cannot create the endpoint: mtu 500 is outside 1200..=16000");
 }

@@ -1,0 +1,191 @@
+//! Forms a full mesh of processes on loopback, then has each send one request per slot to a third
+//! of the others. Reports the time, CPU, memory and datagrams that this takes. Linux only.
+//!
+//! `cargo run --release -p coreguard-network --example mesh -- --processes 250`
+
+#[path = "../tests/it/echo.rs"]
+mod echo;
+
+use std::{
+    env, fs,
+    io::{BufRead, BufReader, Write, stdin},
+    process::{Child, ChildStdout, Command, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use coreguard_network::{Endpoint, PeerDetails, Role, TrafficClass, bind_socket};
+use echo::{Request, create_config, get_details, spawn_server};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep, sleep_until},
+};
+
+const SLOT: Duration = Duration::from_secs(6);
+const MESH_TIMEOUT: Duration = Duration::from_secs(55);
+/// One in this many recipients changes from slot to slot, so that more connections get used.
+const SHIFT_DIVISOR: usize = 5;
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(3..=1_023))]
+    processes: u16,
+    #[arg(long, default_value_t = 3)]
+    slots: u32,
+    /// The size of each request. The reply has 66 bytes and follows after 10 to 200 ms.
+    #[arg(long, default_value_t = 1_000)]
+    bytes: usize,
+    #[arg(long, default_value_t = 16_000)]
+    mtu: u16,
+    /// Runs as the worker process with this index.
+    #[arg(long, hide = true)]
+    worker: Option<u16>,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let Some(index) = options.worker else { return run_coordinator(&options) };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(run_worker(&options, index))
+}
+
+/// A child process that answers each line on its standard input with one line.
+struct Worker(Child, BufReader<ChildStdout>);
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn run_phase(workers: &mut [Worker], command: &str) -> Result<Vec<String>> {
+    for Worker(child, _) in workers.iter_mut() {
+        child.stdin.as_mut().context("no stdin")?.write_all(format!("{command}\n").as_bytes())?;
+    }
+    let read_reply = |Worker(_, stdout): &mut Worker| stdout.lines().next().context("worker died");
+    workers.iter_mut().map(|worker| Ok(read_reply(worker)??)).collect()
+}
+
+/// Returns the CPU seconds that the workers have used, and their mean anonymous memory in MB.
+fn measure_usage(workers: &[Worker]) -> Result<(f64, f64)> {
+    let (mut cpu_ns, mut memory_kb) = (0.0, 0.0);
+    for Worker(child, _) in workers {
+        let read_number = |file: &str, label: &str| -> Result<f64> {
+            let text = fs::read_to_string(format!("/proc/{}/{file}", child.id()))?;
+            let rest = text.split_once(label).context("no such label")?.1;
+            Ok(rest.split_whitespace().next().context("no value")?.parse()?)
+        };
+        cpu_ns += read_number("schedstat", "")?;
+        memory_kb += read_number("status", "RssAnon:")?;
+    }
+    Ok((cpu_ns / 1e9, memory_kb / 1e3 / workers.len() as f64))
+}
+
+fn run_coordinator(options: &Options) -> Result<()> {
+    let spawn_worker = |index: u16| {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(env::args().skip(1)).args(["--worker", &index.to_string()]);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let stdout = BufReader::new(child.stdout.take().context("no stdout")?);
+        Ok(Worker(child, stdout))
+    };
+    let mut workers = (0..options.processes).map(spawn_worker).collect::<Result<Vec<_>>>()?;
+    let validators = run_phase(&mut workers, "")?.join(" ");
+    let (mut previous_cpu, _) = measure_usage(&workers)?;
+    let mut run_measured = |name: &str, command: &str| -> Result<Vec<Vec<f64>>> {
+        let start = Instant::now();
+        let replies = run_phase(&mut workers, command)?;
+        let (seconds, (cpu, memory)) = (start.elapsed().as_secs_f64(), measure_usage(&workers)?);
+        println!("{name}: {seconds:.1} s, {:.2} CPU-s, {memory:.1} MB each", cpu - previous_cpu);
+        previous_cpu = cpu;
+        let parse_reply = |reply: &String| reply.split(' ').map(|n| Ok(n.parse()?)).collect();
+        replies.iter().map(parse_reply).collect()
+    };
+    let sum = |rows: &[Vec<f64>], column: usize| rows.iter().map(|row| row[column]).sum::<f64>();
+
+    let rows = run_measured("mesh", &validators)?;
+    let pair_count = u32::from(options.processes) * u32::from(options.processes - 1) / 2;
+    println!("  {} dials for {pair_count} pairs", sum(&rows, 0));
+    run_measured("settling", "")?;
+    let rows = run_measured(&format!("{} slots", options.slots), "")?;
+    let (request_count, failure_count) = (sum(&rows, 0), sum(&rows, 1));
+    let datagrams = sum(&rows, 2) / request_count;
+    let worst_ms = rows.iter().map(|row| row[3]).fold(0.0, f64::max);
+    println!("  {request_count} requests, {failure_count} failed, {datagrams:.2} datagrams each");
+    println!("  the slowest reply came {worst_ms} ms after its delay");
+    run_measured("idle", "")?;
+    Ok(())
+}
+
+async fn read_command() -> Result<String> {
+    Ok(spawn_blocking(|| stdin().lines().next()).await?.context("the coordinator died")??)
+}
+
+async fn run_worker(options: &Options, index: u16) -> Result<()> {
+    let mut config = create_config(index, Role::Validator);
+    config.loopback_mtu = options.mtu;
+    let endpoint = Endpoint::new(config, bind_socket("127.0.0.1:0".parse()?)?)?;
+    spawn_server(&endpoint);
+    read_command().await?;
+    println!("{}", get_details(&endpoint));
+
+    let command = read_command().await?;
+    let validators: Vec<PeerDetails> =
+        command.split(' ').map(str::parse).collect::<Result<_, _>>()?;
+    endpoint.set_validators(validators.clone());
+    let deadline = Instant::now() + MESH_TIMEOUT;
+    while endpoint.get_stats().connected_validators < validators.len() - 1 {
+        let stats = endpoint.get_stats();
+        ensure!(
+            Instant::now() < deadline,
+            "the mesh is incomplete after {MESH_TIMEOUT:?}: {stats:?}"
+        );
+        sleep(Duration::from_millis(250)).await;
+    }
+    println!("{}", endpoint.get_stats().dial_count);
+
+    let run_idle_phase = async || {
+        read_command().await?;
+        sleep(Duration::from_secs(2)).await;
+        println!("0");
+        anyhow::Ok(())
+    };
+    run_idle_phase().await?;
+    read_command().await?;
+    let (start, previous_datagrams) = (Instant::now(), endpoint.get_stats().sent_datagrams);
+    let mut rng = ChaCha8Rng::seed_from_u64(index.into());
+    let offset = SLOT.mul_f64(rng.random());
+    let mut others = validators;
+    others.rotate_left(index.into());
+    others.remove(0);
+    let (mut request_count, mut failure_count, mut worst) = (0, 0, Duration::ZERO);
+    for slot in 0..options.slots {
+        sleep_until(start + offset + SLOT * slot).await;
+        let mut requests = JoinSet::new();
+        for peer in others[..others.len().div_ceil(3)].iter() {
+            let reply_delay = Duration::from_millis(rng.random_range(10..=200));
+            let request =
+                Request { reply_delay, ..Request::new(TrafficClass::Shards, options.bytes) };
+            let (endpoint, peer, sent_at) = (endpoint.clone(), peer.clone(), Instant::now());
+            requests.spawn(async move {
+                let result = request.send(&endpoint, &peer).await;
+                result.map(|()| sent_at.elapsed().saturating_sub(reply_delay))
+            });
+        }
+        for result in requests.join_all().await {
+            request_count += 1;
+            failure_count += u32::from(result.is_err());
+            worst = worst.max(result.unwrap_or_default());
+        }
+        let shift = others.len() / 3 / SHIFT_DIVISOR;
+        others.rotate_left(shift);
+    }
+    sleep_until(start + SLOT * options.slots + Duration::from_millis(500)).await;
+    let datagram_count = endpoint.get_stats().sent_datagrams - previous_datagrams;
+    println!("{request_count} {failure_count} {datagram_count} {}", worst.as_millis());
+    run_idle_phase().await?;
+    read_command().await.map(drop)
+}

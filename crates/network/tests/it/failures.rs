@@ -1,0 +1,201 @@
+//! The mesh under dead, slow, partitioned and restarted peers. All times are virtual.
+
+use coreguard_network::{Endpoint, EndpointConfig, Error, PeerDetails, PeerId, Role, TrafficClass};
+use futures::future::{join_all, try_join, try_join_all};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    echo::{Request, create_config, get_details},
+    fixtures::*,
+    simulation::{Link, Network, get_address},
+};
+
+fn count_dials(endpoints: &[Endpoint]) -> u64 {
+    endpoints.iter().map(|endpoint| endpoint.get_stats().dial_count).sum()
+}
+
+fn spawn_request(
+    from: &Endpoint,
+    to: &Endpoint,
+    request: Request,
+) -> impl Future<Output = Result<(), Error>> + use<> {
+    let (from, details) = (from.clone(), get_details(to));
+    let task = tokio::spawn(async move { request.send(&from, &details).await });
+    async { task.await.expect("the request does not panic") }
+}
+
+#[tokio::test(start_paused = true)]
+async fn mesh_dials_each_pair_once_and_is_silent_when_idle() {
+    let mesh = start_mesh(&Network::new(1), 20).await;
+    assert_eq!(count_dials(&mesh), 20 * 19 / 2);
+    let stats: Vec<_> = mesh.iter().map(Endpoint::get_stats).collect();
+    sleep(millis(3_600_000)).await;
+    assert_eq!(mesh.iter().map(Endpoint::get_stats).collect::<Vec<_>>(), stats);
+    send_small_request(&mesh[0], &mesh[1]).await.unwrap();
+    // A validator can address itself like any other.
+    send_small_request(&mesh[0], &mesh[0]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_key_or_network_or_role_fails_the_handshake() {
+    let network = Network::new(1);
+    let (server, client) = (start_server(&network, 0), start_host(&network, 1, Role::Builder));
+    let impostor = PeerDetails { id: PeerId([5; 32].into()), ..get_details(&server) };
+    assert_eq!(client.connect(&impostor).await, Err(Error::Unreachable(impostor.id)));
+    let config = EndpointConfig { network_id: [8; 32], ..create_config(2, Role::Validator) };
+    let stranger = network.start_endpoint(2, config, create_link());
+    assert!(send_small_request(&stranger, &server).await.is_err());
+    send_small_request(&client, &server).await.unwrap();
+    assert!(send_small_request(&server, &client).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_peer_becomes_unreachable_and_returns() {
+    for outage_ms in [1_000, 20_000, 100_000, 1_000_000] {
+        let network = Network::new(1);
+        let mesh = start_mesh(&network, 2).await;
+        let get_state = || mesh[0].get_peer_state(&mesh[1].local_id());
+        let unreachable = Err(Error::Unreachable(mesh[1].local_id()));
+        network.set_link(1, create_dead_link());
+        // The transfer fills the congestion window, which probes must pass.
+        let bulk = Request::new(TrafficClass::Critical, 5_000_000);
+        let transfer = spawn_request(&mesh[0], &mesh[1], bulk);
+        wait_until(millis(1_500), || get_state().is_unreachable).await;
+        let refusal = timeout(millis(0), send_small_request(&mesh[0], &mesh[1])).await;
+        assert_eq!(refusal.unwrap(), unreachable);
+
+        sleep(millis(outage_ms)).await;
+        network.set_link(1, create_link());
+
+        wait_until(millis(1_000), || get_state().is_connected).await;
+        send_small_request(&mesh[0], &mesh[1]).await.unwrap();
+        send_small_request(&mesh[1], &mesh[0]).await.unwrap();
+        assert_eq!(transfer.await, if outage_ms < 8_000 { Ok(()) } else { unreachable });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_dies_before_replying_is_detected() {
+    let network = Network::new(1);
+    let mesh = start_mesh(&network, 2).await;
+    let request = Request { reply_delay: millis(60_000), ..Request::new(TrafficClass::Shards, 9) };
+    let reply = spawn_request(&mesh[0], &mesh[1], request);
+    sleep(millis(20_500)).await;
+    assert_eq!(mesh[0].get_stats().unreachable_validators, 0);
+    network.set_link(1, create_dead_link());
+    wait_until(millis(2_500), || mesh[0].get_stats().unreachable_validators == 1).await;
+    assert_eq!(reply.await, Err(Error::Unreachable(mesh[1].local_id())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_with_three_seconds_of_delay_stays_usable() {
+    let network = Network::new(1);
+    let mesh = start_mesh(&network, 2).await;
+    network.set_link(1, Link { delay: millis(3_000), ..create_link() });
+    let (request, details) = (Request::new(TrafficClass::Shards, 77_000), get_details(&mesh[1]));
+    for _ in 0..10 {
+        try_join(request.send(&mesh[0], &details), send_small_request(&mesh[1], &mesh[0]))
+            .await
+            .unwrap();
+        sleep(millis(3_000)).await;
+    }
+    assert_eq!(count_dials(&mesh), 1);
+    send_small_request(&start_host(&network, 2, Role::Builder), &mesh[1]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_validator_replaces_its_stale_connections() {
+    let network = Network::new(1);
+    let mesh = start_mesh(&network, 12).await;
+    let restarted = start_server(&network, 0);
+    restarted.set_validators(mesh.iter().map(get_details).collect());
+    sleep(millis(600)).await;
+    try_join_all(mesh[1..].iter().map(|peer| send_small_request(peer, &restarted))).await.unwrap();
+    sleep(millis(2_000)).await;
+    assert!(mesh[1..].iter().all(|peer| peer.get_stats().connection_count == 11));
+    assert_eq!(restarted.get_stats().connection_count, 11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_learns_of_a_restart_in_one_round_trip() {
+    let network = Network::new(1);
+    let (server, client) = (start_server(&network, 0), start_host(&network, 1, Role::Builder));
+    send_small_request(&client, &server).await.unwrap();
+    sleep(millis(1_000)).await;
+    let restarted = start_server(&network, 0);
+    let result = timeout(millis(30), send_small_request(&client, &restarted)).await.unwrap();
+    assert!(matches!(result, Err(Error::ConnectionLost(_))), "{result:?}");
+    send_small_request(&client, &restarted).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_reconnects_after_a_shutdown() {
+    let network = Network::new(1);
+    let (server, client) = (start_server(&network, 0), start_host(&network, 1, Role::Builder));
+    let get_state = || client.get_peer_state(&server.local_id());
+    send_small_request(&client, &server).await.unwrap();
+    server.close().await;
+    wait_until(millis(30), || get_state().is_unreachable).await;
+    sleep(millis(40_000)).await;
+    let restarted = start_server(&network, 0);
+    wait_until(millis(1_000), || get_state().is_connected).await;
+    send_small_request(&client, &restarted).await.unwrap();
+    assert_eq!(client.get_stats().dial_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn simultaneous_dials_converge_without_failing_streams() {
+    let network = Network::new(1);
+    let pair = [start_server(&network, 0), start_server(&network, 1)];
+    pair.iter().for_each(|e| e.set_validators(pair.iter().map(get_details).collect()));
+    let request = Request { reply_delay: millis(20_000), ..Request::new(TrafficClass::Shards, 9) };
+    let exchange = || {
+        try_join(
+            spawn_request(&pair[0], &pair[1], request),
+            spawn_request(&pair[1], &pair[0], request),
+        )
+    };
+    exchange().await.unwrap();
+    assert_eq!(pair[0].get_stats().connection_count, 2);
+    for _ in 0..20 {
+        exchange().await.unwrap();
+    }
+    assert!(pair.iter().all(|endpoint| endpoint.get_stats().connection_count == 1));
+    assert_eq!(count_dials(&pair), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_validators_neither_starve_dials_nor_cost_much() {
+    let network = Network::new(1);
+    let endpoints: Vec<_> = (0..=350).map(|index| start_server(&network, index)).collect();
+    (11..=350).for_each(|index| network.set_link(index, create_dead_link()));
+    let node = &endpoints[0];
+    node.set_validators(endpoints.iter().map(get_details).collect());
+    timeout(millis(100), send_small_request(node, &endpoints[1])).await.unwrap().unwrap();
+    wait_until(millis(3_000), || node.get_stats().connected_validators == 10).await;
+
+    sleep(millis(70_000)).await;
+    let before = node.get_stats();
+    sleep(millis(30_000)).await;
+    let after = node.get_stats();
+    assert_eq!((after.unreachable_validators, after.dial_count), (340, 350));
+    assert!(after.sent_datagrams - before.sent_datagrams < 30 * 50, "{before:?} {after:?}");
+
+    (11..=350).for_each(|index| network.set_link(index, create_link()));
+    wait_until(millis(2_000), || node.get_stats().connected_validators == 350).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dials_to_absent_or_invalid_addresses_fail() {
+    let client = start_host(&Network::new(1), 0, Role::Builder);
+    let addresses = [get_address(7), ([0, 0, 0, 0], 0).into()];
+    let connect = async |(index, address): (u8, std::net::SocketAddr)| {
+        let details = PeerDetails { id: PeerId([index; 32].into()), addr: address.into() };
+        assert_eq!(client.connect(&details).await, Err(Error::Unreachable(details.id)));
+    };
+    timeout(millis(4_100), join_all((0..).zip(addresses).map(connect))).await.unwrap();
+    // Peers that nobody asks for are forgotten.
+    sleep(millis(700_000)).await;
+    assert_eq!(client.get_stats().connection_count, 0);
+    assert_eq!(client.get_peer_state(&PeerId([0; 32].into())), Default::default());
+}

@@ -1,0 +1,81 @@
+//! Limits on peers that are not validators.
+
+use coreguard_network::{Endpoint, EndpointConfig, Error, OutsiderLimits, Role, TrafficClass};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    echo::{KIND, Request, create_config, get_details, get_payload, spawn_server},
+    fixtures::*,
+    simulation::Network,
+};
+
+fn start_limited_host(network: &Network) -> Endpoint {
+    let outsider_limits =
+        OutsiderLimits { max_connections: 3, max_streams: 5, max_unread_bytes: 1_000_000 };
+    let config = EndpointConfig { outsider_limits, ..create_config(0, Role::Validator) };
+    network.start_endpoint(0, config, create_link())
+}
+
+#[tokio::test(start_paused = true)]
+async fn least_recently_used_outsider_is_evicted_and_validators_are_not() {
+    let network = Network::new(1);
+    let server = start_limited_host(&network);
+    spawn_server(&server);
+    let peers: Vec<_> = (1..=6).map(|index| start_host(&network, index, Role::Validator)).collect();
+    // The first peer connects as an outsider and becomes a validator afterwards.
+    send_small_request(&peers[0], &server).await.unwrap();
+    server.set_validators(vec![get_details(&peers[0])]);
+    for peer in &peers[1..] {
+        send_small_request(peer, &server).await.unwrap();
+        sleep(millis(100)).await;
+    }
+    let is_connected = |peer: &Endpoint| peer.get_peer_state(&server.local_id()).is_connected;
+    assert!(peers.iter().map(is_connected).eq([true, false, false, true, true, true]));
+    send_small_request(&peers[1], &server).await.unwrap();
+    assert_eq!(server.get_stats().outsider_connections, 3);
+
+    sleep(millis(400_000)).await;
+    assert_eq!(server.get_stats().outsider_connections, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn builders_may_share_a_key() {
+    let network = Network::new(1);
+    let server = start_server(&network, 0);
+    let start_builder =
+        |i| network.start_endpoint(i, create_config(9, Role::Builder), create_link());
+    let builders = [1, 2].map(start_builder);
+    for builder in builders.iter().chain(&builders) {
+        send_small_request(builder, &server).await.unwrap();
+        assert_eq!(builder.get_stats().dial_count, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outsider_streams_are_limited() {
+    let network = Network::new(1);
+    let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));
+    let (details, mut streams) = (get_details(&server), Vec::new());
+    while let Ok(opened) =
+        timeout(millis(500), client.open(&details, KIND, TrafficClass::Reads)).await
+    {
+        let mut stream = opened.unwrap();
+        stream.send("hello").await.unwrap();
+        streams.push(stream);
+    }
+    assert_eq!(streams.len(), 5);
+    assert!(client.get_stats().sent_datagrams < 20, "waiting for credit must be quiet");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_bytes_are_limited_and_read_bytes_are_not() {
+    let network = Network::new(1);
+    let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));
+    let details = get_details(&server);
+    let mut stream = client.open(&details, KIND, TrafficClass::Reads).await.unwrap();
+    let result = stream.send(get_payload(12_000_000)).await;
+    assert!(matches!(result, Err(Error::ConnectionLost(_))), "{result:?}");
+
+    spawn_server(&server);
+    Request::new(TrafficClass::Reads, 12_000_000).send(&client, &details).await.unwrap();
+}

@@ -1,0 +1,109 @@
+//! The order and rate in which a node sends. All times are virtual.
+
+use std::time::Duration;
+
+use coreguard_network::{Endpoint, Role, TrafficClass};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    echo::{Request, get_details},
+    fixtures::*,
+    simulation::{Link, Network},
+};
+
+/// Host 0 and the `peer_count` servers that it is connected to.
+async fn start_star(network: &Network, peer_count: u16) -> (Endpoint, Vec<Endpoint>) {
+    let sender = start_server(network, 0);
+    let peers: Vec<_> = (1..=peer_count).map(|index| start_server(network, index)).collect();
+    let connect = async |peer| sender.connect(&get_details(peer)).await;
+    try_join_all(peers.iter().map(connect)).await.expect("all peers are reachable");
+    sleep(millis(2_000)).await;
+    (sender, peers)
+}
+
+/// Returns the time until the reply, or `Duration::MAX` if there is none within 5 s.
+async fn measure_request(from: &Endpoint, to: &Endpoint, request: Request) -> Duration {
+    let start = Instant::now();
+    match timeout(millis(5_000), request.send(from, &get_details(to))).await {
+        Ok(Ok(())) => start.elapsed(),
+        _ => Duration::MAX,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_finish_in_order_at_the_link_rate_despite_dead_and_slow_peers() {
+    let network = Network::new(1);
+    let (sender, peers) = start_star(&network, 25).await;
+    (1..=3).for_each(|index| network.set_link(index, create_dead_link()));
+    (4..=5).for_each(|index| network.set_link(index, Link { mbit: 10, ..create_link() }));
+    let shard = Request::new(TrafficClass::Shards, 1_000_000);
+    let times = join_all(peers.iter().map(|peer| measure_request(&sender, peer, shard))).await;
+    assert!(times[3..5].iter().all(|time| *time < millis(3_000)), "{times:?}");
+    // Each shard takes 17 ms of the link.
+    assert!(
+        times[5..].is_sorted() && times[5] < millis(150) && times[24] < millis(490),
+        "{times:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn higher_classes_go_first_and_lower_ones_keep_a_floor() {
+    let network = Network::new(1);
+    let (sender, peers) = start_star(&network, 4).await;
+    let requests = [
+        Request::new(TrafficClass::Shards, 6_000_000),
+        Request::new(TrafficClass::Critical, 12_000_000),
+        Request::new(TrafficClass::Background, 200_000),
+        Request::new(TrafficClass::Background, 1_000),
+    ];
+    let transfers = peers.iter().zip(requests).map(|(peer, r)| measure_request(&sender, peer, r));
+    let times = join_all(transfers).await;
+    assert!(times.iter().rev().is_sorted(), "{times:?}");
+    assert!(times[3] < millis(30) && times[1] < millis(250), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_share_the_link_equally_however_many_streams_they_open() {
+    let network = Network::new(1);
+    let server = start_server(&network, 0);
+    let [greedy, modest] = [1, 2].map(|index| start_host(&network, index, Role::Builder));
+    let read = Request { reply_len: 3_000_000, ..Request::new(TrafficClass::Reads, 10) };
+    let greedy_reads = join_all((0..10).map(|_| measure_request(&greedy, &server, read)));
+    let modest_read = async {
+        sleep(millis(100)).await;
+        measure_request(&modest, &server, read).await
+    };
+    let (greedy_times, modest_time) = tokio::join!(greedy_reads, modest_read);
+    assert!(greedy_times.iter().all(|time| *time < millis(700)), "{greedy_times:?}");
+    // A handshake, a round trip, and 3 MB at half of the link rate.
+    assert!(modest_time < millis(190), "{modest_time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_rate_adapts_to_slower_and_faster_uplinks() {
+    for mbit in [150, 2_000] {
+        let network = Network::new(1);
+        let (sender, peers) = start_star(&network, 40).await;
+        network.set_link(0, Link { mbit, ..create_link() });
+        let shard = Request::new(TrafficClass::Shards, 300_000);
+        for _ in 0..8 {
+            join_all(peers.iter().map(|peer| measure_request(&sender, peer, shard))).await;
+            sleep(millis(6_000)).await;
+        }
+        let rate_mbit = sender.get_stats().send_rate_mbit;
+        assert!((mbit / 2..mbit * 3 / 2).contains(&rate_mbit), "{rate_mbit} for {mbit} Mbit/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connection_sends_a_bundle_at_the_link_rate() {
+    let network = Network::new(1);
+    let (sender, peer) = (start_host(&network, 0, Role::Builder), start_server(&network, 1));
+    network.set_link(1, Link { delay: millis(170), ..create_link() });
+    sender.connect(&get_details(&peer)).await.unwrap();
+    sleep(millis(6_000)).await;
+    let bundle = Request::new(TrafficClass::Critical, 12_000_000);
+    // 200 ms on the link and one round trip of 180 ms.
+    assert!(measure_request(&sender, &peer, bundle).await < millis(420));
+}

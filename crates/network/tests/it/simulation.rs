@@ -1,0 +1,208 @@
+//! An in-memory network with bandwidth, queues, delay and loss, for a paused Tokio runtime.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::{self, IoSliceMut},
+    net::SocketAddr,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use coreguard_network::{
+    Endpoint, EndpointConfig,
+    quinn::{
+        AsyncUdpSocket, UdpPoller,
+        udp::{RecvMeta, Transmit},
+    },
+};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+const UDP_OVERHEAD: usize = 28;
+
+/// A host's connection to the network. The rate and the queue apply in each direction.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    pub mbit: u64,
+    /// Datagrams that would wait longer than this are dropped.
+    pub queue: Duration,
+    /// Added to everything that the host sends.
+    pub delay: Duration,
+    /// The probability that a datagram from or to the host is lost.
+    pub loss: f64,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self { mbit: 500, queue: Duration::from_millis(50), delay: Duration::ZERO, loss: 0.0 }
+    }
+}
+
+impl Link {
+    /// Queues a datagram behind `free_at`. Returns when it leaves, or `None` if it is dropped.
+    fn pass(&self, free_at: &mut Instant, arrival: Instant, len: usize) -> Option<Instant> {
+        if *free_at > arrival + self.queue {
+            return None;
+        }
+        let nanos = (len + UDP_OVERHEAD) as u64 * 8_000 / self.mbit;
+        *free_at = arrival.max(*free_at) + Duration::from_nanos(nanos);
+        Some(*free_at)
+    }
+}
+
+type Datagram = (SocketAddr, Vec<u8>);
+
+#[derive(Debug)]
+struct Host {
+    link: Link,
+    egress_free_at: Instant,
+    ingress_free_at: Instant,
+    /// Datagrams by arrival time and sequence number.
+    in_transit: BTreeMap<(Instant, u64), Datagram>,
+    ingress_queue: VecDeque<(Instant, Datagram)>,
+    timer: Pin<Box<Sleep>>,
+    waker: Option<Waker>,
+    /// The socket that owns the address. An earlier one is cut off, like a killed process.
+    generation: u64,
+}
+
+#[derive(Debug)]
+struct State {
+    hosts: BTreeMap<SocketAddr, Host>,
+    rng: ChaCha8Rng,
+    sequence: u64,
+}
+
+/// The simulated network.
+#[derive(Clone, Debug)]
+pub struct Network(Arc<Mutex<State>>);
+
+pub fn get_address(index: u16) -> SocketAddr {
+    let [high, low] = index.to_be_bytes();
+    ([192, 0, high, low], 9_000).into()
+}
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Self(Arc::new(Mutex::new(State { hosts: BTreeMap::new(), rng, sequence: 0 })))
+    }
+
+    /// Starts an endpoint on host `index`, replacing any earlier one without notice to its peers.
+    pub fn start_endpoint(&self, index: u16, config: EndpointConfig, link: Link) -> Endpoint {
+        let (address, now) = (get_address(index), Instant::now());
+        let mut state = self.0.lock();
+        state.sequence += 1;
+        let generation = state.sequence;
+        let host = Host {
+            link,
+            egress_free_at: now,
+            ingress_free_at: now,
+            in_transit: BTreeMap::new(),
+            ingress_queue: VecDeque::new(),
+            timer: Box::pin(sleep_until(now)),
+            waker: None,
+            generation,
+        };
+        state.hosts.insert(address, host);
+        drop(state);
+        let socket = Arc::new(Socket { network: self.clone(), address, generation });
+        Endpoint::new(config, socket).expect("the test's configuration is valid")
+    }
+
+    pub fn set_link(&self, index: u16, link: Link) {
+        self.0.lock().hosts.entry(get_address(index)).and_modify(|host| host.link = link);
+    }
+}
+
+#[derive(Debug)]
+struct Socket {
+    network: Network,
+    address: SocketAddr,
+    generation: u64,
+}
+
+impl Socket {
+    fn get_host<'a>(&self, state: &'a mut State) -> Option<&'a mut Host> {
+        state.hosts.get_mut(&self.address).filter(|host| host.generation == self.generation)
+    }
+
+    fn send_datagram(&self, state: &mut State, destination: SocketAddr, data: &[u8]) -> Option<()> {
+        let sender = self.get_host(state)?;
+        let link = sender.link;
+        let departure = link.pass(&mut sender.egress_free_at, Instant::now(), data.len())?;
+        let receiver = state.hosts.get_mut(&destination)?;
+        if !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
+            state.sequence += 1;
+            let key = (departure + link.delay, state.sequence);
+            receiver.in_transit.insert(key, (self.address, data.to_vec()));
+            receiver.waker.take()?.wake();
+        }
+        Some(())
+    }
+}
+
+impl UdpPoller for Network {
+    fn poll_writable(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncUdpSocket for Socket {
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        Box::pin(self.network.clone())
+    }
+
+    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        let state = &mut self.network.0.lock();
+        for data in transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX)) {
+            self.send_datagram(state, transmit.destination, data);
+        }
+        Ok(())
+    }
+
+    fn poll_recv(
+        &self,
+        context: &mut Context,
+        buffers: &mut [IoSliceMut],
+        metas: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        let (state, now) = (&mut self.network.0.lock(), Instant::now());
+        let Some(host) = self.get_host(state) else { return Poll::Pending };
+        while let Some(entry) = host.in_transit.first_entry().filter(|entry| entry.key().0 <= now) {
+            let ((arrival, _), datagram) = entry.remove_entry();
+            let departure = host.link.pass(&mut host.ingress_free_at, arrival, datagram.1.len());
+            host.ingress_queue.extend(departure.map(|departure| (departure, datagram)));
+        }
+        if let Some((_, (addr, data))) = host.ingress_queue.pop_front_if(|(due, _)| *due <= now) {
+            buffers[0][..data.len()].copy_from_slice(&data);
+            metas[0] = RecvMeta { addr, len: data.len(), stride: data.len(), ..Default::default() };
+            return Poll::Ready(Ok(1));
+        }
+        host.waker = Some(context.waker().clone());
+        let next_arrival = host.in_transit.keys().next().map(|(arrival, _)| *arrival);
+        if let Some(deadline) = host.ingress_queue.front().map(|(due, _)| *due).or(next_arrival) {
+            host.timer.as_mut().reset(deadline);
+            if host.timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+        Poll::Pending
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+
+    fn max_transmit_segments(&self) -> usize {
+        64
+    }
+
+    fn may_fragment(&self) -> bool {
+        false
+    }
+}
