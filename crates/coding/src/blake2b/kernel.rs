@@ -61,12 +61,13 @@ pub unsafe fn hash_batch<L: Lanes>(prefix: Prefix, inputs: &[&[u8]], digests: &m
             let (mut counters, mut final_flags) = ([0; MAX_LANE_COUNT], [0; MAX_LANE_COUNT]);
             for lane in 0..L::COUNT {
                 (counters[lane], final_flags[lane]) =
-                    splat_counter(end, prefix_len + lane_inputs[lane].len());
+                    splat_counter::<u64>(end, prefix_len + lane_inputs[lane].len());
             }
             (L::load(&counters), L::load(&final_flags))
         };
         compress(&mut state, &block, counter, final_flag);
 
+        // A full batch of equal lengths, the common case, needs no per-lane selection.
         if min_len == max_len && min_len <= end && digests.len() == L::COUNT {
             L::store_digests(truncate_state(&state), digests);
         } else if min_len <= end {
