@@ -100,8 +100,7 @@ impl Recorder {
 
     /// Records this node's signatures in an outgoing message.
     pub fn record_message(&self, context: &MessageContext, message: &[u8]) {
-        let MessageContext { is_initiator, message_index, .. } = *context;
-        let subject: Option<[u8; 32]> = None;
+        let MessageContext { is_initiator, message_index, subject, .. } = *context;
         match (context.kind, is_initiator, message_index) {
             (kind::PUSH_SHARD | kind::GET_ASSURANCE, false, _) => self.record_assurance(subject),
             (kind::PUSH_SHARD | kind::ANNOUNCE_GUARANTEE, true, 0) if self.is_new(message) => {
