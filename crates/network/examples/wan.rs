@@ -5,16 +5,16 @@
 
 #[path = "../tests/it/echo.rs"]
 mod echo;
-#[path = "../tests/it/simulation.rs"]
-mod simulation;
 
 use std::time::Duration;
 
 use clap::Parser;
-use coreguard_network::{Endpoint, Role, TrafficClass};
+use coreguard_network::{
+    Endpoint, Role, TrafficClass,
+    simulation::{Link, Network},
+};
 use echo::{Request, create_config, get_details, spawn_server};
 use futures::future::{join_all, try_join_all};
-use simulation::{Link, Network};
 use tokio::time::{Instant, sleep};
 
 const SLOT: Duration = Duration::from_secs(6);

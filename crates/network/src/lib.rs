@@ -15,6 +15,8 @@ mod interceptor;
 mod pacer;
 mod quic;
 mod scheduler;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod socket;
 mod stream;
 mod tls;

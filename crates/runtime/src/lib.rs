@@ -8,4 +8,6 @@ mod workers;
 
 pub use budget::{ByteBudget, BytePermit};
 pub use clock::{Clock, SystemClock, TokioClock};
-pub use workers::{Pool, enable_inline_execution, run_blocking};
+pub use workers::{
+    LatencyModel, Pool, enable_inline_execution, enable_inline_execution_with_latency, run_blocking,
+};

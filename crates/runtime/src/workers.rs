@@ -1,6 +1,6 @@
 //! Thread pools for work that must stay off the async executor.
 
-use std::{cell::Cell, num::NonZero, panic, sync::LazyLock, thread};
+use std::{cell::Cell, num::NonZero, panic, sync::LazyLock, thread, time::Duration};
 
 use tokio::runtime::{Builder, Runtime};
 
@@ -28,8 +28,12 @@ static LONG: LazyLock<Runtime> = LazyLock::new(|| {
 static BACKGROUND: LazyLock<Runtime> =
     LazyLock::new(|| build_pool("background", BACKGROUND_THREAD_COUNT, lower_thread_priority));
 
+/// Returns the simulated duration of the job that has just run on a pool.
+pub type LatencyModel = fn(Pool) -> Duration;
+
 thread_local! {
-    static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
+    /// Present if jobs run on the calling thread.
+    static INLINE_LATENCY: Cell<Option<LatencyModel>> = const { Cell::new(None) };
 }
 
 /// Runs `job` on `pool` and returns its result. A panic in `job` resumes in the caller.
@@ -39,8 +43,13 @@ pub async fn run_blocking<T: Send + 'static>(
     pool: Pool,
     job: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if RUNS_INLINE.get() {
-        return job();
+    if let Some(get_latency) = INLINE_LATENCY.get() {
+        let (output, latency) = (job(), get_latency(pool));
+        if !latency.is_zero() {
+            // Boxed, so that the timer does not enlarge every caller's future.
+            Box::pin(tokio::time::sleep(latency)).await;
+        }
+        return output;
     }
     let runtime = match pool {
         Pool::Short => &SHORT,
@@ -55,7 +64,12 @@ pub async fn run_blocking<T: Send + 'static>(
 
 /// Makes [`run_blocking`] run jobs on the calling thread, which deterministic simulation requires.
 pub fn enable_inline_execution() {
-    RUNS_INLINE.set(true);
+    enable_inline_execution_with_latency(|_| Duration::ZERO);
+}
+
+/// As [`enable_inline_execution`], and delays each result, so that other tasks run meanwhile.
+pub fn enable_inline_execution_with_latency(model: LatencyModel) {
+    INLINE_LATENCY.set(Some(model));
 }
 
 /// Only the runtime's blocking pool is used: it starts threads on demand and ends idle ones.

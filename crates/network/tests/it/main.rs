@@ -5,6 +5,7 @@ mod failures;
 mod fixtures;
 mod outsiders;
 mod scheduling;
-mod simulation;
 mod sockets;
 mod streams;
+
+use coreguard_network::simulation;

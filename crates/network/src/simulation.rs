@@ -1,7 +1,7 @@
 //! An in-memory network with bandwidth, queues, delay and loss, for a paused Tokio runtime.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io::{self, IoSliceMut},
     net::SocketAddr,
     pin::Pin,
@@ -10,23 +10,23 @@ use std::{
     time::Duration,
 };
 
-use coreguard_network::{
-    Endpoint, EndpointConfig,
-    quinn::{
-        AsyncUdpSocket, UdpPoller,
-        udp::{RecvMeta, Transmit},
-    },
-};
 use parking_lot::Mutex;
+use quinn::{
+    AsyncUdpSocket, UdpPoller,
+    udp::{RecvMeta, Transmit},
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::{Endpoint, EndpointConfig};
 
 const UDP_OVERHEAD: usize = 28;
 
 /// A host's connection to the network. The rate and the queue apply in each direction.
 #[derive(Clone, Copy, Debug)]
 pub struct Link {
+    /// The rate in Mbit/s.
     pub mbit: u64,
     /// Datagrams that would wait longer than this are dropped.
     pub queue: Duration,
@@ -73,6 +73,8 @@ struct Host {
 #[derive(Debug)]
 struct State {
     hosts: BTreeMap<SocketAddr, Host>,
+    /// Pairs of source and destination between which every datagram is lost.
+    cuts: BTreeSet<(SocketAddr, SocketAddr)>,
     rng: ChaCha8Rng,
     sequence: u64,
 }
@@ -81,19 +83,31 @@ struct State {
 #[derive(Clone, Debug)]
 pub struct Network(Arc<Mutex<State>>);
 
+/// Returns the address of host `index`.
 pub fn get_address(index: u16) -> SocketAddr {
     let [high, low] = index.to_be_bytes();
     ([192, 0, high, low], 9_000).into()
 }
 
 impl Network {
+    /// Creates a network without hosts. `seed` determines which datagrams are lost.
     pub fn new(seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self(Arc::new(Mutex::new(State { hosts: BTreeMap::new(), rng, sequence: 0 })))
+        Self(Arc::new(Mutex::new(State {
+            hosts: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            rng,
+            sequence: 0,
+        })))
     }
 
     /// Starts an endpoint on host `index`, replacing any earlier one without notice to its peers.
     pub fn start_endpoint(&self, index: u16, config: EndpointConfig, link: Link) -> Endpoint {
+        Endpoint::new(config, self.bind(index, link)).expect("the test's configuration is valid")
+    }
+
+    /// Returns the socket of host `index`, and cuts off any earlier one.
+    pub fn bind(&self, index: u16, link: Link) -> Arc<dyn AsyncUdpSocket> {
         let (address, now) = (get_address(index), Instant::now());
         let mut state = self.0.lock();
         state.sequence += 1;
@@ -109,11 +123,21 @@ impl Network {
             generation,
         };
         state.hosts.insert(address, host);
-        drop(state);
-        let socket = Arc::new(Socket { network: self.clone(), address, generation });
-        Endpoint::new(config, socket).expect("the test's configuration is valid")
+        Arc::new(Socket { network: self.clone(), address, generation })
     }
 
+    /// Cuts off the socket of host `index` without notice to its peers.
+    pub fn unbind(&self, index: u16) {
+        self.0.lock().hosts.remove(&get_address(index));
+    }
+
+    /// Drops all datagrams from the first to the second host of each pair, and ends earlier cuts.
+    pub fn set_cuts(&self, cuts: impl IntoIterator<Item = (u16, u16)>) {
+        self.0.lock().cuts =
+            cuts.into_iter().map(|(from, to)| (get_address(from), get_address(to))).collect();
+    }
+
+    /// Changes the link of host `index`.
     pub fn set_link(&self, index: u16, link: Link) {
         self.0.lock().hosts.entry(get_address(index)).and_modify(|host| host.link = link);
     }
@@ -136,7 +160,8 @@ impl Socket {
         let link = sender.link;
         let departure = link.pass(&mut sender.egress_free_at, Instant::now(), data.len())?;
         let receiver = state.hosts.get_mut(&destination)?;
-        if !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
+        let is_cut = state.cuts.contains(&(self.address, destination));
+        if !is_cut && !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
             state.sequence += 1;
             let key = (departure + link.delay, state.sequence);
             receiver.in_transit.insert(key, (self.address, data.to_vec()));
