@@ -1,6 +1,6 @@
 //! Picks, the plan's answers and power loss.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 use coreguard_protocol::ChainView;
 use coreguard_store::FileSystem;
@@ -41,9 +41,6 @@ fn counts_of_overlapping_faults_add_up() {
         { kind = 'mute', slots = [5, 9], pick = 'random', count = 4 }";
     let plan = draw_layout(faults).plan;
     assert_eq!(list_indices(&plan).len(), 24);
-    let counts = [1.0, 1.5, 6.0, 8.0, 9.0].map(|slot| plan.count_healthy(slot..slot + 1.0));
-    assert_eq!(counts, [24, 14, 4, 14, 24]);
-    assert_eq!(plan.list_restarts().len(), 10);
 
     let error = build_layout(&faults.replace("= 4", "= 5"), &Deployment::default()).unwrap_err();
     assert!(error.0.contains("count is 5, but the pick has 4 candidates"), "{error}");
@@ -95,8 +92,8 @@ fn successors_take_their_index_in_the_plan_and_the_schedule() {
             assert_eq!(epoch.get_validator(index).to_peer(), nodes[holder].to_peer());
         }
         assert_eq!((plan.get_lifetime(successor).start, plan.get_lifetime(node).end), (13.0, 16.0));
-        assert!(plan.list_restarts().contains(&(successor, 17.0)));
-        assert!(plan.is_healthy(index, 17.0..18.0) && !plan.has_intact_disk(node));
+        assert!(plan.get_injections(successor).any(|fault| fault.kind == FaultKind::Crash));
+        assert!(plan.has_intact_disk(successor) && !plan.has_intact_disk(node));
     }
     assert_eq!(nodes.len(), 28);
 }

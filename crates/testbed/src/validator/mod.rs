@@ -6,6 +6,8 @@ mod fault_state;
 mod messages;
 mod recorder;
 mod sabotage;
+#[cfg(test)]
+mod tests;
 mod wrappers;
 
 use std::{fs, io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
@@ -162,7 +164,7 @@ fn build_environment(
         socket: link.map_or(socket, |link| link),
         clock: Arc::new(FaultyClock(faults.clone())),
         file_system: Arc::new(FaultyDisk { inner: file_system, faults: faults.clone(), sabotage }),
-        refiner: Arc::new(FaultyRefiner { faults, recorder: recorder.clone(), sabotage }),
+        refiner: Arc::new(FaultyRefiner { faults, recorder: recorder.clone(), index, sabotage }),
         interceptor: Some(Arc::new(interceptor)),
     };
     Ok((environment, recorder))

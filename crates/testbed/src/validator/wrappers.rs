@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use coreguard_protocol::CodeHash;
+use coreguard_protocol::{CodeHash, ValIndex};
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::{Clock, SystemClock};
 use coreguard_store::{File, FileLock, FileSystem};
@@ -35,6 +35,7 @@ impl Clock for FaultyClock {
 pub(super) struct FaultyRefiner {
     pub faults: Arc<FaultState>,
     pub recorder: Arc<Recorder>,
+    pub index: ValIndex,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -50,15 +51,15 @@ impl Refiner for FaultyRefiner {
             // Spinning would slow the validators that share this CPU too.
             thread::sleep(start.elapsed().mul_f64(multiplier - 1.0));
         }
-        // Each cause has its own effect, so that two together do not repeat an earlier report.
-        let alterations = [
-            self.faults.is_active(FaultKind::WrongReport),
-            self.recorder.was_refined_before_restart(&package_hash),
-            self.sabotage == Some(Sabotage::UsesUnverifiedImports) && !input.imports.is_empty(),
-        ];
-        for (byte, is_altered) in output.result.iter_mut().flatten().zip(alterations) {
-            *byte ^= u8::from(is_altered);
-        }
+        // Each cause has its own bytes, so that two together do not repeat an earlier report, and
+        // each wrong report is unique, because two equal ones would be collusion.
+        let is_wrong = self.faults.is_active(FaultKind::WrongReport);
+        let [low, high] = (u16::from(is_wrong) * (self.index + 1)).to_le_bytes();
+        let is_resent = self.recorder.was_refined_before_restart(&package_hash);
+        let has_false_imports =
+            self.sabotage == Some(Sabotage::UsesUnverifiedImports) && !input.imports.is_empty();
+        let masks = [low, high, is_resent.into(), has_false_imports.into()];
+        output.result.iter_mut().flatten().zip(masks).for_each(|(byte, mask)| *byte ^= mask);
         self.recorder.append(ValidatorEvent::Refined { package_hash });
         Ok(output)
     }
