@@ -22,7 +22,12 @@ use crate::{
 const SUBJECT: [u8; 32] = [5; 32];
 
 /// Returns a state in which the run has just started, and the fault lasts from `start_slot` on.
-fn build_faults(kind: FaultKind, value: f64, start_slot: f64, awaits_signature: bool) -> Arc<FaultState> {
+fn build_faults(
+    kind: FaultKind,
+    value: f64,
+    start_slot: f64,
+    awaits_signature: bool,
+) -> Arc<FaultState> {
     let timebase = Timebase { start_time: get_timestamp(), first_slot: 0, slot_ms: 3_600_000 };
     let slots = SlotRange { start: start_slot, end: 2.0 };
     let injection = Injection { node: 0, index: 0, kind, slots, value, awaits_signature };
@@ -41,9 +46,15 @@ fn build_context(kind: u8, is_initiator: bool, message_index: usize) -> MessageC
 }
 
 /// Passes the first message of one side of a stream through `fault`.
-fn intercept(fault: Arc<FaultState>, kind: u8, is_initiator: bool, message: Bytes) -> Option<Bytes> {
+fn intercept(
+    fault: Arc<FaultState>,
+    kind: u8,
+    is_initiator: bool,
+    message: Bytes,
+) -> Option<Bytes> {
     let history = NamedTempFile::new().unwrap();
-    build_interceptor(fault, history.path()).intercept(&build_context(kind, is_initiator, 0), message)
+    build_interceptor(fault, history.path())
+        .intercept(&build_context(kind, is_initiator, 0), message)
 }
 
 #[test]
