@@ -91,7 +91,8 @@ impl Recovery {
         required_count: usize,
         message_len: usize,
     ) -> Candidates {
-        let mut candidates = self.plan(holders, Policy::Adaptive, required_count, message_len);
+        let mut candidates =
+            self.plan(holders, self.inner.config.assurer_policy, required_count, message_len);
         candidates.plan.max_attempt_count = MAX_ASSURER_ATTEMPT_COUNT;
         candidates
     }

@@ -197,7 +197,7 @@ impl Recovery {
         {
             let search = &mut searches[position];
             match result {
-                Ok(guarantee) if is_match(search.key, &guarantee) => {
+                Ok(guarantee) if search.key.is_match(&guarantee) => {
                     self.add_found(search, guarantee);
                     search.deniers.insert(holder.validator);
                 }
@@ -235,12 +235,4 @@ impl Search {
 fn get_unresolved_keys(searches: &[Search]) -> Vec<(usize, GuaranteeKey)> {
     let unresolved = searches.iter().enumerate().filter(|(_, search)| !search.is_resolved);
     unresolved.map(|(position, search)| (position, search.key)).collect()
-}
-
-fn is_match(key: GuaranteeKey, guarantee: &VerifiedGuarantee) -> bool {
-    match key {
-        GuaranteeKey::Report(hash) => hash == guarantee.report_hash(),
-        GuaranteeKey::Package(hash) => hash == guarantee.package_hash(),
-        GuaranteeKey::SegmentsRoot(root) => root == guarantee.segments_root(),
-    }
 }

@@ -27,6 +27,8 @@ pub enum Policy {
     /// Enough for a third of the peers to be silent, as far as that is cheap, and more when
     /// requests are overdue.
     Adaptive,
+    /// A sixteenth more than the deficit, and more only when requests are overdue.
+    Reactive,
     /// One request at a time per missing reply. An overdue request gets a second one beside it.
     Staggered,
     /// This multiple of the deficit. A request is replaced after a failure or a hard timeout only.
@@ -150,6 +152,7 @@ impl Hedge {
         let target = match self.plan.policy {
             Policy::Fixed(factor) => deficit * factor,
             Policy::Staggered => deficit,
+            Policy::Reactive => deficit / self.estimate_success_rate(overdue_count) * 1.0625,
             Policy::Adaptive => {
                 // With a third of the peers silent, 1.5 x deficit requests suffice on average.
                 // The square root term is about three standard deviations.

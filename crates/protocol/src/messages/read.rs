@@ -1,7 +1,8 @@
 //! Requests for guarantees, shards and segments.
 
 use crate::{
-    ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, WorkPackageHash, WorkReportHash,
+    ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
+    WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
 };
 
@@ -51,6 +52,17 @@ pub enum GuaranteeKey {
     Report(WorkReportHash),
     Package(WorkPackageHash),
     SegmentsRoot(SegmentTreeRoot),
+}
+
+impl GuaranteeKey {
+    /// Returns whether `guarantee` has this key.
+    pub fn is_match(self, guarantee: &VerifiedGuarantee) -> bool {
+        match self {
+            Self::Report(hash) => hash == guarantee.report_hash(),
+            Self::Package(hash) => hash == guarantee.package_hash(),
+            Self::SegmentsRoot(root) => root == guarantee.segments_root(),
+        }
+    }
 }
 
 impl From<RootIdentifier> for GuaranteeKey {

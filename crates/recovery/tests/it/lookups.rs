@@ -1,0 +1,88 @@
+//! Finding guarantees. All times are virtual.
+
+use std::time::Duration;
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{WorkReportHash, messages::GuaranteeKey};
+use coreguard_recovery::{Error, Recovery};
+use tokio::time::sleep;
+
+use crate::cluster::{Behavior, Cluster, RETENTION_SLOTS, SLOT, measure};
+
+fn get_unknown_key() -> GuaranteeKey {
+    GuaranteeKey::Package([7; 32].into())
+}
+
+async fn find_reports(
+    client: &Recovery,
+    keys: &[GuaranteeKey],
+) -> Result<Vec<Vec<WorkReportHash>>, Error> {
+    let found = client.find_guarantees(keys, TrafficClass::Critical).await?;
+    Ok(found.iter().map(|matches| matches.iter().map(|g| g.report_hash()).collect()).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
+    let mut cluster = Cluster::start(102, &[20]);
+    let guarantee = cluster.publish(4, 100, 1).guarantee.clone();
+    let report = guarantee.report_hash();
+    let keys = [
+        GuaranteeKey::Report(report),
+        GuaranteeKey::Package(guarantee.package_hash()),
+        GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+    ];
+    let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
+    for (reader, request_count) in [(&validator, 0), (&client, 3)] {
+        assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
+        assert_eq!(reader.get_stats().request_count, request_count);
+    }
+    let many_keys = [vec![keys[0]; 1_500], vec![get_unknown_key()]].concat();
+    let (result, elapsed) = measure(find_reports(&client, &many_keys)).await;
+    assert_eq!(result, Ok([vec![vec![report]; 1_500], vec![vec![]]].concat()));
+    assert!(elapsed < Duration::from_millis(1_100), "{elapsed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guarantee_that_is_still_being_pushed_is_found() {
+    let mut cluster = Cluster::start(102, &[20]);
+    let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
+    // The validator gets only its own copy; the client sees a third of the validators get theirs.
+    for (reader, recipients) in [(&validator, 0..1), (&client, 1..35)] {
+        let exports = cluster.generate_exports(1);
+        let package = cluster.guarantee(0, 100, &exports, &exports);
+        let keys = [GuaranteeKey::Package(package.guarantee.package_hash())];
+        let (result, ()) = tokio::join!(find_reports(reader, &keys), async {
+            sleep(Duration::from_millis(600)).await;
+            recipients.for_each(|validator| cluster.get_server(validator).store(&package));
+        });
+        assert_eq!(result, Ok(vec![vec![package.guarantee.report_hash()]]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_synced_honest_peers_make_a_key_unknown() {
+    let mut cluster = Cluster::start(12, &[2]);
+    cluster.publish(0, 100, 1);
+    let (client, everyone) = (cluster.create_client().await, cluster.shuffle_validators());
+    for (behavior, error) in [
+        (Behavior::Unsynced, Error::NotSynced),
+        (Behavior::Mute, Error::Unreachable),
+        (Behavior::WrongGuarantee, Error::Unreachable),
+    ] {
+        cluster.set_behavior(&everyone[2..], behavior);
+        assert_eq!(find_reports(&client, &[get_unknown_key()]).await, Err(error));
+    }
+    assert_eq!(client.get_stats().bad_responders.len(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_guarantee_is_returned_after_the_schedule_has_ended() {
+    let mut cluster = Cluster::start(6, &[2]);
+    let report = cluster.publish(0, 100, 1).guarantee.report_hash();
+    sleep(SLOT * 2 * RETENTION_SLOTS).await;
+    let client = cluster.create_client().await;
+    assert_eq!(
+        find_reports(&client, &[GuaranteeKey::Report(report)]).await,
+        Ok(vec![vec![report]])
+    );
+}

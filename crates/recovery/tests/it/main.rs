@@ -1,0 +1,7 @@
+//! Runs `Recovery` over real QUIC against mock validators, on a simulated network in virtual time.
+
+mod bundles;
+mod cluster;
+mod hedging;
+mod lookups;
+mod segments;
