@@ -59,6 +59,14 @@ impl EncodedPackage {
         })
     }
 
+    /// As [`Self::get_shard`], but copies the data, so that the package's buffers can be freed.
+    pub fn copy_shard(&self, index: u16) -> Option<Shard> {
+        let Shard { bundle_shard, segment_shards, justification } = self.get_shard(index)?;
+        let [bundle_shard, segment_shards] =
+            [bundle_shard, segment_shards].map(|data| Bytes::copy_from_slice(&data));
+        Some(Shard { bundle_shard, segment_shards, justification })
+    }
+
     /// The memory that this value keeps allocated, including the bundle that it shares.
     pub fn size_bytes(&self) -> usize {
         // The tree has fewer than two 32-byte nodes per leaf.

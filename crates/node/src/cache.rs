@@ -37,7 +37,11 @@ impl PackageCache {
         Self { capacity_bytes, packages: Mutex::default(), recent_encodings: Mutex::default() }
     }
 
+    /// Adds a package and evicts the oldest ones. It does not keep `shards` alive.
     pub fn insert(&self, bundle: Bytes, exports: Exports, shards: &Arc<EncodedPackage>) {
+        if bundle.len() + exports.data().len() > self.capacity_bytes {
+            return;
+        }
         let erasure_root = shards.erasure_root().into();
         let shards = Arc::downgrade(shards).into();
         let mut packages = self.packages.lock();
@@ -88,5 +92,42 @@ impl PackageCache {
 
     fn find(&self, is_match: impl Fn(&CachedPackage) -> bool) -> Option<Arc<CachedPackage>> {
         self.packages.lock().iter().find(|package| is_match(package)).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_code() -> Code {
+        Code::new(6, 3).unwrap()
+    }
+
+    fn insert_bundle(cache: &PackageCache, fill: u8, len: usize) -> ErasureRoot {
+        let (bundle, exports) = (Bytes::from(vec![fill; len]), Exports::new(Bytes::new()).unwrap());
+        let shards = Arc::new(EncodedPackage::encode(get_code(), &bundle, &exports));
+        cache.insert(bundle, exports, &shards);
+        shards.erasure_root().into()
+    }
+
+    #[test]
+    fn oldest_packages_are_evicted_but_not_by_an_oversize_one() {
+        let cache = PackageCache::new(1_000);
+        let roots = [(0, 400), (1, 400), (2, 400), (3, 1_001)]
+            .map(|(fill, len)| insert_bundle(&cache, fill, len));
+        assert_eq!(roots.map(|root| cache.get_bundle(root).is_some()), [false, true, true, false]);
+    }
+
+    #[tokio::test]
+    async fn dropped_shards_are_encoded_once_and_released() {
+        let cache = PackageCache::new(1_000);
+        let root = insert_bundle(&cache, 1, 400);
+        let get_shards =
+            async || Arc::downgrade(&cache.get_shards(get_code(), root).await.unwrap());
+        let (first, second) = tokio::join!(get_shards(), get_shards());
+        assert!(first.ptr_eq(&second));
+        assert_eq!(first.upgrade().unwrap().erasure_root(), root.0);
+        cache.release_encoding();
+        assert!(first.upgrade().is_none());
     }
 }

@@ -92,13 +92,7 @@ impl Recovery {
     ) -> Result<Shard, Error> {
         self.check_shard(guarantee, shard_index)?;
         let encoded = self.rebuild_package(guarantee, Fetch::start(options)).await?.encoded;
-        let shard = encoded.get_shard(shard_index).expect("shard_index was checked");
-        // Copies release the buffers that hold all other shards.
-        Ok(Shard {
-            bundle_shard: Bytes::copy_from_slice(&shard.bundle_shard),
-            segment_shards: Bytes::copy_from_slice(&shard.segment_shards),
-            justification: shard.justification,
-        })
+        Ok(encoded.copy_shard(shard_index).expect("shard_index was checked"))
     }
 
     fn check_shard(&self, guarantee: &VerifiedGuarantee, index: u16) -> Result<(), Error> {

@@ -1,6 +1,8 @@
 //! Reports, guarantees and listings.
 
-use coreguard_network::TrafficClass;
+use std::cmp::Reverse;
+
+use bytes::Bytes;
 use coreguard_protocol::{
     Reason, codec,
     messages::{
@@ -8,36 +10,47 @@ use coreguard_protocol::{
         MAX_GUARANTEES_PER_KEY, MAX_READ_REQUEST_LEN, MAX_SMALL_MESSAGE_LEN,
     },
 };
+use tokio::time::timeout;
 
-use super::Reads;
+use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
     context::Context,
-    request::{Request, RequestError},
+    request::{MESSAGE_TIMEOUT, Request, RequestError},
 };
+
+/// A job ends early once its messages are this long, so that they need no memory reservation.
+const MAX_BATCH_LEN: usize = 64 << 10;
 
 impl Reads {
     /// Serves CE 136.
     pub async fn serve_report(&self, request: &mut Request) -> Result<(), RequestError> {
         let key = GuaranteeKey::Report(request.receive_last(MAX_SMALL_MESSAGE_LEN).await?);
-        match self.read(move |context| look_up(context, key)).await? {
-            GuaranteeLookup::Found(guarantees) => request.reply(&guarantees[0].report).await,
-            GuaranteeLookup::Unknown => Err(Reason::NotFound.into()),
-            GuaranteeLookup::NotSynced => Err(Reason::NotSynced.into()),
-        }
+        let read = self.start_read(request);
+        let report = read.run_job(move |context| {
+            let guarantee = context.catalog.find_guarantees(key)?.pop().ok_or(Reason::NotFound)?;
+            Ok(codec::encode(guarantee.report()))
+        });
+        let report = report.await?;
+        read.reply(vec![report]).await
     }
 
-    /// Serves CE 205.
+    /// Serves CE 205. Each batch is sent before the next is read.
     pub async fn serve_guarantees(&self, request: &mut Request) -> Result<(), RequestError> {
         let keys: Vec<GuaranteeKey> = request.receive_last_sequence(MAX_READ_REQUEST_LEN).await?;
         if keys.len() > MAX_GUARANTEE_KEYS {
             return Err(Reason::Oversize.into());
         }
-        let messages: Vec<_> = self
-            .read(|context| {
-                keys.into_iter().map(|key| Ok(codec::encode(&look_up(context, key)?))).collect()
-            })
-            .await?;
-        request.reply_all(messages).await
+        let (read, mut remaining_keys) = (self.start_read(request), &keys[..]);
+        while !remaining_keys.is_empty() {
+            let batch: Vec<_> = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB).collect();
+            let is_synced = read.is_synced();
+            let messages =
+                read.run_job(move |context| look_up_keys(context, batch, is_synced)).await?;
+            remaining_keys = &remaining_keys[messages.len()..];
+            timeout(MESSAGE_TIMEOUT, read.request.sender.send_all(messages)).await??;
+        }
+        read.request.sender.finish();
+        Ok(())
     }
 
     /// Serves CE 208.
@@ -48,21 +61,35 @@ impl Reads {
             list_request.first_slot..list_request.end_slot,
             self.context.get_current_slot(),
         );
-        let entries = self.read(move |context| context.catalog.list(list_request)).await?;
-        request.sender.set_class(TrafficClass::Reads);
+        let read = self.start_read(request);
+        let entries = read.run_job(move |context| context.catalog.list(list_request)).await?;
         let entries = entries.into_iter().map(|(position, _)| position).collect();
-        request.reply(&ListResponse { is_synced, entries }).await
+        read.reply(vec![codec::encode(&ListResponse { is_synced, entries })]).await
     }
 }
 
-fn look_up(context: &Context, key: GuaranteeKey) -> Result<GuaranteeLookup, RequestError> {
-    let guarantees = context.catalog.find_guarantees(key)?;
-    Ok(if !guarantees.is_empty() {
+/// Returns the encoded [`GuaranteeLookup`] of the first one or more of `keys`.
+fn look_up_keys(
+    context: &Context,
+    keys: Vec<GuaranteeKey>,
+    is_synced: bool,
+) -> Result<Vec<Bytes>, RequestError> {
+    let (mut messages, mut batch_len) = (Vec::new(), 0);
+    for key in keys {
+        let mut guarantees = context.catalog.find_guarantees(key)?;
+        // Backfill appends old guarantees after new ones.
+        guarantees.sort_by_key(|guarantee| Reverse(guarantee.anchor_slot()));
         let newest = guarantees.iter().take(MAX_GUARANTEES_PER_KEY);
-        GuaranteeLookup::Found(newest.map(|guarantee| guarantee.guarantee().clone()).collect())
-    } else if context.sync.get_first_synced_anchor(context.get_current_slot()) == 0 {
-        GuaranteeLookup::Unknown
-    } else {
-        GuaranteeLookup::NotSynced
-    })
+        let message = codec::encode(&match (guarantees.is_empty(), is_synced) {
+            (false, _) => GuaranteeLookup::Found(newest.map(|g| g.guarantee().clone()).collect()),
+            (true, true) => GuaranteeLookup::Unknown,
+            (true, false) => GuaranteeLookup::NotSynced,
+        });
+        batch_len += message.len();
+        messages.push(message);
+        if batch_len >= MAX_BATCH_LEN {
+            break;
+        }
+    }
+    Ok(messages)
 }

@@ -1,30 +1,101 @@
 //! Serves guarantees and shards from the store, and whole data from the signer's cache.
+//!
+//! Reads that a guarantor's imports wait for have their own lane of threads, memory and bandwidth,
+//! so clients, audits and repair cannot delay them. Within a lane, peers take turns.
 
 mod cached;
 mod guarantees;
+mod limits;
 mod shards;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use coreguard_runtime::{Pool, run_blocking};
+use bytes::Bytes;
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{Reason, messages::kind};
+use limits::{Lane, Quota};
 
-use crate::{context::Context, request::RequestError};
+use crate::{
+    context::Context,
+    request::{Request, RequestError},
+};
+
+/// Both lanes together leave three of `Pool::Short`'s eight threads to the assurer and guarantor.
+const IMPORT_THREAD_COUNT: usize = 3;
+const BULK_THREAD_COUNT: usize = 2;
+/// At half the link rate, this is a burst of 250 ms: about what 3,072 imports take from shards.
+const MAX_IMPORT_BACKLOG: Duration = Duration::from_millis(500);
+const MAX_BULK_BACKLOG: Duration = Duration::from_secs(1);
+/// The records that one job looks up. A longer request takes several turns.
+const LOOKUPS_PER_JOB: usize = 128;
 
 pub struct Reads {
     context: Arc<Context>,
+    import_lane: Lane,
+    bulk_lane: Lane,
+}
+
+/// One read in progress.
+struct Read<'a> {
+    context: &'a Arc<Context>,
+    request: &'a mut Request,
+    quota: Quota<'a>,
 }
 
 impl Reads {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context }
+        let link_mbit = context.settings.link_mbit.get();
+        Self {
+            context,
+            import_lane: Lane::new(IMPORT_THREAD_COUNT, link_mbit, MAX_IMPORT_BACKLOG),
+            bulk_lane: Lane::new(BULK_THREAD_COUNT, link_mbit, MAX_BULK_BACKLOG),
+        }
     }
 
-    /// Runs `read` off the executor.
-    async fn read<T: Send + 'static>(
+    /// Assigns `request` to its lane and traffic class.
+    fn start_read<'a>(&'a self, request: &'a mut Request) -> Read<'a> {
+        let (lane, class) = match request.kind {
+            kind::GET_SHARD => (&self.bulk_lane, TrafficClass::Background),
+            kind::FIND_GUARANTEES
+            | kind::GET_SEGMENTS
+            | kind::GET_SEGMENT_SHARDS
+            | kind::GET_JUSTIFIED_SEGMENT_SHARDS
+            | kind::GET_HELD_SEGMENT_SHARDS
+                if request.is_validator =>
+            {
+                (&self.import_lane, TrafficClass::Critical)
+            }
+            _ => (&self.bulk_lane, TrafficClass::Reads),
+        };
+        request.sender.set_class(class);
+        Read { context: &self.context, quota: lane.enter(request.peer), request }
+    }
+}
+
+impl Read<'_> {
+    /// Runs `job` off the executor. What it does not find may be in a range that is not synced.
+    async fn run_job<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&Context) -> Result<T, RequestError> + Send + 'static,
+        job: impl FnOnce(&Context) -> Result<T, RequestError> + Send + 'static,
     ) -> Result<T, RequestError> {
-        let context = self.context.clone();
-        run_blocking(Pool::Short, move || read(&context)).await
+        let (is_synced, context) = (self.is_synced(), self.context.clone());
+        match self.quota.run_job(move || job(&context)).await {
+            Err(RequestError(refusal)) if refusal.reason == Reason::NotFound && !is_synced => {
+                Err(Reason::NotSynced.into())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns whether the whole retention window is synced. Call it before the lookup, during
+    /// which a range may become synced.
+    fn is_synced(&self) -> bool {
+        self.context.sync.get_first_synced_anchor(self.context.get_current_slot()) == 0
+    }
+
+    /// Reserves the memory for `messages`, sends them and finishes the stream.
+    async fn reply(mut self, messages: Vec<Bytes>) -> Result<(), RequestError> {
+        self.quota.reserve_memory(messages.iter().map(Bytes::len).sum()).await?;
+        self.request.reply_all(messages).await
     }
 }

@@ -2,105 +2,123 @@
 
 use bytes::Bytes;
 use coreguard_coding::{Shard, justify_bundle_shard, justify_segment_shards};
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason,
     messages::{
-        MAX_READ_REQUEST_LEN, MAX_REQUESTED_SEGMENT_SHARDS, MAX_SMALL_MESSAGE_LEN,
-        SegmentShardsRequest, ShardRequest, kind,
+        MAX_JUSTIFICATION_LEN, MAX_READ_REQUEST_LEN, MAX_REQUESTED_SEGMENT_SHARDS,
+        MAX_SMALL_MESSAGE_LEN, SegmentShardsRequest, ShardRequest, kind,
     },
 };
 
-use super::Reads;
+use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
     context::Context,
     request::{Request, RequestError},
 };
 
+/// CE 140 reads and hashes all of a record's segment shards, so its jobs cover fewer records.
+const JUSTIFIED_RECORDS_PER_JOB: usize = 4;
+
+/// The first message of a reply to CE 139, 140 or 207, and the justifications of CE 140.
+#[derive(Default)]
+struct SegmentShardsReply {
+    shards: Vec<u8>,
+    justifications: Vec<Bytes>,
+}
+
 impl Reads {
     /// Serves CE 137: this validator's own shard, or any shard of a package that it signed.
     pub async fn serve_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested: ShardRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let stored = self.read(move |context| {
+        let read = self.start_read(request);
+        let stored = read.run_job(move |context| {
             context.catalog.read_shard(&context.catalog.find_shard(requested)?)
         });
         let Shard { bundle_shard, segment_shards, justification } = match stored.await {
             Ok(stored) => stored.shard,
             Err(error) => {
-                let code = self.context.parameters().code();
-                let shards = self
-                    .context
-                    .cache
-                    .get_shards(code, requested.erasure_root)
-                    .await
-                    .ok_or(error)?;
-                shards.get_shard(requested.shard_index).ok_or(Reason::IndexOutOfRange)?
+                let (cache, code) = (&self.context.cache, self.context.parameters().code());
+                let shards = cache.get_shards(code, requested.erasure_root).await.ok_or(error)?;
+                shards.copy_shard(requested.shard_index).ok_or(Reason::IndexOutOfRange)?
             }
         };
-        request.sender.set_class(TrafficClass::Background);
-        request.reply_all([bundle_shard, segment_shards, justification]).await
+        read.reply(vec![bundle_shard, segment_shards, justification]).await
     }
 
     /// Serves CE 138.
     pub async fn serve_bundle_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let read = self.read(move |context| {
+        let read = self.start_read(request);
+        let stored = read.run_job(move |context| {
             context.catalog.read_bundle_shard(&context.catalog.find_shard(requested)?)
         });
-        let (bundle_shard, digest, justification) = read.await?;
-        request.sender.set_class(TrafficClass::Reads);
-        request.reply_all([bundle_shard, justify_bundle_shard(&justification, &digest)]).await
+        let (bundle_shard, digest, justification) = stored.await?;
+        read.reply(vec![bundle_shard, justify_bundle_shard(&justification, &digest)]).await
     }
 
     /// Serves CE 139, 140 and 207.
     pub async fn serve_segment_shards(&self, request: &mut Request) -> Result<(), RequestError> {
-        let requested: Vec<SegmentShardsRequest> =
+        let parts: Vec<SegmentShardsRequest> =
             request.receive_last_sequence(MAX_READ_REQUEST_LEN).await?;
-        if requested.iter().map(|part| part.segment_indices.len()).sum::<usize>()
-            > MAX_REQUESTED_SEGMENT_SHARDS
-        {
+        let shard_count: usize = parts.iter().map(|part| part.segment_indices.len()).sum();
+        if shard_count.max(parts.len()) > MAX_REQUESTED_SEGMENT_SHARDS {
             return Err(Reason::Oversize.into());
         }
         let stream_kind = request.kind;
-        let messages =
-            self.read(move |context| read_segment_shards(context, stream_kind, &requested)).await?;
-        request.reply_all(messages).await
+        let (proof_len, parts_per_job) = match stream_kind {
+            kind::GET_JUSTIFIED_SEGMENT_SHARDS => {
+                (MAX_JUSTIFICATION_LEN, JUSTIFIED_RECORDS_PER_JOB)
+            }
+            _ => (0, LOOKUPS_PER_JOB),
+        };
+        let mut read = self.start_read(request);
+        let shard_len = self.context.parameters().code().segment_shard_len();
+        read.quota.reserve_memory(shard_count * (shard_len + proof_len)).await?;
+
+        let (mut reply, mut parts) = (SegmentShardsReply::default(), parts.into_iter());
+        while parts.len() > 0 {
+            let batch: Vec<_> = parts.by_ref().take(parts_per_job).collect();
+            let job = move |context: &Context| {
+                batch.iter().try_for_each(|part| reply.append(context, stream_kind, part))?;
+                Ok(reply)
+            };
+            reply = read.run_job(job).await?;
+        }
+        read.request.reply_all([reply.shards.into()].into_iter().chain(reply.justifications)).await
     }
 }
 
-fn read_segment_shards(
-    context: &Context,
-    stream_kind: u8,
-    requested: &[SegmentShardsRequest],
-) -> Result<Vec<Bytes>, RequestError> {
-    let catalog = &context.catalog;
-    let (mut shards, mut justifications) = (Vec::new(), Vec::new());
-    for SegmentShardsRequest { shard, segment_indices } in requested {
+impl SegmentShardsReply {
+    fn append(
+        &mut self,
+        context: &Context,
+        stream_kind: u8,
+        SegmentShardsRequest { shard, segment_indices }: &SegmentShardsRequest,
+    ) -> Result<(), RequestError> {
+        let catalog = &context.catalog;
         let found = catalog.find_shard(*shard).and_then(|record| {
             Ok((catalog.store.read_segment_shards(&record, segment_indices)?, record))
         });
         if stream_kind == kind::GET_HELD_SEGMENT_SHARDS {
-            shards.push(found.is_ok().into());
-            shards.extend(found.into_iter().flat_map(|(data, _)| data));
-            continue;
+            self.shards.push(found.is_ok().into());
+            if found.is_err() {
+                return Ok(());
+            }
         }
         let (data, record) = found?;
-        shards.extend(data);
+        self.shards.extend(data);
         if stream_kind == kind::GET_JUSTIFIED_SEGMENT_SHARDS {
-            let stored = catalog.read_shard(&record)?;
+            let (stored, code) = (catalog.read_shard(&record)?, context.parameters().code());
             let Shard { segment_shards, justification, .. } = &stored.shard;
-            let code = context.parameters().code();
-            justifications.extend(
-                justify_segment_shards(
-                    code,
-                    justification,
-                    &stored.digest,
-                    segment_shards,
-                    segment_indices,
-                )
-                .map_err(RequestError::from_local)?,
+            let justifications = justify_segment_shards(
+                code,
+                justification,
+                &stored.digest,
+                segment_shards,
+                segment_indices,
             );
+            self.justifications.extend(justifications.map_err(RequestError::from_local)?);
         }
+        Ok(())
     }
-    Ok([shards.into()].into_iter().chain(justifications).collect())
 }

@@ -1,0 +1,178 @@
+//! Bounds the threads, memory and bandwidth that reads take, and shares them between peers.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use coreguard_protocol::{PeerId, Public, Reason, Refusal};
+use coreguard_runtime::{ByteBudget, BytePermit, Pool, run_blocking};
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time::Instant};
+
+/// The replies of one lane that are being built or sent.
+const LANE_MEMORY_BYTES: usize = 128 << 20;
+/// One peer's part of that. It fits the largest reply.
+const PEER_MEMORY_BYTES: usize = 16 << 20;
+/// Shorter replies are not counted, so peers that read large ones slowly cannot block them.
+const MIN_COUNTED_REPLY_LEN: usize = 64 << 10;
+const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Replies from the cache get one part in this many of the uplink in the long run.
+const CACHE_RATE_DIVISOR: u32 = 2;
+
+/// The resources of one class of reads.
+pub struct Lane {
+    threads: Semaphore,
+    memory: ByteBudget,
+    /// The peers that have requests in progress, with the number of those.
+    peers: Mutex<BTreeMap<Public, (usize, Arc<PeerShare>)>>,
+    link_mbit: u32,
+    max_cache_backlog: Duration,
+    /// When the replies from the cache so far would end at their allowed rate.
+    cache_backlog_end: Mutex<Instant>,
+}
+
+struct PeerShare {
+    /// Held while a job waits for a thread or runs, so that peers take turns.
+    turn: tokio::sync::Mutex<()>,
+    memory: ByteBudget,
+}
+
+/// One request's access to its [`Lane`].
+pub struct Quota<'a> {
+    lane: &'a Lane,
+    peer: PeerId,
+    share: Arc<PeerShare>,
+    permits: Option<[BytePermit; 2]>,
+}
+
+impl Lane {
+    pub fn new(thread_count: usize, link_mbit: u32, max_cache_backlog: Duration) -> Self {
+        Self {
+            threads: Semaphore::new(thread_count),
+            memory: ByteBudget::new(LANE_MEMORY_BYTES),
+            peers: Mutex::default(),
+            link_mbit,
+            max_cache_backlog,
+            cache_backlog_end: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub fn enter(&self, peer: PeerId) -> Quota<'_> {
+        let create_share = || {
+            Arc::new(PeerShare {
+                turn: Default::default(),
+                memory: ByteBudget::new(PEER_MEMORY_BYTES),
+            })
+        };
+        let mut peers = self.peers.lock();
+        let (request_count, share) = peers.entry(peer.0).or_insert_with(|| (0, create_share()));
+        *request_count += 1;
+        Quota { lane: self, peer, share: share.clone(), permits: None }
+    }
+}
+
+impl Quota<'_> {
+    /// Runs `job` off the executor, after at most one job of each other peer.
+    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let _turn = self.share.turn.lock().await;
+        let _thread = self.lane.threads.acquire().await;
+        run_blocking(Pool::Short, job).await
+    }
+
+    /// Holds the memory for a reply of `len` bytes, in place of the previous reservation. It waits
+    /// for the peer's own earlier replies, but not for those of other peers.
+    pub async fn reserve_memory(&mut self, len: usize) -> Result<(), Refusal> {
+        self.permits = None;
+        if len >= MIN_COUNTED_REPLY_LEN {
+            let peer_permit = self.share.memory.acquire(len).await;
+            let lane_permit = (self.lane.memory.try_acquire(len))
+                .ok_or(Reason::Overloaded.retry_after(MEMORY_RETRY_DELAY))?;
+            self.permits = Some([peer_permit, lane_permit]);
+        }
+        Ok(())
+    }
+
+    /// Counts `len` bytes from the cache, or refuses them if the backlog is too long. The reader
+    /// then turns to the shards, whose load falls on all validators instead of three.
+    pub fn admit_cached_reply(&self, len: usize) -> Result<(), Refusal> {
+        let (now, mut backlog_end) = (Instant::now(), self.lane.cache_backlog_end.lock());
+        let backlog = *backlog_end - now;
+        if backlog > self.lane.max_cache_backlog {
+            return Err(Reason::Overloaded.retry_after(backlog - self.lane.max_cache_backlog));
+        }
+        let transfer_time = Duration::from_nanos(8_000 * len as u64) / self.lane.link_mbit;
+        *backlog_end = now + backlog + transfer_time * CACHE_RATE_DIVISOR;
+        Ok(())
+    }
+}
+
+impl Drop for Quota<'_> {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut entry) = self.lane.peers.lock().entry(self.peer.0) {
+            entry.get_mut().0 -= 1;
+            if entry.get().0 == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::join_all};
+
+    use super::*;
+
+    const MAX_BACKLOG: Duration = Duration::from_millis(500);
+
+    fn get_peer(id: u8) -> PeerId {
+        PeerId([id; 32].into())
+    }
+
+    #[tokio::test]
+    async fn a_peer_with_many_jobs_delays_another_by_one() {
+        let lane = Lane::new(1, 500, MAX_BACKLOG);
+        let order = Arc::new(Mutex::new(Vec::new()));
+        let all_queued = lane.threads.acquire().await;
+        let jobs = [1, 1, 1, 1, 2].map(async |id| {
+            let order = order.clone();
+            lane.enter(get_peer(id)).run_job(move || order.lock().push(id)).await;
+        });
+        tokio::join!(biased; join_all(jobs), async { drop(all_queued) });
+        assert_eq!(*order.lock(), [1, 2, 1, 1, 1]);
+        assert!(lane.peers.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn large_replies_are_limited_per_peer_and_in_total() {
+        let lane = Lane::new(1, 500, MAX_BACKLOG);
+        let mut quotas: Vec<_> = (0..8).map(|id| lane.enter(get_peer(id))).collect();
+        for quota in &mut quotas {
+            quota.reserve_memory(PEER_MEMORY_BYTES).await.unwrap();
+        }
+        let (mut same_peer, mut other_peer) = (lane.enter(get_peer(0)), lane.enter(get_peer(8)));
+        assert_eq!(same_peer.reserve_memory(1 << 20).now_or_never(), None);
+        assert_eq!(
+            other_peer.reserve_memory(1 << 20).await.unwrap_err().reason,
+            Reason::Overloaded
+        );
+        assert_eq!(other_peer.reserve_memory(40_000).await, Ok(()));
+        quotas.pop();
+        assert_eq!(other_peer.reserve_memory(1 << 20).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hundred_readers_get_small_cached_replies_but_not_large_ones() {
+        let lane = Lane::new(1, 500, MAX_BACKLOG);
+        let count_admitted = |len| {
+            (0..100).filter(|&id| lane.enter(get_peer(id)).admit_cached_reply(len).is_ok()).count()
+        };
+        assert_eq!(count_admitted(40_000), 100);
+        assert_eq!(count_admitted(1_000_000), 12);
+        let refusal = lane.enter(get_peer(0)).admit_cached_reply(1).unwrap_err();
+        tokio::time::sleep(Duration::from_millis(refusal.retry_after_ms.into())).await;
+        assert_eq!(count_admitted(1_000_000), 1);
+    }
+}
