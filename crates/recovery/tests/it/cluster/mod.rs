@@ -10,7 +10,8 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass};
 use coreguard_protocol::{
-    ChainView, Parameters, Record, RecordList, Schedule, ValIndex, Validator, development,
+    ChainView, Parameters, PeerDetails, Record, RecordList, Schedule, ValIndex, Validator,
+    development,
 };
 use coreguard_recovery::{FetchOptions, LocalSource, Recovery, RecoveryConfig, Source};
 use coreguard_runtime::{TokioClock, enable_inline_execution};
@@ -21,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 pub use server::{Behavior, Server};
 pub use simulation::Link;
 use simulation::{Network, get_address};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 pub const SLOT: Duration = Duration::from_secs(6);
 pub const FROM_ANY: FetchOptions =
@@ -43,7 +44,7 @@ pub struct Cluster {
     network: Network,
     links: Vec<Link>,
     endpoints: Vec<Endpoint>,
-    reader_count: u16,
+    readers: Vec<PeerDetails>,
 }
 
 impl Cluster {
@@ -66,7 +67,7 @@ impl Cluster {
             network: Network::new(1),
             links: Vec::new(),
             endpoints: Vec::new(),
-            reader_count: 0,
+            readers: Vec::new(),
         };
         for &round_trip_ms in round_trips_ms.iter().cycle().take(validator_count.into()) {
             cluster.start_server(Duration::from_millis(round_trip_ms));
@@ -90,19 +91,21 @@ impl Cluster {
         self.chain.extend(RecordList(vec![record])).expect("the record is valid");
     }
 
-    /// Returns the endpoint of a new reader that is connected to every validator.
+    /// Returns the endpoint of a new reader that is connected to every validator. It is part of
+    /// their mesh, like a guarantor, so the connections stay open.
     pub async fn connect_reader(&mut self) -> Endpoint {
-        self.reader_count += 1;
-        let endpoint = self.start_endpoint(
-            FIRST_READER_ID + self.reader_count,
-            Role::Builder,
-            Link::default(),
-        );
-        let validators = &self.chain.network().first_record().roster.validators;
-        let dials =
-            validators.iter().map(async |validator| endpoint.connect(&validator.to_peer()).await);
+        let host = FIRST_READER_ID + self.readers.len() as u16;
+        let reader = self.start_endpoint(host, Link::default());
+        self.readers
+            .push(Validator::new(&development::get_seed(host.into()), get_address(host)).to_peer());
+        self.endpoints.iter().for_each(|endpoint| endpoint.set_validators(self.readers.clone()));
+        let validators = self.get_first_validators();
+        reader.set_validators(validators.clone());
+        let dials = validators.iter().map(|validator| reader.connect(validator));
         try_join_all(dials).await.expect("every validator is up");
-        endpoint
+        // Connections that both sides dialed are merged in the meantime.
+        sleep(Duration::from_secs(1)).await;
+        reader
     }
 
     /// Returns a client without history that is connected to every validator.
@@ -123,8 +126,7 @@ impl Cluster {
     /// Returns the recovery component of `validator` itself.
     pub fn create_validator_recovery(&self, validator: ValIndex) -> Recovery {
         let (index, config) = (usize::from(validator), RecoveryConfig::default());
-        let validators = &self.chain.network().first_record().roster.validators;
-        self.endpoints[index].set_validators(validators.iter().map(Validator::to_peer).collect());
+        self.endpoints[index].set_validators(self.get_first_validators());
         self.create_recovery(
             self.endpoints[index].clone(),
             Some(self.servers[index].clone()),
@@ -169,18 +171,29 @@ impl Cluster {
         self.servers.iter().map(count).collect()
     }
 
+    fn get_first_validators(&self) -> Vec<PeerDetails> {
+        self.chain
+            .network()
+            .first_record()
+            .roster
+            .validators
+            .iter()
+            .map(Validator::to_peer)
+            .collect()
+    }
+
     fn start_server(&mut self, delay: Duration) -> u16 {
         let (host, link) = (self.servers.len() as u16, Link { delay, ..Link::default() });
-        let endpoint = self.start_endpoint(host, Role::Validator, link);
+        let endpoint = self.start_endpoint(host, link);
         self.servers.push(Server::spawn(host, self.chain.clone(), endpoint.clone()));
         self.links.push(link);
         self.endpoints.push(endpoint);
         host
     }
 
-    fn start_endpoint(&self, host: u16, role: Role, link: Link) -> Endpoint {
+    fn start_endpoint(&self, host: u16, link: Link) -> Endpoint {
         let secret_key = development::get_seed(host.into()).derive_signing_key().to_secret_bytes();
-        let config = EndpointConfig::new(secret_key, self.chain.network().id(), role);
+        let config = EndpointConfig::new(secret_key, self.chain.network().id(), Role::Validator);
         self.network.start_endpoint(host, config, link)
     }
 }

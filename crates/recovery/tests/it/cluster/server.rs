@@ -1,6 +1,6 @@
 //! A validator that serves reads from memory, and that can be told to misbehave.
 
-use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::{Exports, Shard, ShardDigest, justify_bundle_shard, justify_segment_shards};
@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use super::TestPackage;
+use super::{SLOT, TestPackage};
 
 /// The mean of the exponentially distributed time that a validator takes to answer.
 const MEAN_SERVICE_TIME: Duration = Duration::from_millis(2);
@@ -83,7 +83,11 @@ impl Server {
         let quantile: f64 = self.state.lock().rng.random();
         sleep(MEAN_SERVICE_TIME.mul_f64(-(1.0 - quantile).ln())).await;
         match behavior {
-            Behavior::Mute => pending().await,
+            Behavior::Mute => {
+                // Open streams are pinged, so this ends once every reader has timed out.
+                sleep(SLOT + SLOT / 6).await;
+                return Ok(());
+            }
             Behavior::Delayed(delay) => sleep(delay).await,
             _ => {}
         }
