@@ -1,17 +1,18 @@
 //! Import times at 1,023 validators on simulated 500 Mbit/s links, in virtual time: QUIC,
 //! bandwidth, queues and delay are modelled, and CPU time is not.
 //!
-//! `cargo run --release -p coreguard-recovery --example imports -- [ROUND_TRIP_MS]...`
+//! `cargo run --release -p coreguard-recovery --example imports -- --help`
 //!
-//! The validators' round-trip times cycle through the arguments. Each faulty fetch is the first
-//! after its fault, by a reader whose only history is one healthy fetch.
+//! Each faulty fetch is the first after its fault, by a reader whose only history is one healthy
+//! fetch. A failed fetch counts as its timeout of 6 s.
 
 #[allow(dead_code, unused_imports, reason = "shared with the tests")]
 #[path = "../tests/it/cluster/mod.rs"]
 mod cluster;
 
-use std::{num::ParseIntError, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use clap::Parser;
 use cluster::{Behavior, Cluster, FROM_ANY, FROM_SHARDS, Link, SLOT, TestPackage, measure};
 use coreguard_network::Endpoint;
 use coreguard_recovery::{FetchOptions, RecoveryConfig, SegmentSelection, hedge::Policy};
@@ -19,9 +20,21 @@ use rand::seq::index::sample;
 use tokio::time::sleep;
 
 const TRIAL_COUNT: u64 = 10;
-/// The number of source packages, the exports of each, and the imports from each.
-const WORKLOADS: [(u16, usize, usize); 5] =
-    [(1, 200, 4), (10, 200, 10), (10, 200, 100), (256, 200, 12), (1, 3_072, 3_072)];
+const MIN_EXPORT_COUNT: usize = 200;
+const SOURCE_CORE_COUNT: u16 = 40;
+
+#[derive(Parser)]
+struct Options {
+    /// The number of packages imported from.
+    #[arg(long, default_value_t = 10)]
+    packages: u16,
+    /// The segments imported from each of them.
+    #[arg(long, default_value_t = 10)]
+    imports: usize,
+    /// The validators' round-trip times cycle through these.
+    #[arg(long, value_delimiter = ',', default_value = "30")]
+    rtt_ms: Vec<u64>,
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -44,38 +57,29 @@ struct Bench {
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn main() -> Result<(), ParseIntError> {
-    let mut round_trips_ms: Vec<u64> =
-        std::env::args().skip(1).map(|argument| argument.parse()).collect::<Result<_, _>>()?;
-    if round_trips_ms.is_empty() {
-        round_trips_ms.push(30);
-    }
+async fn main() {
+    let Options { packages: package_count, imports: imports_per_package, rtt_ms } =
+        Options::parse();
+    let mut cluster = Cluster::start(1_023, &rtt_ms);
+    let export_count = imports_per_package.max(MIN_EXPORT_COUNT);
+    let publish = |index| cluster.publish(index % SOURCE_CORE_COUNT, 4_000, export_count);
+    let packages = (0..package_count).map(publish).collect();
+    let endpoint = cluster.connect_reader().await;
+    let mut bench = Bench { cluster, endpoint, packages, imports_per_package };
     println!(
         "| Imports | Packages | Source | Fault | Median ms | Max ms | Requests | Received MB |"
     );
-    for (package_count, export_count, imports_per_package) in WORKLOADS {
-        let mut cluster = Cluster::start(1_023, &round_trips_ms);
-        let packages = (0..package_count)
-            .map(|core| cluster.publish(core % 40, 4_000, export_count))
-            .collect();
-        let endpoint = cluster.connect_reader().await;
-        let mut bench = Bench { cluster, endpoint, packages, imports_per_package };
-        for policy in
-            [Policy::Fixed(1.1), Policy::Fixed(1.65), Policy::Fixed(3.0), Policy::Reactive]
-        {
-            for fault in [Fault::None, Fault::Mute] {
-                bench.run_trials(FROM_SHARDS, fault, policy).await;
-            }
-        }
-        for fault in [Fault::None, Fault::Mute, Fault::Liars] {
-            bench.run_trials(FROM_SHARDS, fault, Policy::Adaptive).await;
-        }
-        for fault in [Fault::None, Fault::SlowSigners, Fault::DeadSigners] {
-            bench.run_trials(FROM_ANY, fault, Policy::Adaptive).await;
-        }
-        bench.endpoint.close().await;
+    for fault in [Fault::None, Fault::Mute, Fault::Liars] {
+        bench.run_trials(FROM_SHARDS, fault, Policy::Adaptive).await;
     }
-    Ok(())
+    for fault in [Fault::None, Fault::SlowSigners, Fault::DeadSigners] {
+        bench.run_trials(FROM_ANY, fault, Policy::Adaptive).await;
+    }
+    for policy in [Policy::Fixed(1.65), Policy::Reactive, Policy::Fixed(1.1), Policy::Fixed(3.0)] {
+        for fault in [Fault::None, Fault::Mute] {
+            bench.run_trials(FROM_SHARDS, fault, policy).await;
+        }
+    }
 }
 
 impl Bench {

@@ -11,7 +11,9 @@ use crate::cluster::{Behavior, Cluster, FROM_SHARDS, SLOT, TestPackage, measure}
 async fn import(client: &Recovery, packages: &[Arc<TestPackage>], count: u16) -> Duration {
     let selections: Vec<_> = packages.iter().map(|package| package.select(1..=count)).collect();
     let (result, elapsed) = measure(client.fetch_segments(&selections, FROM_SHARDS)).await;
-    for ((package, selection), segments) in packages.iter().zip(&selections).zip(result.unwrap()) {
+    for ((package, selection), segments) in
+        packages.iter().zip(&selections).zip(result.expect("enough assurers are honest"))
+    {
         package.assert_segments(&selection.indices, &segments);
     }
     elapsed

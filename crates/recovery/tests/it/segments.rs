@@ -18,7 +18,8 @@ async fn assert_fetches(
     options: FetchOptions,
 ) {
     let selections = [package.select(indices)];
-    let segments = client.fetch_segments(&selections, options).await.unwrap();
+    let segments =
+        client.fetch_segments(&selections, options).await.expect("a source is available");
     package.assert_segments(&selections[0].indices, &segments[0]);
 }
 

@@ -3,7 +3,7 @@
 mod packages;
 mod server;
 #[allow(dead_code, reason = "shared with the network crate's tests")]
-#[path = "/tmp/recovery-simulation.rs"]
+#[path = "../../../../network/tests/it/simulation.rs"]
 mod simulation;
 
 use std::{sync::Arc, time::Duration};
