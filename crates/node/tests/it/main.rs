@@ -1,0 +1,3 @@
+//! Integration tests of whole nodes.
+
+mod tickets;

@@ -1,0 +1,228 @@
+//! Delivery, and the sender's outcome, under faults.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use coreguard_client::{PackageBuilder, SubmitOptions};
+use coreguard_node::Settings;
+use coreguard_protocol::{
+    Reason, ValIndex, codec,
+    messages::{Acknowledgement, TicketFailure, TicketId, TicketOutcome, kind},
+};
+use coreguard_runtime::Clock;
+use coreguard_store::{Fault, FaultKind};
+use parking_lot::Mutex;
+
+use super::cluster::{Cluster, VALIDATOR_COUNT, get_builder_key, prove_ticket};
+
+const SENDER: ValIndex = 0;
+
+/// A ticket of [`SENDER`], and validators with distinct roles for it.
+struct Submitted {
+    id: TicketId,
+    proxy: ValIndex,
+    /// Is neither the sender nor one of the first proxies.
+    bystander: ValIndex,
+}
+
+async fn submit_ticket(cluster: &Cluster) -> Submitted {
+    let message = prove_ticket(&cluster.lottery, SENDER, 0);
+    let id = message.ticket.id();
+    let proxies = cluster.lottery.get_proxies(id);
+    assert!(!proxies[..2].contains(&SENDER) && proxies[7] != SENDER, "{proxies:?}");
+    cluster.get_node(SENDER).submit_ticket(message).await.expect("the ticket is valid and on time");
+    Submitted { id, proxy: proxies[0], bystander: proxies[7] }
+}
+
+/// Checks at the half-lottery point that exactly the validators outside `missing` have the ticket.
+async fn assert_delivered(cluster: &Cluster, id: TicketId, missing: &[ValIndex]) {
+    cluster.advance_to(100).await;
+    let missing = BTreeSet::from_iter(missing.iter().copied());
+    let holders: BTreeSet<_> =
+        (0..VALIDATOR_COUNT).filter(|index| !missing.contains(index)).collect();
+    assert_eq!(cluster.list_announcers(id), holders);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(TicketOutcome::Delivered { missing }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_make_and_pool_tickets_in_every_epoch() {
+    let cluster = Cluster::start_with(1, Settings::default()).await;
+    for epoch in [1, 2] {
+        cluster.sleep_until(cluster.get_lottery(epoch).timing().window_end).await;
+        let pool = cluster.get_status(0, epoch).await.pool;
+        assert!(pool.is_sorted() && pool.len() == usize::from(VALIDATOR_COUNT));
+        for validator in 0..VALIDATOR_COUNT {
+            let status = cluster.get_status(validator, epoch).await;
+            let [own_ticket] = &status.own_tickets.unwrap()[..] else { panic!("{validator}") };
+            assert_eq!(status.pool, pool);
+            assert_eq!(own_ticket.outcome, Some(TicketOutcome::Delivered { missing: [].into() }));
+            assert_eq!(cluster.list_announcers(own_ticket.body.id).len(), pool.len());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn network_without_a_lottery_sends_no_tickets() {
+    let cluster = Cluster::start_with(0, Settings::default()).await;
+    let sent_kinds = Arc::new(Mutex::new(BTreeSet::new()));
+    let recorder = sent_kinds.clone();
+    cluster.set_rule(move |_, context, message| {
+        recorder.lock().insert(context.kind);
+        Some(message)
+    });
+    cluster.advance_to(10).await;
+    assert!(!sent_kinds.lock().contains(&kind::SUBMIT_TICKET));
+    assert_eq!(cluster.get_node(0).get_lottery_status(None).await, Err(Reason::NoLottery.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_replaces_a_proxy_that_dies_before_accepting() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, proxy, .. } = submit_ticket(&cluster).await;
+    cluster.crash_node(proxy);
+    assert_delivered(&cluster, id, &[proxy]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_replaces_a_proxy_that_dies_after_accepting() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, proxy, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(30).await;
+    cluster.crash_node(proxy);
+    let announcers = cluster.list_announcers(id);
+    assert!((2..5).contains(&announcers.len()));
+    cluster.advance_to(100).await;
+    assert_eq!(cluster.list_announcers(id).iter().filter(|&&index| index != proxy).count(), 8);
+    let Some(TicketOutcome::Delivered { missing }) = cluster.get_outcome(SENDER).await else {
+        panic!("the ticket is not delivered");
+    };
+    assert!(missing.is_subset(&[proxy].into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_serves_those_that_a_silent_proxy_omits() {
+    let cluster = Cluster::start().await;
+    let Submitted { id, proxy, .. } = submit_ticket(&cluster).await;
+    cluster.set_rule(move |validator, context, message| {
+        let is_forward = context.kind == kind::FORWARD_ACKNOWLEDGED_TICKET && context.is_initiator;
+        (validator != proxy || !is_forward).then_some(message)
+    });
+    assert_delivered(&cluster, id, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn claimed_deliveries_are_not_believed() {
+    let cluster = Cluster::start().await;
+    let Submitted { id, proxy, .. } = submit_ticket(&cluster).await;
+    let signature = cluster.lottery.sign_acknowledgement(id, &get_builder_key());
+    let claims: Vec<_> =
+        (0..VALIDATOR_COUNT).map(|validator| Acknowledgement { validator, signature }).collect();
+    cluster.set_rule(move |validator, context, message| {
+        match (validator == proxy, context.kind, context.is_initiator) {
+            (true, kind::FORWARD_ACKNOWLEDGED_TICKET, true) => None,
+            (true, kind::DELEGATE_TICKET, false) => Some(codec::encode(&claims)),
+            _ => Some(message),
+        }
+    });
+    assert_delivered(&cluster, id, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticket_is_pooled_once_across_power_losses() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, .. } = submit_ticket(&cluster).await;
+    for percent in [20, 45, 70, 100] {
+        cluster.advance_to(percent).await;
+        for validator in 0..VALIDATOR_COUNT {
+            cluster.crash_node(validator);
+            cluster.start_node(validator).await;
+        }
+    }
+    assert_delivered(&cluster, id, &[]).await;
+    for validator in 0..VALIDATOR_COUNT {
+        assert_eq!(cluster.get_status(validator, 1).await.pool.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_that_returns_for_the_last_tenth_is_served() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    cluster.crash_node(bystander);
+    cluster.advance_to(90).await;
+    cluster.start_node(bystander).await;
+    assert_delivered(&cluster, id, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticket_that_is_not_durable_is_not_acknowledged() {
+    let cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(0).await;
+    let fault = Fault { kind: FaultKind::SyncError, after_operations: 0 };
+    cluster.disks[usize::from(bystander)].set_fault(Some(fault));
+    assert_delivered(&cluster, id, &[bystander]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_in_a_minority_is_told_of_the_failure() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { proxy, .. } = submit_ticket(&cluster).await;
+    for validator in (0..VALIDATOR_COUNT).filter(|index| ![SENDER, proxy].contains(index)).take(5) {
+        cluster.crash_node(validator);
+    }
+    cluster.advance_to(100).await;
+    let expected = TicketOutcome::Failed(TicketFailure::NoQuorum);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_proxy_finishes_alone_and_restarted_sender_gets_an_outcome() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, proxy, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(0).await;
+    cluster.crash_node(SENDER);
+    cluster.crash_node(proxy);
+    cluster.advance_to(40).await;
+    cluster.start_node(proxy).await;
+    cluster.sleep_until(cluster.lottery.timing().end).await;
+    assert_eq!(cluster.list_announcers(id), (1..VALIDATOR_COUNT).collect());
+
+    cluster.start_node(SENDER).await;
+    cluster.sleep_until(cluster.get_lottery(2).timing().submission).await;
+    let expected = TicketOutcome::Failed(TicketFailure::SenderDown);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
+}
+
+/// Failure mode: retransmission adds load to an overloaded network.
+#[tokio::test(start_paused = true)]
+async fn withheld_acknowledgements_neither_raise_the_rate_nor_delay_packages() {
+    let cluster = Cluster::start_with(1, Settings::default()).await;
+    let (clock, timing) = (cluster.clock, *cluster.lottery.timing());
+    let withholding = timing.get_time_at(20)..timing.get_time_at(60);
+    let forward_count = Arc::new(Mutex::new(0));
+    let counter = forward_count.clone();
+    cluster.set_rule(move |_, context, message| {
+        if context.kind != kind::FORWARD_ACKNOWLEDGED_TICKET || !withholding.contains(&clock.now())
+        {
+            return Some(message);
+        }
+        *counter.lock() += usize::from(context.is_initiator);
+        context.is_initiator.then_some(message)
+    });
+
+    cluster.advance_to(40).await;
+    let (client, start_time) = (cluster.start_client(), clock.now());
+    let work = PackageBuilder::publish(vec![7; 100_000].into()).build().unwrap();
+    let package = work.sign(client.network(), 0, client.get_current_slot(), &get_builder_key());
+    client.submit(&package, SubmitOptions::default()).await.unwrap();
+    assert!(clock.now() - start_time < client.parameters().slot_duration());
+
+    cluster.advance_to(105).await;
+    // The schedule has 9 x 8 x 40 / 85 forwards in that time. Each ticket adds at most one retry.
+    assert!((30..=43).contains(&*forward_count.lock()), "{forward_count:?}");
+    for validator in 0..VALIDATOR_COUNT {
+        let expected = TicketOutcome::Delivered { missing: [].into() };
+        assert_eq!(cluster.get_outcome(validator).await, Some(expected));
+        assert_eq!(cluster.get_node(validator).get_status().network.stream_count, 0);
+    }
+}

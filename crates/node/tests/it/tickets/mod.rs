@@ -1,0 +1,5 @@
+//! The ticket lottery between real nodes, on a simulated network, clock and disk.
+
+mod cluster;
+mod delivery;
+mod refusals;
