@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::timebase::Timestamp;
+use crate::{tickets::TicketEvent, timebase::Timestamp};
 
 /// One entry of a validator's history file, which spans its restarts.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -42,6 +42,8 @@ pub enum ValidatorEvent {
     Timeline { package_hash: WorkPackageHash, is_lead: bool, stages: Vec<NamedValue> },
     /// Counters since the last `Started`. Names of import sources start with `imports.`.
     Counters(Vec<NamedValue>),
+    /// Something happened in a lottery.
+    Ticket(TicketEvent),
 }
 
 /// A counter, or a stage and its duration in microseconds.

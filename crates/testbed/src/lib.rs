@@ -13,6 +13,7 @@ pub mod report;
 mod run;
 pub mod scenario;
 pub mod summary;
+pub mod tickets;
 pub mod timebase;
 pub mod validator;
 pub mod workload;

@@ -14,6 +14,7 @@ use crate::{
     cluster::{Cluster, Deployment, Layout, Outcome},
     scenario::{Hardware, Overrides, Scenario},
     summary::{HostDescription, RunIdentity, Summary, add_counters},
+    tickets::TicketSummary,
     timebase::{Timestamp, get_time_until, get_timestamp},
     workload::{ClientHistory, Workload},
 };
@@ -60,7 +61,7 @@ pub async fn run_scenario(scenario_text: &str, options: &RunOptions) -> anyhow::
 
     eprintln!("checking {} packages and the disks", clients.packages.len());
     let (start, end_time) = (Instant::now(), get_timestamp());
-    let summarize = move || summarize_host(run, &layout, clients, outcome, end_time);
+    let summarize = move || summarize_host(&scenario, run, &layout, clients, outcome, end_time);
     let summary = tokio::task::spawn_blocking(summarize).await??;
     eprintln!("checked in {:.1?}", start.elapsed());
     Ok(summary)
@@ -70,13 +71,12 @@ fn check_support(scenario: &Scenario, deployment: &Deployment) -> Result<(), Not
     if scenario.hardware == Hardware::Cluster && deployment.hosts.is_empty() {
         return Err(NotRunnable("hardware = \"cluster\" needs --hosts".into()));
     }
-    if scenario.tickets.is_some() {
-        return Err(NotRunnable("this runner does not support [tickets]".into()));
-    }
+
     Ok(())
 }
 
 fn summarize_host(
+    scenario: &Scenario,
     run: RunIdentity,
     layout: &Layout,
     clients: ClientHistory,
@@ -93,6 +93,8 @@ fn summarize_host(
     }
     tallies.processes.item_count = layout.list_local_nodes().count() as u64;
     add_counters(&mut counters, clients.counters);
+    let tickets = TicketSummary::read(scenario, layout, &outcome.plan)?;
+    add_counters(&mut counters, tickets.counters.clone());
     let mut injections = outcome.plan.injections;
     injections.retain(|injection| layout.nodes[injection.node].is_local);
     Ok(Summary {
@@ -114,6 +116,7 @@ fn summarize_host(
         samples: outcome.samples,
         disk_samples: outcome.disk_samples,
         tallies,
+        tickets,
     })
 }
 

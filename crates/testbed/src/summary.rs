@@ -16,6 +16,7 @@ use crate::{
     faults::Injection,
     history::{DiskSample, NamedValue, ResourceSample},
     scenario::{Defect, Overrides},
+    tickets::TicketSummary,
     timebase::Timebase,
 };
 
@@ -40,6 +41,7 @@ pub struct Summary {
     pub samples: Vec<ResourceSample>,
     pub disk_samples: Vec<DiskSample>,
     pub tallies: LocalTallies,
+    pub tickets: TicketSummary,
 }
 
 /// What all hosts of one run have in common.

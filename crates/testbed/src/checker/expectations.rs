@@ -4,6 +4,7 @@ use super::{Bound, Check, MergedRun, Tally, get_percentile};
 use crate::{
     scenario::{Expectation, SlotRange},
     summary::PackageOutcome,
+    tickets,
 };
 
 const SLOWEST_PACKAGE_COUNT: usize = 5;
@@ -18,10 +19,7 @@ pub fn check_expectations(run: &MergedRun) -> Vec<Check> {
         let slots = expectation.slots;
         checks.extend(expectation.rss_mb_max.map(|max| check_memory(run, slots, max)));
         checks.extend(expectation.disk_ratio_max.map(|max| check_disk_ratio(run, slots, max)));
-        // Without a lottery there is nothing to measure, and a check without items fails.
-        checks.extend(expectation.ticket_peak_max.map(|max| {
-            Check::from_bound(format!("ticket_peak_max {slots}"), 0, f64::NAN, Bound::Max(max))
-        }));
+        checks.extend(expectation.ticket_peak_max.map(|max| tickets::check_peak(run, slots, max)));
     }
     checks.extend((0..run.scenario.reads.len()).flat_map(|table| check_reads(run, table)));
     checks

@@ -8,6 +8,7 @@ use super::{Check, MergedRun, Tally};
 use crate::{
     scenario::FaultKind,
     summary::{GuaranteeSighting, SignatureDeparture, Summary},
+    tickets,
 };
 
 /// A guarantor reads its clock just before a signature leaves it, and the recorder just after.
@@ -32,6 +33,10 @@ pub fn check_invariants(run: &MergedRun) -> Vec<Check> {
             checks.push(Check::from_tally(name, check_liveness(run)));
         }
     }
+    if run.scenario.tickets.is_some() {
+        checks.push(tickets::check_delivery(run));
+    }
+    checks.sort_by(|left, right| left.name.cmp(&right.name));
     checks.push(Check::from_tally("no validator exited unexpectedly", tallies.processes));
     checks
 }

@@ -133,6 +133,7 @@ fn merge_summaries(mut total: Summary, other: Summary) -> Summary {
     total.disk_samples.extend(other.disk_samples);
     add_counters(&mut total.counters, other.counters);
     total.tallies = total.tallies + other.tallies;
+    total.tickets = total.tickets + other.tickets;
     total
 }
 

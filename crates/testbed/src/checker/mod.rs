@@ -21,6 +21,7 @@ pub use merged::MergedRun;
 use serde::Serialize;
 pub use tally::{Tally, Violation};
 pub use validators::ValidatorHistory;
+pub(crate) use validators::open_history;
 
 /// The verdict on one invariant, or on one bound for one class.
 #[derive(Clone, Debug, Serialize)]

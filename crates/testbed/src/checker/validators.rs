@@ -62,7 +62,7 @@ impl ValidatorHistory {
     }
 }
 
-pub(super) fn open_history(
+pub(crate) fn open_history(
     layout: &Layout,
     node: NodeId,
 ) -> anyhow::Result<HistoryReader<ValidatorRecord>> {

@@ -11,7 +11,7 @@ mod supervisor;
 mod usage;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env, fs,
     io::{self, PipeWriter},
     path::{Path, PathBuf},
@@ -41,6 +41,7 @@ use crate::{
     history::{DiskSample, ResourceSample},
     link::{Link, LinkProfile},
     scenario::{FaultKind, Scenario},
+    tickets::{Submission, prove_submissions},
     timebase::{get_time_until, get_timestamp},
 };
 pub use layout::{Deployment, Layout, MAX_READERS, NodeSpec};
@@ -52,6 +53,7 @@ struct Shared {
     layout: Arc<Layout>,
     cpus: CpuPlan,
     executable: PathBuf,
+    tickets: BTreeMap<NodeId, Vec<Submission>>,
     /// Keeps the janitor from deleting the data.
     lease: PipeWriter,
     /// By [`NodeId`].
@@ -102,17 +104,33 @@ impl Cluster {
         directory: &Path,
     ) -> Result<Self, NotRunnable> {
         let start = async {
-            let cluster = Self::launch(scenario, deployment, directory)?;
+            let tickets = Self::prove_tickets(scenario, deployment, directory).await?;
+            let cluster = Self::launch(scenario, deployment, directory, tickets)?;
             cluster.wait_until_ready().await?;
             anyhow::Ok(cluster)
         };
         start.await.map_err(|error| NotRunnable(format!("cannot start the run: {error:#}")))
     }
 
+    /// Tickets do not depend on the start time, which is therefore chosen once they are proved.
+    async fn prove_tickets(
+        scenario: &Scenario,
+        deployment: &Deployment,
+        directory: &Path,
+    ) -> anyhow::Result<BTreeMap<NodeId, Vec<Submission>>> {
+        if scenario.tickets.is_none() {
+            return Ok(BTreeMap::new());
+        }
+        let layout = Layout::new(scenario, deployment, directory, get_timestamp() / 1_000 * 1_000)?;
+        let scenario = scenario.clone();
+        Ok(spawn_blocking(move || prove_submissions(&scenario, &layout)).await?)
+    }
+
     fn launch(
         scenario: &Scenario,
         deployment: &Deployment,
         directory: &Path,
+        tickets: BTreeMap<NodeId, Vec<Submission>>,
     ) -> anyhow::Result<Self> {
         let cpus = CpuPlan::new(scenario, deployment.hosts.len().max(1))?;
         let validator_count = usize::from(scenario.cluster.validators);
@@ -144,6 +162,7 @@ impl Cluster {
             deployment: deployment.clone(),
             cpus,
             executable: deployment.executable.clone().map_or_else(env::current_exe, Ok)?,
+            tickets,
             lease: janitor.lend()?,
             meters: layout.nodes.iter().map(|_| Mutex::default()).collect(),
             layout,

@@ -201,6 +201,7 @@ impl Supervisor {
             import_path: scenario.cluster.import_path,
             is_hedging_enabled: !deployment.no_hedging,
             sabotage: deployment.sabotage,
+            tickets: self.shared.tickets.get(&node).cloned().unwrap_or_default(),
             link: layout.get_link_profile(scenario, node),
             timebase: layout.timebase,
             injections: self.injections.clone(),

@@ -10,6 +10,7 @@ use super::{FaultPlan, Injection};
 use crate::{
     NotRunnable,
     scenario::{Fault, FaultKind, Pick, Rollup, Scenario, SlotRange},
+    tickets::count_proxied_tickets,
 };
 
 struct Picker<'a> {
@@ -104,7 +105,7 @@ impl Picker<'_> {
         indices.shuffle(&mut self.rng);
         let mut indices = match &fault.pick {
             Pick::Random | Pick::NeverFaulted | Pick::All => indices,
-            Pick::Proxies => return Err("pick = \"proxies\" is not implemented".into()),
+            Pick::Proxies => self.rank_proxies(indices, slots.start)?,
             Pick::Systematic(class) => self.rank_systematic_holders(class, indices),
             Pick::Guarantors(class) => self.pick_guarantors(class, &indices, slots.start)?,
         };
@@ -130,6 +131,20 @@ impl Picker<'_> {
         indices.retain(|&index| count_uncoded_shards(index) > 0);
         indices.sort_by_cached_key(|&index| Reverse(count_uncoded_shards(index)));
         indices
+    }
+
+    /// Orders `indices` by the number of tickets that they are the proxy of in `run_slot`'s epoch.
+    fn rank_proxies(
+        &self,
+        mut indices: Vec<ValIndex>,
+        run_slot: f64,
+    ) -> Result<Vec<ValIndex>, String> {
+        let slot = self.first_slot.saturating_add(run_slot as Slot);
+        let epoch = self.chain.parameters().get_epoch_index(slot).saturating_add(1);
+        let counts =
+            count_proxied_tickets(self.chain, epoch).ok_or("it starts after the end of the run")?;
+        indices.sort_by_key(|&index| Reverse(counts[usize::from(index)]));
+        Ok(indices)
     }
 
     /// Returns one of `candidates` for each of the class's cores that has one among its guarantors.

@@ -11,6 +11,7 @@ use crate::{
     checker::{Check, MergedRun, check_expectations, check_invariants, get_percentile},
     scenario::Overrides,
     summary::{HostDescription, PackageOutcome, Summary, Timeline},
+    tickets::SlotRate,
 };
 
 /// Every figure and verdict of one run.
@@ -32,6 +33,8 @@ pub struct Report {
     pub stages: Vec<StageReport>,
     /// Import sources, resends and ticket counts.
     pub counters: BTreeMap<String, u64>,
+    /// By slot. It is empty without `[tickets]`.
+    pub ticket_rates: Vec<SlotRate>,
     pub resources: Resources,
     pub checks: Vec<Check>,
     /// The packages that failed checks name.
@@ -140,6 +143,7 @@ impl Report {
             reads: (0..scenario.reads.len()).map(summarize_reads).collect(),
             stages: summarize_stages(&run),
             counters: records.counters.clone(),
+            ticket_rates: records.tickets.rates.clone(),
             resources: summarize_resources(records),
             slowest_packages: trace_packages(records, &checks),
             is_passed: checks.iter().all(|check| check.is_passed),

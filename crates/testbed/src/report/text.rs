@@ -16,6 +16,7 @@ impl Display for Report {
         self.write_classes(output)?;
         self.write_stages(output)?;
         self.write_resources(output)?;
+        self.write_ticket_rates(output)?;
         self.write_checks(output)?;
         match &self.first_violation {
             Some(violation) => writeln!(output, "\nFAILED: {violation}")?,
@@ -97,6 +98,19 @@ impl Report {
             resources.written_bytes as f64 / 1e6
         )?;
         self.counters.iter().try_for_each(|(name, value)| writeln!(output, "  {name}: {value}"))
+    }
+
+    /// The rates of each slot are in the JSON report only.
+    fn write_ticket_rates(&self, output: &mut Formatter<'_>) -> Result {
+        let rates = || self.ticket_rates.iter();
+        let Some(peak_sent) = rates().map(|rate| rate.sent_count).max() else { return Ok(()) };
+        writeln!(
+            output,
+            "ticket forwards: {} sent, {} pooled; at most {peak_sent} sent in a slot, and {} by one validator",
+            rates().map(|rate| rate.sent_count).sum::<u64>(),
+            rates().map(|rate| rate.pooled_count).sum::<u64>(),
+            rates().map(|rate| rate.max_sent_count).max().unwrap_or(0)
+        )
     }
 
     fn write_checks(&self, output: &mut Formatter<'_>) -> Result {

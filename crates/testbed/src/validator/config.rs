@@ -10,6 +10,7 @@ use crate::{
     faults::{Injection, NodeId},
     link::LinkProfile,
     scenario::ImportPath,
+    tickets::Submission,
     timebase::Timebase,
 };
 
@@ -38,6 +39,7 @@ pub(crate) struct ValidatorConfig {
     pub injections: Vec<Injection>,
     pub fault_seed: [u8; 32],
     pub sabotage: Option<Sabotage>,
+    pub tickets: Vec<Submission>,
 }
 
 /// One line of JSON on the process's standard output.

@@ -45,6 +45,7 @@ use crate::{
     history::{NamedValue, ValidatorEvent},
     link::Link,
     scenario::ImportPath,
+    tickets,
     timebase::get_timestamp,
 };
 
@@ -109,10 +110,13 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
         }
     };
     let events = node.subscribe();
+    let record_ticket = |event| recorder.append(ValidatorEvent::Ticket(event));
+    let submit_tickets =
+        tickets::submit_tickets(&node, &config.tickets, config.timebase, record_ticket);
     tokio::select! {
         biased;
         _ = termination.recv() => {}
-        _ = async { tokio::join!(report_readiness, record_timelines(&node, events, &recorder)) } => {}
+        _ = async { tokio::join!(report_readiness, record_events(&node, events, &recorder), submit_tickets) } => {}
     }
     recorder.append(ValidatorEvent::Counters(list_counters(&node)));
     Ok(())
@@ -128,6 +132,7 @@ fn build_settings(config: &ValidatorConfig) -> Settings {
             ImportPath::Shards => coreguard_node::ImportPath::Shards,
         },
         is_hedging_enabled: config.is_hedging_enabled,
+        is_ticket_generation_enabled: false,
         ..defaults
     }
 }
@@ -171,14 +176,17 @@ fn build_environment(
 }
 
 /// Counters follow each timeline, so that a killed process leaves recent ones without a timer.
-async fn record_timelines(node: &Node, mut events: Receiver<Event>, recorder: &Recorder) {
+async fn record_events(node: &Node, mut events: Receiver<Event>, recorder: &Recorder) {
     loop {
         match events.recv().await {
             Ok(Event::PackageFinished(timeline)) => {
                 recorder.append(describe_timeline(&timeline));
                 recorder.append(ValidatorEvent::Counters(list_counters(node)));
             }
-            Ok(_) | Err(RecvError::Lagged(_)) => {}
+            Ok(event) => {
+                tickets::record_event(event, |event| recorder.append(ValidatorEvent::Ticket(event)))
+            }
+            Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => return,
         }
     }

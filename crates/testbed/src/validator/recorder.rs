@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use super::fault_state::FaultState;
 use crate::{
     history::{HistoryReader, ValidatorEvent, ValidatorRecord},
+    tickets::TicketEvent,
     timebase::get_timestamp,
 };
 
@@ -127,6 +128,9 @@ impl Recorder {
                 if let Some(Status::Guaranteed(guarantee)) = decode(message) {
                     self.record_guarantee(*guarantee);
                 }
+            }
+            (kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET, true, _) => {
+                self.append(ValidatorEvent::Ticket(TicketEvent::Forwarded));
             }
             (kind::FIND_GUARANTEES, false, _) => {
                 if let Some(GuaranteeLookup::Found(guarantees)) = decode(message) {

@@ -5,7 +5,9 @@
 use bytes::Bytes;
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
-    SigningKey, WorkReportHash, codec, get_guarantee_message,
+    SigningKey, WorkReportHash, codec,
+    development::get_seed,
+    get_guarantee_message,
     messages::{GroupUpdate, ReportSignature, Status, kind},
 };
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ pub enum Sabotage {
     UsesUnverifiedImports,
     /// Reports guarantees with only one signature to builders.
     ReportsOneSignature,
+    /// As a proxy, sends validator 0 an empty message instead of each ticket.
+    CensorsTickets,
 }
 
 /// Applies the defects that show in messages.
@@ -53,6 +57,9 @@ impl Forger {
                 };
                 guarantee.signatures.truncate(1);
                 Some(codec::encode(&Status::Guaranteed(guarantee)))
+            }
+            (Sabotage::CensorsTickets, kind::FORWARD_ACKNOWLEDGED_TICKET, true) => {
+                (context.peer.0 == get_seed(0).derive_signing_key().public()).then(Bytes::new)
             }
             _ => None,
         }
