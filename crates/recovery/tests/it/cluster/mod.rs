@@ -2,12 +2,11 @@
 
 mod packages;
 mod server;
-#[allow(dead_code, reason = "shared with the network crate's tests")]
-#[path = "../../../../network/tests/it/simulation.rs"]
-mod simulation;
 
 use std::{sync::Arc, time::Duration};
 
+pub use coreguard_network::simulation::Link;
+use coreguard_network::simulation::{Network, get_address};
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass};
 use coreguard_protocol::{
     ChainView, Parameters, PeerDetails, Record, RecordList, Schedule, ValIndex, Validator,
@@ -20,8 +19,6 @@ pub use packages::TestPackage;
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 pub use server::{Behavior, Server};
-pub use simulation::Link;
-use simulation::{Network, get_address};
 use tokio::time::{Instant, sleep};
 
 pub const SLOT: Duration = Duration::from_secs(6);
