@@ -68,6 +68,8 @@ pub struct Settings {
     pub package_memory_mib: NonZeroU32,
     /// Memory in MiB for the bundles and exports of packages that this validator signed.
     pub cache_mib: u32,
+    /// Whether small shards reach their assurers through relays.
+    pub shard_relay: ShardRelay,
     /// Where imported segments come from.
     pub import_path: ImportPath,
     /// Whether a fetch asks more assurers than it needs. Disable it only as an experimental control.
@@ -86,12 +88,28 @@ impl Default for Settings {
             repair_mbit: const { NonZeroU32::new(100).expect("100 is not zero") },
             package_memory_mib: const { NonZeroU32::new(1_024).expect("1,024 is not zero") },
             cache_mib: 256,
+            shard_relay: ShardRelay::Auto,
             import_path: ImportPath::Any,
             is_hedging_enabled: true,
             is_ticket_generation_enabled: true,
             denied_builders: Vec::new(),
         }
     }
+}
+
+/// Whether a guarantor sends shards of up to 4 KiB through one relay per row of validators.
+///
+/// Relays cut the messages and fsyncs per assurer by up to eight times at full load, and add one
+/// hop and up to 1/40 slot of latency. See `journal/shard-relay.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ShardRelay {
+    /// In networks of 300 or more validators.
+    Auto,
+    /// In a network of any size.
+    Always,
+    /// Never. Choose it if validators have CPU time and fsyncs to spare.
+    Never,
 }
 
 /// Where a guarantor gets imported segments.

@@ -65,6 +65,16 @@ impl Context {
         self.get_adjacent_epochs().find_map(|epoch| epoch.find_validator(&self.key.public()))
     }
 
+    /// Returns the epoch whose validators should assure `guarantee` now. Custody may have passed to
+    /// new keys, and a certificate accepts those of the guarantee's epoch and the next.
+    pub fn get_assuring_epoch(&self, guarantee: &VerifiedGuarantee) -> Result<Arc<Epoch>, Reason> {
+        let first = self.parameters().get_epoch_index(guarantee.slot());
+        let current = self.parameters().get_epoch_index(self.get_current_slot());
+        self.chain
+            .get_epoch(current.clamp(first, first.saturating_add(1)))
+            .ok_or(Reason::UnknownEpoch)
+    }
+
     /// Checks that `guarantee` is one to store now.
     pub fn check_retained(&self, guarantee: &VerifiedGuarantee) -> Result<(), Reason> {
         let (parameters, time) = (self.parameters(), self.clock.now());

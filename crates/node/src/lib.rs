@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `guarantor` | Admits, shares, refines and signs packages, scatters their shards and reports to builders |
 //! | `assurer` | Verifies and durably stores pushed shards, then signs assurances |
+//! | `relay` | Forwards small shards to one row of validators, in batches |
 //! | `reads` | Serves guarantees, shards, segments and bundles |
 //! | `sync` | Checks the clock, follows the schedule, finds missed guarantees, repairs shards and expires data |
 //! | `tickets` | Makes, forwards and pools lottery tickets |
@@ -24,11 +25,12 @@ mod events;
 mod guarantor;
 mod node;
 mod reads;
+mod relay;
 mod request;
 mod sync;
 mod tickets;
 
-pub use config::{Config, ConfigError, ImportPath, Settings};
+pub use config::{Config, ConfigError, ImportPath, Settings, ShardRelay};
 pub use environment::Environment;
 pub use events::{Event, Milestone, Timeline};
 pub use node::{Node, StartError, Status};

@@ -23,6 +23,7 @@ use crate::{
     dispatch::Services,
     guarantor::Guarantor,
     reads::Reads,
+    relay::Relay,
     sync::{SavedState, SyncState, Synchronizer},
     tickets::Tickets,
 };
@@ -135,6 +136,7 @@ impl Node {
         let services = Arc::new(Services {
             synchronizer: Synchronizer::start(context.clone(), saved.schedule, assurer.clone()),
             guarantor: Guarantor::new(context.clone(), assurer.clone()),
+            relay: Relay::start(context.clone(), assurer.clone()),
             reads: Reads::new(context.clone()),
             tickets: Tickets::start(context.clone()),
             assurer,

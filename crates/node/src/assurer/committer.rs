@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coreguard_coding::Shard;
-use coreguard_protocol::{Assurance, Reason, ReportGuarantee, VerifiedGuarantee};
+use coreguard_protocol::{Assurance, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,40 +14,39 @@ use crate::{
     request::RequestError,
 };
 
-const MAX_BATCH_LEN: usize = 256;
+const MAX_DEPOSITS_PER_COMMIT: usize = 256;
 
 pub enum DepositedGuarantee {
     Verified(VerifiedGuarantee),
     Unverified(Box<ReportGuarantee>),
 }
 
+pub type Outcome = Result<(WorkReportHash, Assurance), RequestError>;
+
+/// Shards that arrived together, and where to send one outcome for each.
 pub struct Deposit {
-    pub guarantee: DepositedGuarantee,
-    pub shard: Shard,
-    pub reply: oneshot::Sender<Result<Assurance, RequestError>>,
+    pub shards: Vec<(DepositedGuarantee, Shard)>,
+    pub reply: oneshot::Sender<Vec<Outcome>>,
 }
 
-pub async fn run(context: Arc<Context>, mut deposits: mpsc::Receiver<Deposit>) {
-    let mut batch = Vec::new();
-    while deposits.recv_many(&mut batch, MAX_BATCH_LEN).await > 0 {
-        let (contents, replies): (Vec<_>, Vec<_>) = batch
-            .drain(..)
-            .map(|deposit| ((deposit.guarantee, deposit.shard), deposit.reply))
-            .unzip();
+pub async fn run(context: Arc<Context>, mut receiver: mpsc::Receiver<Deposit>) {
+    let mut deposits = Vec::new();
+    while receiver.recv_many(&mut deposits, MAX_DEPOSITS_PER_COMMIT).await > 0 {
+        let shard_counts: Vec<usize> =
+            deposits.iter().map(|deposit| deposit.shards.len()).collect();
+        let batch = deposits.iter_mut().flat_map(|deposit| deposit.shards.drain(..)).collect();
         let context = context.clone();
-        let outcomes = run_blocking(Pool::Short, move || commit(&context, contents)).await;
-        for (reply, outcome) in replies.into_iter().zip(outcomes) {
-            // The shard stays stored if its sender has gone.
-            let _ = reply.send(outcome);
+        let mut outcomes =
+            run_blocking(Pool::Short, move || commit(&context, batch)).await.into_iter();
+        for (deposit, shard_count) in deposits.drain(..).zip(shard_counts) {
+            // The shards stay stored if their sender has gone.
+            let _ = deposit.reply.send(outcomes.by_ref().take(shard_count).collect());
         }
     }
 }
 
 /// Returns one outcome for each element of `batch`.
-fn commit(
-    context: &Context,
-    batch: Vec<(DepositedGuarantee, Shard)>,
-) -> Vec<Result<Assurance, RequestError>> {
+fn commit(context: &Context, batch: Vec<(DepositedGuarantee, Shard)>) -> Vec<Outcome> {
     let (guarantees, shards): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let mut records = Vec::new();
     let accepted: Vec<Result<_, RequestError>> = (verify_guarantees(context, guarantees)
@@ -65,9 +64,8 @@ fn commit(
         .map(|outcome| {
             let (guarantee, shard_index) = outcome?;
             durability?;
-            let assurance = sign_assurance(context, &guarantee, shard_index);
-            context.emit(Event::Stored { guarantee, has_shard: true });
-            assurance
+            context.emit(Event::Stored { guarantee: guarantee.clone(), has_shard: true });
+            Ok((guarantee.report_hash(), sign_assurance(context, &guarantee, shard_index)?))
         })
         .collect()
 }

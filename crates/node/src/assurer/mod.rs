@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    Assurance, Reason, ReportGuarantee, VerifiedGuarantee, is_within_limits,
-    messages::{MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN},
+    Assurance, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash, codec, is_within_limits,
+    messages::{
+        MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN,
+        MAX_SMALL_MESSAGE_LEN, ShardParts,
+    },
 };
 use coreguard_runtime::{ByteBudget, Pool, run_blocking};
 use tokio::{
@@ -15,7 +18,7 @@ use tokio::{
     time::timeout,
 };
 
-use self::committer::{Deposit, DepositedGuarantee};
+use self::committer::{Deposit, DepositedGuarantee, Outcome};
 use crate::{
     catalog::{decode_guarantee, get_shard_lens},
     context::Context,
@@ -74,6 +77,29 @@ impl Assurer {
         request.reply(&assurance).await
     }
 
+    /// Serves CE 213.
+    pub async fn handle_batch(&self, request: &mut Request) -> Result<(), RequestError> {
+        let message = request.receive_bytes(MAX_BATCH_LEN).await?;
+        request.receive_end().await?;
+        request.reply(&self.assure_batch(&message).await?).await
+    }
+
+    /// Stores the guarantees and shards of a CE 213 message, and returns the assurances of the valid ones.
+    pub async fn assure_batch(
+        &self,
+        message: &[u8],
+    ) -> Result<Vec<(WorkReportHash, Assurance)>, RequestError> {
+        let _memory = self.shard_memory.try_acquire(message.len()).ok_or(Reason::Overloaded)?;
+        let batch: Vec<(ReportGuarantee, ShardParts)> = codec::decode_sequence(message)?;
+        if batch.len() > MAX_BATCHED_SHARDS {
+            return Err(Reason::Oversize.into());
+        }
+        let shards = batch.into_iter().map(|(guarantee, shard)| {
+            (DepositedGuarantee::Unverified(Box::new(guarantee)), shard.into())
+        });
+        Ok(self.deposit_all(shards.collect()).await?.into_iter().flatten().collect())
+    }
+
     /// Serves CE 206: repeats an assurance, after checking that the shard is still intact.
     pub async fn serve_assurance(&self, request: &mut Request) -> Result<(), RequestError> {
         let report_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
@@ -91,12 +117,17 @@ impl Assurer {
         guarantee: DepositedGuarantee,
         shard: Shard,
     ) -> Result<Assurance, RequestError> {
-        let (reply, outcome) = oneshot::channel();
+        let outcome = self.deposit_all(vec![(guarantee, shard)]).await?.pop();
+        Ok(outcome.expect("there is one outcome per shard")?.1)
+    }
+
+    async fn deposit_all(
+        &self,
+        shards: Vec<(DepositedGuarantee, Shard)>,
+    ) -> Result<Vec<Outcome>, Reason> {
+        let (reply, outcomes) = oneshot::channel();
         // Both channels close only at shutdown.
-        self.deposits
-            .send(Deposit { guarantee, shard, reply })
-            .await
-            .map_err(|_| Reason::LocalFailure)?;
-        outcome.await.map_err(|_| Reason::LocalFailure)?
+        self.deposits.send(Deposit { shards, reply }).await.map_err(|_| Reason::LocalFailure)?;
+        outcomes.await.map_err(|_| Reason::LocalFailure)
     }
 }

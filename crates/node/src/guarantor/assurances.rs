@@ -13,7 +13,7 @@ use crate::Milestone;
 pub enum Provenance {
     /// From this co-guarantor.
     Forwarded(ValIndex),
-    /// From its signer, in reply to a push.
+    /// In reply to a push of this guarantor.
     Collected,
     Verified,
 }

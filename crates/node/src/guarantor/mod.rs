@@ -9,7 +9,7 @@
 //! | Stream the bundle to the co-guarantors, or receive it | `sharing`, `feed` |
 //! | Refine, code, log and sign | `pipeline` |
 //! | Exchange signatures and assurances | `group`, `assurances` |
-//! | Push the shards | `scatter`, `scatter_plan` |
+//! | Push the shards | `scatter`, `scatter_plan`, `push` |
 //! | Report to the builder | `status` |
 
 mod admission;
@@ -19,6 +19,7 @@ mod group;
 mod imports;
 mod job;
 mod pipeline;
+mod push;
 mod rate_limit;
 mod scatter;
 mod scatter_plan;

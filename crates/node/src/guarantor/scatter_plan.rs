@@ -4,10 +4,12 @@
 //! so a guarantor whose third should be done by now takes over just enough of the others' to reach
 //! it. After the quorum there is no hurry, and it takes over whatever is still unassured.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Group, Parameters, ValIndex};
 use tokio::time::Instant;
+
+use crate::relay::Rows;
 
 /// Doubling the takeover this often covers every validator.
 const MAX_TAKEOVER_ROUND: u32 = 10;
@@ -17,9 +19,13 @@ pub struct ScatterPlan {
     slot_duration: Duration,
     /// The time that a co-guarantor's assurances need to reach this guarantor.
     forward_delay: Duration,
+    /// Present if first attempts go through relays.
+    rows: Option<Rows>,
     start: Instant,
     /// This guarantor's third, then the part of each other third that it takes over first, then the rest.
     targets: Vec<Target>,
+    /// Each validator's position in `targets`.
+    positions: Vec<usize>,
     /// When half of the own third had assured, which measures how long a healthy third takes.
     median_instant: Option<Instant>,
     quorum_instant: Option<Instant>,
@@ -41,6 +47,14 @@ enum Duty {
     SecondBackup,
 }
 
+/// Shards to send in one stream.
+pub struct Push {
+    /// One validator, or members of one row in ascending order.
+    pub validators: Vec<ValIndex>,
+    /// How many of the row's reachable relays to skip, or `None` for a direct push.
+    pub relay_rank: Option<usize>,
+}
+
 /// What the guarantor knows when it polls the plan.
 pub trait ScatterView {
     fn get_assured_count(&self) -> usize;
@@ -55,6 +69,7 @@ impl ScatterPlan {
         core: CoreIndex,
         group: Group,
         own_index: ValIndex,
+        rows: Option<Rows>,
         forward_delay: Duration,
         start: Instant,
     ) -> Self {
@@ -66,6 +81,8 @@ impl ScatterPlan {
         ranks.rotate_left(offset);
         let mut targets: Vec<Target> = (group.into_iter().zip(0..).chain(ranks))
             .map(|(validator, rank)| {
+                // A relay takes a whole row from one guarantor.
+                let rank = rows.map_or(rank, |rows| rows.get_row(validator).into());
                 let (owner, first_backup) = (group[rank % 3], group[(rank + 1 + rank / 3 % 2) % 3]);
                 let duty = match own_index {
                     index if index == owner => Duty::Own,
@@ -88,10 +105,14 @@ impl ScatterPlan {
             .chunk_by_mut(|left, right| left.duty == right.duty)
             .skip(1)
             .for_each(<[Target]>::reverse);
+        let mut positions: Vec<usize> = (0..targets.len()).collect();
+        positions.sort_unstable_by_key(|&position| targets[position].validator);
         Self {
+            positions,
             quorum: parameters.quorum(),
             slot_duration: parameters.slot_duration(),
             forward_delay,
+            rows,
             start,
             targets,
             median_instant: None,
@@ -103,8 +124,8 @@ impl ScatterPlan {
         self.quorum_instant
     }
 
-    /// Returns the validators to push to now, most urgent first.
-    pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Vec<ValIndex> {
+    /// Returns the pushes to start now, most urgent first.
+    pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Vec<Push> {
         self.observe(now, view);
         let mut ready: Vec<usize> = (0..self.targets.len())
             .filter(|&position| {
@@ -128,23 +149,40 @@ impl ScatterPlan {
             });
             ready.truncate(own_count + self.get_takeover_count(now, view));
         }
-        (ready.into_iter())
-            .map(|position| {
-                self.targets[position].is_in_flight = true;
-                self.targets[position].validator
-            })
-            .collect()
+        let mut pushes: Vec<Push> = Vec::new();
+        let mut positions_by_row = BTreeMap::new();
+        for position in ready {
+            let target = &mut self.targets[position];
+            target.is_in_flight = true;
+            let row = self
+                .rows
+                .filter(|_| target.attempt_count == 0)
+                .map(|rows| rows.get_row(target.validator));
+            let position = row
+                .map_or(pushes.len(), |row| *positions_by_row.entry(row).or_insert(pushes.len()));
+            if position == pushes.len() {
+                // An owner that has signed and is late may be waiting for a faulty first relay.
+                let is_relay_suspect = target.duty != Duty::Own && view.has_signed(target.owner);
+                pushes.push(Push {
+                    validators: Vec::new(),
+                    relay_rank: row.map(|_| is_relay_suspect.into()),
+                });
+            }
+            pushes[position].validators.push(target.validator);
+        }
+        pushes.iter_mut().for_each(|push| push.validators.sort_unstable());
+        pushes
     }
 
-    /// Notes that the push to `validator` ended. It is repeated later unless it ends up assured.
-    pub fn handle_completion(&mut self, now: Instant, validator: ValIndex) {
-        let Some(target) = self.targets.iter_mut().find(|target| target.validator == validator)
-        else {
-            return;
-        };
-        target.is_in_flight = false;
-        target.not_before = now + self.slot_duration / 24 * (1 << target.attempt_count.min(4));
-        target.attempt_count += 1;
+    /// Notes that `push` ended. A shard that stays unassured is pushed again later, directly.
+    pub fn handle_completion(&mut self, now: Instant, push: &Push) {
+        for &validator in &push.validators {
+            let target = &mut self.targets[self.positions[usize::from(validator)]];
+            let backoff = self.slot_duration / 24 * (1 << target.attempt_count.min(4));
+            target.not_before = if push.relay_rank.is_some() { now } else { now + backoff };
+            target.is_in_flight = false;
+            target.attempt_count += 1;
+        }
     }
 
     fn observe(&mut self, now: Instant, view: &impl ScatterView) {
@@ -211,31 +249,37 @@ mod tests {
         }
     }
 
-    /// Runs the plans of `signers` for one slot. A dead validator never answers.
+    /// Runs the plans of `signers` for one slot. A push to a dead validator or relay never ends.
     /// Returns the time to the quorum, the number of pushes and the number of assurances.
     fn simulate(
         signers: &[ValIndex],
+        is_relayed: bool,
         is_dead: impl Fn(ValIndex) -> bool,
     ) -> (Duration, usize, usize) {
         let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
-        let mut plans: Vec<_> = signers
-            .iter()
-            .map(|&own| ScatterPlan::new(&parameters, 7, GROUP, own, TICK, start))
-            .collect();
+        let rows = Rows::new(&parameters);
+        let build_plan = |&own| {
+            ScatterPlan::new(&parameters, 7, GROUP, own, is_relayed.then_some(rows), TICK, start)
+        };
+        let mut plans: Vec<_> = signers.iter().map(build_plan).collect();
         let mut model = Model { signers: signers.to_vec(), ..Model::default() };
-        let mut pushes: Vec<(Instant, usize, ValIndex)> = Vec::new();
+        let mut pushes: Vec<(Instant, usize, Push)> = Vec::new();
         for now in (0..600).map(|tick| start + TICK * tick) {
-            for &(_, sender, validator) in
-                pushes.iter().filter(|&&(due, _, validator)| due == now && !is_dead(validator))
-            {
-                model.assured.insert(validator);
-                plans[sender].handle_completion(now, validator);
+            for (_, sender, push) in pushes.iter().filter(|&&(due, ..)| due == now) {
+                let first = push.validators[0];
+                if !is_dead(
+                    push.relay_rank
+                        .map_or(first, |rank| rows.list_relays(first, 0).nth(rank).unwrap()),
+                ) {
+                    model
+                        .assured
+                        .extend(push.validators.iter().filter(|&&validator| !is_dead(validator)));
+                    plans[*sender].handle_completion(now, push);
+                }
             }
             for (sender, plan) in plans.iter_mut().enumerate() {
                 pushes.extend(
-                    plan.poll(now, &model)
-                        .into_iter()
-                        .map(|validator| (now + LATENCY, sender, validator)),
+                    plan.poll(now, &model).into_iter().map(|push| (now + LATENCY, sender, push)),
                 );
             }
         }
@@ -243,20 +287,33 @@ mod tests {
     }
 
     #[test]
+    fn healthy_group_sends_one_push_per_row() {
+        assert_eq!(simulate(&GROUP, true, |_| false), (LATENCY, 33, 1_023));
+    }
+
+    #[test]
+    fn takeover_avoids_the_relay_that_an_owner_waits_for() {
+        let is_dead = |validator| validator < 15 * 31 && validator % 31 == 0;
+        let (time_to_quorum, _, assured_count) = simulate(&GROUP, true, is_dead);
+        assert_eq!(assured_count, 1_023 - 15);
+        assert!(time_to_quorum < Duration::from_secs(3), "{time_to_quorum:?}");
+    }
+
+    #[test]
     fn healthy_group_pushes_each_shard_once() {
-        assert_eq!(simulate(&GROUP, |_| false), (LATENCY, 1_023, 1_023));
+        assert_eq!(simulate(&GROUP, false, |_| false), (LATENCY, 1_023, 1_023));
     }
 
     #[test]
     fn absent_guarantor_delays_the_quorum_by_one_takeover_and_duplicates_nothing() {
-        assert_eq!(simulate(&GROUP[..2], |_| false), (3 * LATENCY + 2 * TICK, 1_023, 1_023));
+        assert_eq!(simulate(&GROUP[..2], false, |_| false), (3 * LATENCY + 2 * TICK, 1_023, 1_023));
     }
 
     #[test]
     fn quorum_is_reached_when_only_a_quorum_is_alive() {
         let is_dead =
             |validator| validator == 1_000 || (100..440).contains(&validator) && validator != 400;
-        let (time_to_quorum, _, assured_count) = simulate(&GROUP[..2], is_dead);
+        let (time_to_quorum, _, assured_count) = simulate(&GROUP[..2], false, is_dead);
         assert_eq!(assured_count, 683);
         assert!(time_to_quorum <= 8 * LATENCY, "{time_to_quorum:?}");
     }

@@ -55,6 +55,11 @@ pub const GET_NODE_STATUS: u8 = 209;
 pub const GET_SCHEDULE: u8 = 210;
 /// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
 pub const OFFER_SCHEDULE: u8 = 211;
+/// `-> ReportGuarantee`, `-> len++[Validator Index ++ ShardParts]` for the acceptor's row, then any
+/// number of `<- len++[Assurance]`.
+pub const RELAY_SHARDS: u8 = 212;
+/// `-> [ReportGuarantee ++ ShardParts]`, `<- len++[Work-Report Hash ++ Assurance]` for those stored.
+pub const PUSH_SHARDS: u8 = 213;
 
 /// `-> Delegation`, `<- len++[Acknowledgement]` of the requested validators, from a ticket's
 /// sender to any of its proxies. The sender repeats it to collect acknowledgements.

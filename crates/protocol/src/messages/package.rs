@@ -1,5 +1,8 @@
 //! Messages on a package's path from its builder to its receipt.
 
+use bytes::Bytes;
+use coreguard_coding::Shard;
+
 use crate::{
     Assurance, Certificate, CoreIndex, Mappings, Refusal, ReportGuarantee, Signature, ValIndex,
     WorkReportHash,
@@ -8,6 +11,31 @@ use crate::{
 
 /// A bound on an encoded [`Status`] or [`GroupUpdate`]: 1,023 assurances, or a guarantee.
 pub const MAX_STATUS_LEN: usize = 72 << 10;
+
+/// A bound on a message that holds several shards.
+pub const MAX_BATCH_LEN: usize = 256 << 10;
+
+/// The most shards in one CE 213 message.
+pub const MAX_BATCHED_SHARDS: usize = 256;
+
+/// A bound on the reply to CE 213.
+pub const MAX_BATCH_REPLY_LEN: usize = MAX_BATCHED_SHARDS * 100;
+
+/// A shard inside a larger message: CE 137's three messages, each with a length prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ShardParts([Bytes; 3]);
+
+impl From<Shard> for ShardParts {
+    fn from(shard: Shard) -> Self {
+        Self([shard.bundle_shard, shard.segment_shards, shard.justification])
+    }
+}
+
+impl From<ShardParts> for Shard {
+    fn from(ShardParts([bundle_shard, segment_shards, justification]): ShardParts) -> Self {
+        Self { bundle_shard, segment_shards, justification }
+    }
+}
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -14,8 +14,8 @@ use std::{
 
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
-    ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
-    codec::{Decode, Encode},
+    Assurance, ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
+    codec::{Decode, Encode, encode_sequence},
     messages::{GroupUpdate, GuaranteeLookup, ReportSignature, Status, kind},
 };
 use parking_lot::Mutex;
@@ -86,9 +86,13 @@ impl Recorder {
 
     /// Appends `event`. A failure ends the process, because an incomplete history proves nothing.
     pub fn append(&self, event: ValidatorEvent) {
-        let record = ValidatorRecord { time: get_timestamp(), event };
-        let mut bytes = Vec::with_capacity(128);
-        record.encode_to(&mut bytes);
+        self.append_all([event]);
+    }
+
+    fn append_all(&self, events: impl IntoIterator<Item = ValidatorEvent>) {
+        let time = get_timestamp();
+        let bytes =
+            encode_sequence(events.into_iter().map(|event| ValidatorRecord { time, event }));
         if let Err(error) = (&self.file).write_all(&bytes) {
             eprintln!("cannot write the history: {error}");
             std::process::exit(1);
@@ -103,8 +107,22 @@ impl Recorder {
     pub fn record_message(&self, context: &MessageContext, message: &[u8]) {
         let MessageContext { is_initiator, message_index, subject, .. } = *context;
         match (context.kind, is_initiator, message_index) {
-            (kind::PUSH_SHARD | kind::GET_ASSURANCE, false, _) => self.record_assurance(subject),
-            (kind::PUSH_SHARD | kind::ANNOUNCE_GUARANTEE, true, 0) if self.is_new(message) => {
+            (kind::PUSH_SHARD | kind::GET_ASSURANCE, false, _) => {
+                self.record_assurances([subject.unwrap_or_default()])
+            }
+            (kind::PUSH_SHARDS, false, _) => {
+                let replies: Vec<(WorkReportHash, Assurance)> = decode(message).unwrap_or_default();
+                self.record_assurances(replies.into_iter().map(|(report_hash, _)| report_hash.0));
+            }
+            (kind::RELAY_SHARDS, false, _) => {
+                let assurances: Vec<Assurance> = decode(message).unwrap_or_default();
+                if assurances.iter().any(|assurance| assurance.validator == self.index) {
+                    self.record_assurances([subject.unwrap_or_default()]);
+                }
+            }
+            (kind::PUSH_SHARD | kind::RELAY_SHARDS | kind::ANNOUNCE_GUARANTEE, true, 0)
+                if self.is_new(message) =>
+            {
                 decode(message).into_iter().for_each(|guarantee| self.record_guarantee(guarantee));
             }
             (kind::SHARE_BUNDLE | kind::RELAY_BUNDLE, false, _) => {
@@ -120,7 +138,7 @@ impl Recorder {
                 Some(GroupUpdate::Assured(assurances))
                     if assurances.iter().any(|assurance| assurance.validator == self.index) =>
                 {
-                    self.record_assurance(subject);
+                    self.record_assurances([subject.unwrap_or_default()]);
                 }
                 _ => {}
             },
@@ -149,9 +167,11 @@ impl Recorder {
         seen_messages.insert(hasher.hash_one(message))
     }
 
-    fn record_assurance(&self, subject: Option<[u8; 32]>) {
-        let subject_prefix = subject.unwrap_or_default().as_chunks().0[0];
-        self.append(ValidatorEvent::Assured { subject_prefix });
+    fn record_assurances(&self, subjects: impl IntoIterator<Item = [u8; 32]>) {
+        let to_event = |subject: [u8; 32]| ValidatorEvent::Assured {
+            subject_prefix: subject.as_chunks().0[0],
+        };
+        self.append_all(subjects.into_iter().map(to_event));
     }
 
     fn record_signature(&self, package_hash: Option<WorkPackageHash>, report_hash: WorkReportHash) {

@@ -1,0 +1,34 @@
+//! The rows of JAMNP-S's validator grid, and who relays for each.
+
+use coreguard_protocol::{EpochIndex, Parameters, ValIndex};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Rows {
+    validator_count: ValIndex,
+    row_len: ValIndex,
+}
+
+impl Rows {
+    pub fn new(parameters: &Parameters) -> Self {
+        let validator_count = parameters.validator_count;
+        Self { validator_count, row_len: validator_count.isqrt() }
+    }
+
+    pub fn get_row(self, validator: ValIndex) -> ValIndex {
+        validator / self.row_len
+    }
+
+    /// Lists the row of `member` in the order in which guarantors try its members as the relay.
+    ///
+    /// All guarantors use the same order, because only a shared relay has shards to batch.
+    pub fn list_relays(
+        self,
+        member: ValIndex,
+        epoch: EpochIndex,
+    ) -> impl Iterator<Item = ValIndex> {
+        let start = self.get_row(member) * self.row_len;
+        let members = start..self.validator_count.min(start + self.row_len);
+        let member_count = members.len();
+        members.cycle().skip(epoch as usize % member_count).take(member_count)
+    }
+}
