@@ -1,4 +1,30 @@
 //! The library for builders and readers of a coreguard network.
+//!
+//! A [`Client`] submits packages with failover and reads them back. It trusts no validator: each
+//! guarantee, certificate, bundle and segment is verified before it is returned.
+//! `examples/rollup.rs` is a complete rollup, and [`authority`] keeps a network's schedule signed.
+//!
+//! With `coreguard devnet --dir devnet` running:
+//!
+//! ```no_run
+//! use std::fs;
+//!
+//! use coreguard_client::{Client, PackageBuilder, Source, SubmitOptions};
+//! use coreguard_protocol::{Network, Seed};
+//!
+//! #[tokio::main]
+//! async fn main() -> anyhow::Result<()> {
+//!     let client = Client::connect(Network::from_json(&fs::read_to_string("devnet/network.json")?)?)?;
+//!     let key = fs::read_to_string("devnet/builder.key")?.parse::<Seed>()?.derive_signing_key();
+//!
+//!     let work = PackageBuilder::publish("block 1".into()).build()?;
+//!     let receipt = client.submit_work(&work, &key, 0, &[], SubmitOptions::default()).await?;
+//!     fs::write("block-1.receipt", receipt.to_receipt().to_bytes())?;
+//!
+//!     assert_eq!(client.fetch_file(receipt.guarantee(), Source::Shards).await?, "block 1");
+//!     Ok(())
+//! }
+//! ```
 
 pub mod authority;
 mod client;

@@ -17,6 +17,18 @@ const MAX_FILE_EXTRINSIC_COUNT: usize = 16;
 const MIN_FILE_EXTRINSIC_LEN: usize = 16 << 10;
 
 /// Describes a package of one work item.
+///
+/// ```
+/// use coreguard_client::PackageBuilder;
+/// use coreguard_protocol::SegmentTreeRoot;
+///
+/// let parent_root = SegmentTreeRoot::from([7; 32]);
+/// let builder = PackageBuilder::compute(1_000).extrinsic("transactions".into()).import(parent_root, 0);
+/// assert!(builder.clone().export_count(3_072).build().is_ok());
+///
+/// let error = builder.export_count(3_073).build().unwrap_err();
+/// assert_eq!(error.to_string(), "the package has 3073 exports, but the limit is 3072");
+/// ```
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct PackageBuilder {

@@ -297,3 +297,6 @@ impl Attempt {
         (remaining_len > rate * limit.as_secs_f64()).then_some(rate)
     }
 }
+
+#[cfg(test)]
+mod tests;

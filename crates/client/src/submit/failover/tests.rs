@@ -1,0 +1,234 @@
+//! The failover rules, on a virtual clock.
+
+use super::*;
+
+const UPLOAD_LEN: usize = 12_000_000;
+const NO_ACTIONS: [Action; 0] = [];
+
+struct Harness {
+    failover: Failover,
+    start_time: Instant,
+    now: Instant,
+}
+
+fn get_key(index: u8) -> Public {
+    [index; 32].into()
+}
+
+fn start(index: u8) -> Action {
+    Action::Start(get_key(index))
+}
+
+impl Harness {
+    /// Returns a submission whose attempt at guarantor 0 has started, with 1 and 2 next.
+    fn new() -> Self {
+        let now = Instant::now();
+        let failover = Failover::new(UPLOAD_LEN, Duration::from_secs(6));
+        let mut harness = Self { failover, start_time: now, now };
+        assert_eq!(harness.set_group([0, 1, 2]), [start(0)]);
+        harness
+    }
+
+    fn poll_actions(&mut self) -> Vec<Action> {
+        std::iter::from_fn(|| self.failover.poll_action(self.now)).collect()
+    }
+
+    fn set_group(&mut self, indices: [u8; 3]) -> Vec<Action> {
+        self.failover.set_group(indices.map(get_key).into());
+        self.poll_actions()
+    }
+
+    fn advance_to(&mut self, time_ms: u64) -> Vec<Action> {
+        self.now = self.start_time + Duration::from_millis(time_ms);
+        self.poll_actions()
+    }
+
+    fn get_deadline_ms(&self) -> Option<u128> {
+        self.failover.get_deadline().map(|deadline| (deadline - self.start_time).as_millis())
+    }
+
+    /// Sends `message_count` statuses 250 ms apart, and returns the first actions that they cause.
+    fn report_progress(
+        &mut self,
+        index: u8,
+        stage: Stage,
+        bytes_per_message: u32,
+        message_count: u32,
+    ) -> Vec<Action> {
+        for message_index in 1..=message_count {
+            self.now += Duration::from_millis(250);
+            let progress = Progress { stage, count: message_index * bytes_per_message };
+            self.failover.handle_progress(self.now, get_key(index), progress);
+            let actions = self.poll_actions();
+            if !actions.is_empty() {
+                return actions;
+            }
+        }
+        Vec::new()
+    }
+
+    fn fail(&mut self, index: u8, error: AttemptError) -> Vec<Action> {
+        self.failover.handle_failure(self.now, get_key(index), error);
+        self.poll_actions()
+    }
+
+    fn refuse(&mut self, index: u8, refusal: impl Into<Refusal>) -> Vec<Action> {
+        self.fail(index, AttemptError::Refused(refusal.into()))
+    }
+}
+
+#[test]
+fn silence_starts_the_next_guarantor_after_the_timeout_and_a_round_trip() {
+    let mut harness = Harness::new();
+    harness.failover.handle_connected(harness.now, get_key(0), Duration::from_millis(200));
+    assert_eq!(harness.get_deadline_ms(), Some(950));
+    assert_eq!(harness.advance_to(949), NO_ACTIONS);
+    assert_eq!(
+        harness.advance_to(950),
+        [Action::ReportLate(get_key(0), Lateness::Silent), start(1)]
+    );
+    assert_eq!(
+        harness.advance_to(1_700),
+        [Action::ReportLate(get_key(1), Lateness::Silent), start(2)]
+    );
+    harness.advance_to(2_450);
+    assert_eq!(harness.get_deadline_ms(), None);
+}
+
+#[test]
+fn stage_without_advance_starts_the_next_guarantor_after_a_third_of_a_slot() {
+    let mut harness = Harness::new();
+    let expected = [Action::ReportLate(get_key(0), Lateness::Stalled(Stage::Signed)), start(1)];
+    assert_eq!(harness.report_progress(0, Stage::Signed, 1, 100), expected);
+    assert_eq!(harness.now - harness.start_time, Duration::from_millis(2_250));
+}
+
+#[test]
+fn alternating_stages_do_not_count_as_advance() {
+    let mut harness = Harness::new();
+    let stages = [Stage::Refining, Stage::Importing].repeat(5);
+    let actions: Vec<_> =
+        stages.into_iter().flat_map(|stage| harness.report_progress(0, stage, 0, 1)).collect();
+    assert!(actions.contains(&start(1)));
+}
+
+#[test]
+fn upload_at_10_mbit_is_cancelled_within_half_a_second() {
+    let mut harness = Harness::new();
+    let actions = harness.report_progress(0, Stage::Receiving, 312_500, 2);
+    assert_eq!(actions, [Action::Cancel(get_key(0)), start(1)]);
+}
+
+#[test]
+fn slow_link_of_the_builder_cancels_only_one_upload() {
+    let mut harness = Harness::new();
+    harness.report_progress(0, Stage::Receiving, 312_500, 2);
+    assert_eq!(harness.report_progress(1, Stage::Receiving, 300_000, 40), NO_ACTIONS);
+}
+
+#[test]
+fn upload_is_not_judged_during_slow_start() {
+    let mut harness = Harness::new();
+    harness.failover.handle_connected(harness.now, get_key(0), Duration::from_millis(200));
+    assert_eq!(harness.report_progress(0, Stage::Receiving, 50_000, 8), NO_ACTIONS);
+}
+
+#[test]
+fn upload_that_the_guarantor_does_not_read_yet_is_kept() {
+    assert_eq!(Harness::new().report_progress(0, Stage::Receiving, 0, 7), NO_ACTIONS);
+}
+
+#[test]
+fn refusal_starts_the_next_guarantor_at_once_and_retry_time_is_honoured() {
+    let mut harness = Harness::new();
+    let refuse_for = |retry_after_ms| Refusal { reason: Reason::RateLimited, retry_after_ms };
+    assert_eq!(harness.refuse(0, refuse_for(3_000)), [start(1)]);
+    assert_eq!(harness.refuse(1, refuse_for(1_500)), [start(2)]);
+    assert!(!harness.failover.is_refused());
+    assert_eq!(harness.refuse(2, refuse_for(2_000)), NO_ACTIONS);
+    assert!(harness.failover.is_refused());
+    assert_eq!(harness.get_deadline_ms(), Some(1_500));
+    assert_eq!(harness.advance_to(1_499), NO_ACTIONS);
+    assert_eq!(harness.advance_to(1_500), [start(1)]);
+}
+
+#[test]
+fn retry_delay_doubles_up_to_its_limit() {
+    let mut harness = Harness::new();
+    harness.refuse(0, Reason::Unauthorized);
+    harness.fail(1, AttemptError::from_invalid_status("forged"));
+    let mut time_ms = 0;
+    for expected_delay_ms in [100, 200, 400, 800, 1_600, 2_000, 2_000] {
+        assert_eq!(harness.refuse(2, Reason::Overloaded), NO_ACTIONS);
+        time_ms += expected_delay_ms;
+        assert_eq!(harness.get_deadline_ms(), Some(time_ms.into()));
+        assert_eq!(harness.advance_to(time_ms), [start(2)]);
+    }
+}
+
+#[test]
+fn two_permanent_refusals_reject_the_package() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.refuse(0, Reason::Unauthorized), [start(1)]);
+    assert_eq!(
+        harness.refuse(1, Reason::Unauthorized)[0],
+        Action::Reject(Reason::Unauthorized.into())
+    );
+}
+
+#[test]
+fn guaranteed_package_is_not_rejected() {
+    let mut harness = Harness::new();
+    harness.failover.handle_guarantee(harness.now, get_key(0));
+    harness.refuse(0, Reason::StaleAnchor);
+    assert_eq!(harness.refuse(1, Reason::StaleAnchor), [start(2)]);
+}
+
+#[test]
+fn unknown_root_rejects_only_if_every_guarantor_that_answers_agrees() {
+    let unreachable = AttemptError::Transport(coreguard_network::Error::UnexpectedEnd);
+    for (third_error, is_rejected) in [
+        (AttemptError::Refused(Reason::UnknownRoot.into()), true),
+        (unreachable, true),
+        (AttemptError::Refused(Reason::Overloaded.into()), false),
+    ] {
+        let mut harness = Harness::new();
+        harness.refuse(0, Reason::UnknownRoot);
+        assert_eq!(harness.refuse(1, Reason::UnknownRoot), [start(2)]);
+        let actions = harness.fail(2, third_error);
+        assert_eq!(actions.contains(&Action::Reject(Reason::UnknownRoot.into())), is_rejected);
+    }
+}
+
+#[test]
+fn rotation_leaves_a_healthy_attempt_alone_and_redirects_the_next() {
+    let mut harness = Harness::new();
+    harness.report_progress(0, Stage::Refining, 0, 1);
+    assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
+    assert_eq!(harness.refuse(0, Reason::NotAssigned), [start(3)]);
+}
+
+#[test]
+fn rotation_resubmits_at_once_if_the_old_group_is_late() {
+    let mut harness = Harness::new();
+    for time_ms in [750, 1_500, 2_250] {
+        harness.advance_to(time_ms);
+    }
+    assert_eq!(harness.set_group([3, 4, 5]), [start(3)]);
+}
+
+#[test]
+fn reanchoring_needs_two_refusals_from_the_only_group_contacted() {
+    let mut harness = Harness::new();
+    harness.refuse(0, Reason::AnchoredBeforeStart);
+    assert!(!harness.failover.is_safe_to_reanchor());
+    harness.refuse(1, Reason::AnchoredBeforeStart);
+    assert!(harness.failover.is_safe_to_reanchor());
+
+    let mut harness = Harness::new();
+    harness.set_group([3, 4, 5]);
+    harness.refuse(0, Reason::NoCosigner);
+    harness.refuse(3, Reason::AnchoredBeforeStart);
+    harness.refuse(4, Reason::AnchoredBeforeStart);
+    assert!(!harness.failover.is_safe_to_reanchor());
+}

@@ -1,0 +1,125 @@
+//! Planning schedule records, and the authority against real nodes.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+
+use coreguard_client::{
+    PackageBuilder, SubmitOptions,
+    authority::{Authority, AuthorityError, DesiredState, Planner, Rollup, Target},
+};
+use coreguard_protocol::{
+    ChainView, Parameters, RecordList, RosterError, Schedule, Validator, development,
+};
+
+use crate::cluster::{Cluster, Genesis, get_parameters, get_planner};
+
+fn to_target(state: &DesiredState, parameters: &Parameters) -> Target {
+    Target {
+        roster: Arc::new(state.to_roster(parameters).unwrap()),
+        next_authority: state.next_authority,
+    }
+}
+
+#[tokio::test]
+async fn replacements_are_spread_over_records_that_validators_accept() {
+    let Genesis { network, mut state, .. } = Genesis::new(get_parameters(12));
+    for (id, validator) in (100..).zip(&mut state.validators[..5]) {
+        *validator = Validator::new(&development::get_seed(id), validator.address.into());
+    }
+    let (target, schedule, planner) =
+        (to_target(&state, network.parameters()), Schedule::new(network), get_planner());
+    assert_eq!(planner.plan_record(&schedule, 0, &target).unwrap(), None);
+
+    let mut replaced_counts = Vec::new();
+    while let Some(record) = planner.plan_record(&schedule, 100, &target).unwrap() {
+        let pairs = record.roster.validators.iter().zip(&state.validators).take(5);
+        replaced_counts.push(pairs.filter(|(actual, desired)| actual == desired).count());
+        let signed = record.sign(&schedule.network().id(), &planner.seed.derive_signing_key());
+        schedule.extend(RecordList(vec![signed])).unwrap();
+    }
+    assert_eq!(replaced_counts, [2, 4, 5, 5, 5]);
+    // Only the first round of replacements falls into the epochs that were missed.
+    assert_ne!(schedule.get_epoch(100).unwrap().get_validator(2), &state.validators[2]);
+
+    state.validators.swap(10, 11);
+    let result = planner.plan_record(&schedule, 200, &to_target(&state, schedule.parameters()));
+    assert!(matches!(result, Err(RosterError::MovedKey(_))));
+}
+
+#[tokio::test]
+async fn desired_state_round_trips_and_names_its_errors() {
+    let Genesis { network, state, .. } = Genesis::new(get_parameters(6));
+    let text = state.to_toml();
+    assert_eq!(
+        DesiredState::from_toml(&format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap(),
+        state
+    );
+    for (old, new, expected) in [
+        ("cores = [0, 1]", "cores = [2]", "lists core 2, but the core count is 2"),
+        ("cores =", "core =", "unknown field `core`"),
+        ("\"publish\"", "\"publsh\"", "program \"publsh\" is not"),
+    ] {
+        let result = DesiredState::from_toml(&text.replace(old, new))
+            .and_then(|state| state.to_roster(network.parameters()));
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn authority_that_lost_its_file_continues_and_hands_over() {
+    let parameters = Parameters { epoch_slots: 2, rotation_slots: 2, ..get_parameters(6) };
+    let cluster = Cluster::start(parameters.clone()).await;
+    let open = |planner, name: &str| {
+        Authority::open(
+            cluster.genesis.create_client(1),
+            planner,
+            cluster.directory.path().join(name),
+        )
+    };
+    let mut state = cluster.genesis.state.clone();
+    let first_builder = development::get_seed(777).derive_signing_key();
+    state.rollups.push(Rollup { builder: first_builder.public(), cores: vec![1] });
+    let mut authority = open(get_planner(), "first").unwrap();
+    assert!(matches!(open(get_planner(), "first"), Err(AuthorityError::Locked(_))));
+    cluster.client.wait_for_slot(parameters.get_epoch_start(1)).await;
+    authority.advance(&to_target(&state, &parameters)).await.unwrap();
+
+    // Without its file and with another target, signing from epoch 9 again would be a conflict.
+    let successor = Planner { seed: development::get_seed(778), ..get_planner() };
+    let new_state = DesiredState {
+        next_authority: Some(successor.seed.derive_signing_key().public()),
+        ..state.clone()
+    };
+    let new_target = to_target(&new_state, &parameters);
+    open(get_planner(), "second").unwrap().advance(&new_target).await.unwrap();
+    let result =
+        open(get_planner(), "third").unwrap().advance(&to_target(&state, &parameters)).await;
+    assert!(matches!(result, Err(AuthorityError::WrongKey { .. })));
+    let mut authority = open(successor, "fourth").unwrap();
+    cluster.client.wait_for_slot(parameters.get_epoch_start(9)).await;
+    authority.advance(&new_target).await.unwrap();
+
+    let (client, work) =
+        (cluster.genesis.create_client(2), PackageBuilder::compute(1).build().unwrap());
+    let receipt =
+        client.submit_work(&work, &first_builder, 1, &[], SubmitOptions::default()).await.unwrap();
+    receipt.to_receipt().verify(client.network()).unwrap();
+    assert_eq!(client.exchange_records().await.unwrap().holder_count, 6);
+    assert!(client.schedule().end_epoch() > 17);
+}
+
+#[tokio::test]
+async fn authority_signs_nothing_without_a_quorum() {
+    let parameters = Parameters { epoch_slots: 2, rotation_slots: 2, ..get_parameters(6) };
+    let mut cluster = Cluster::start(parameters.clone()).await;
+    cluster.stop_node(0).await;
+    cluster.stop_node(1).await;
+    cluster.client.wait_for_slot(parameters.get_epoch_start(1)).await;
+    let path = cluster.directory.path().join("records");
+    let mut authority =
+        Authority::open(cluster.client.clone(), get_planner(), path.clone()).unwrap();
+    let result = authority.advance(&to_target(&cluster.genesis.state, &parameters)).await;
+    assert!(matches!(result, Err(AuthorityError::BelowQuorum { quorum: 5, actual: 4 })));
+    assert!(!path.exists());
+}

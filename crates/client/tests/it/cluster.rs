@@ -1,0 +1,169 @@
+//! A network of real nodes on loopback, inside the test process.
+#![allow(clippy::unwrap_used)]
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroU32,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use coreguard_client::{
+    Client, ClientConfig, EventKind, PackageBuilder, SubmitOptions,
+    authority::{DesiredState, Planner, ProgramId, Rollup},
+};
+use coreguard_network::{bind_socket, quinn::AsyncUdpSocket};
+use coreguard_node::{Environment, Node, Settings};
+use coreguard_protocol::{
+    ChainView, CoreIndex, Group, Network, Parameters, Schedule, Seed, SigningKey, ValIndex,
+    Validator, VerifiedReceipt, development,
+};
+use coreguard_runtime::{Clock, SystemClock};
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub type Socket = Arc<dyn AsyncUdpSocket>;
+pub type EventLog = Arc<Mutex<Vec<(ValIndex, EventKind)>>>;
+
+/// A network and its validators' sockets, before any node runs.
+pub struct Genesis {
+    pub network: Network,
+    pub state: DesiredState,
+    pub sockets: Vec<Socket>,
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Option<Node>>,
+    pub client: Client,
+    pub genesis: Genesis,
+    pub directory: TempDir,
+}
+
+pub fn get_builder_seed() -> Seed {
+    development::get_seed(10_000)
+}
+
+pub fn get_builder_key() -> SigningKey {
+    get_builder_seed().derive_signing_key()
+}
+
+pub fn get_planner() -> Planner {
+    Planner { seed: development::get_authority_seed(), horizon_epochs: NonZeroU32::new(8).unwrap() }
+}
+
+/// Returns parameters with short slots and no rotation within a test.
+pub fn get_parameters(validator_count: ValIndex) -> Parameters {
+    Parameters {
+        slot_ms: 500,
+        rotation_slots: 600,
+        tickets_per_validator: 0,
+        is_development: true,
+        ..Parameters::new(validator_count, SystemClock.now())
+    }
+}
+
+pub fn generate_file(len: usize) -> Bytes {
+    let mut file = vec![0; len];
+    ChaCha8Rng::seed_from_u64(len as u64).fill_bytes(&mut file);
+    file.into()
+}
+
+pub fn record_events() -> (SubmitOptions, EventLog) {
+    let (log, mut options) = (EventLog::default(), SubmitOptions::default());
+    let events = log.clone();
+    options.on_event =
+        Some(Arc::new(move |event| events.lock().push((event.validator, event.kind))));
+    (options, log)
+}
+
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let poll = async {
+        while !condition() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(WAIT_TIMEOUT, poll).await.expect("the condition did not hold within WAIT_TIMEOUT");
+}
+
+fn bind_loopback() -> Socket {
+    bind_socket(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap()
+}
+
+impl Genesis {
+    pub fn new(parameters: Parameters) -> Self {
+        let sockets: Vec<_> = (0..parameters.validator_count).map(|_| bind_loopback()).collect();
+        let validators = (0..).zip(&sockets).map(|(id, socket)| {
+            Validator::new(&development::get_seed(id), socket.local_addr().unwrap())
+        });
+        let rollup = Rollup {
+            builder: get_builder_key().public(),
+            cores: (0..parameters.core_count()).collect(),
+        };
+        let state = DesiredState {
+            programs: ProgramId::get_builtins(),
+            next_authority: None,
+            rollups: vec![rollup],
+            validators: validators.collect(),
+        };
+        let roster = state.to_roster(&parameters).unwrap();
+        Self { network: get_planner().create_network(parameters, roster).unwrap(), state, sockets }
+    }
+
+    /// Returns a client that knows only the first record.
+    pub fn create_client(&self, seed: u8) -> Client {
+        let config =
+            ClientConfig::new(Arc::new(Schedule::new(self.network.clone())), bind_loopback());
+        Client::new(ClientConfig { seed: [seed; 32].into(), ..config }).unwrap()
+    }
+}
+
+pub fn get_group(client: &Client, core: CoreIndex) -> Group {
+    let slot = client.get_current_slot();
+    client.schedule().get_epoch_at(slot).unwrap().get_guarantors(core, slot).unwrap()
+}
+
+impl Cluster {
+    /// Starts every node, and waits until all sign packages of the current slot.
+    pub async fn start(parameters: Parameters) -> Self {
+        let (genesis, directory) = (Genesis::new(parameters), TempDir::new().unwrap());
+        let nodes = genesis.sockets.iter().map(|_| None).collect();
+        let mut cluster = Self { nodes, client: genesis.create_client(0), genesis, directory };
+        for index in 0..cluster.client.parameters().validator_count {
+            cluster.start_node(index).await;
+        }
+        wait_until(|| {
+            cluster.nodes.iter().flatten().map(Node::get_status).all(|status| {
+                status.sync.first_signable_anchor.is_some_and(|anchor| anchor <= status.slot)
+            })
+        })
+        .await;
+        cluster
+    }
+
+    pub async fn start_node(&mut self, index: ValIndex) {
+        let node = Node::start(
+            self.genesis.network.clone(),
+            development::get_seed(index.into()),
+            self.directory.path().join(format!("validator-{index}")),
+            Settings::default(),
+            Environment::new(self.genesis.sockets[usize::from(index)].clone()),
+        );
+        self.nodes[usize::from(index)] = Some(node.await.unwrap());
+    }
+
+    /// Stops a node. Its socket stays bound, so it answers nothing from then on.
+    pub async fn stop_node(&mut self, index: ValIndex) {
+        self.nodes[usize::from(index)].take().unwrap().shutdown().await;
+    }
+
+    pub async fn certify(&self, core: CoreIndex, builder: PackageBuilder) -> VerifiedReceipt {
+        let (work, key) = (builder.build().unwrap(), get_builder_key());
+        self.client.submit_work(&work, &key, core, &[], SubmitOptions::default()).await.unwrap()
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the client against real nodes in this process, and against scripted guarantors.
+
+mod authority;
+mod cluster;
+mod reads;
+mod rollup;
+mod statuses;
+mod submit;
+mod work;

@@ -1,0 +1,63 @@
+//! The example rollup, interrupted at its critical points.
+
+#[path = "../../examples/rollup.rs"]
+#[expect(dead_code, reason = "the example's main function is not called")]
+mod example;
+
+use std::fs;
+
+use coreguard_client::Source;
+use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot};
+use example::{Args, run_rollup};
+
+use crate::cluster::{Cluster, get_builder_seed, get_parameters};
+
+#[tokio::test]
+async fn rollup_resumes_without_losing_or_repeating_a_block() {
+    let cluster = Cluster::start(Parameters { rotation_slots: 4, ..get_parameters(6) }).await;
+    let (client, root) = (&cluster.client, cluster.directory.path());
+    let (network, key, directory) =
+        (root.join("network.json"), root.join("builder.key"), root.join("rollup"));
+    fs::write(&network, client.network().to_json()).unwrap();
+    fs::write(&key, get_builder_seed().to_key_file()).unwrap();
+    let args = Args { network, key, core: 1, directory: directory.clone(), block_count: 0 };
+    let run_until =
+        async |block_count| run_rollup(Args { block_count, ..args.clone() }).await.unwrap();
+    let checkpoint_path = directory.join("checkpoint.json");
+    let get_receipt_path = |height| directory.join(format!("block-{height}.receipt"));
+    let wait_for_window_end =
+        || client.wait_for_slot(client.get_current_slot() + client.parameters().window_slots() + 1);
+
+    // Crashes after a block was certified but before that was recorded: a short and a long one.
+    run_until(1).await;
+    for height in [1, 2] {
+        let checkpoint = fs::read(&checkpoint_path).unwrap();
+        run_until(height + 1).await;
+        fs::write(&checkpoint_path, checkpoint).unwrap();
+        fs::remove_file(get_receipt_path(height)).unwrap();
+        if height == 2 {
+            wait_for_window_end().await;
+        }
+        run_until(height + 1).await;
+    }
+    // A long crash after a block was anchored but before it was sent.
+    wait_for_window_end().await;
+    run_until(4).await;
+
+    let guarantees = client.list_guarantees(1, 0..Slot::MAX).await.unwrap();
+    assert_eq!(guarantees.len(), 4);
+    let mut parent_root = None;
+    for (height, guarantee) in (0..).zip(&guarantees) {
+        let receipt = Receipt::from_bytes(&fs::read(get_receipt_path(height)).unwrap()).unwrap();
+        assert_eq!(
+            receipt.verify(client.network()).unwrap().guarantee().report_hash(),
+            guarantee.report_hash()
+        );
+        let bundle = client.fetch_bundle(guarantee, Source::Any).await.unwrap();
+        assert_eq!(
+            bundle.package().contents().import_specs().next().map(|import| import.root),
+            parent_root
+        );
+        parent_root = Some(RootIdentifier::Direct(guarantee.segments_root()));
+    }
+}
