@@ -16,7 +16,8 @@ use clap::{Parser, Subcommand};
 
 use crate::{
     commands::{
-        audit, commit, demo, fetch, keys, list, network, node, receipt, status, submit, verify,
+        audit, commit, demo, fetch, keys, list, network, node, receipt, status, submit, tickets,
+        verify,
     },
     output::Report,
     process::run_interruptible,
@@ -65,6 +66,8 @@ enum Command {
     Network(network::Command),
     /// Show the health of the whole network
     Status(status::Args),
+    /// Show a validator's lottery tickets
+    Tickets(tickets::Args),
 }
 
 fn main() -> ExitCode {
@@ -95,5 +98,6 @@ fn run_command(command: Command) -> Result<Report> {
         Command::ShowKey(args) => keys::show(args),
         Command::Network(command) => network::run(command),
         Command::Status(args) => run_interruptible(status::run(args)),
+        Command::Tickets(args) => run_interruptible(tickets::run(args)),
     }
 }

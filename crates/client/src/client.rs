@@ -11,8 +11,8 @@ use coreguard_network::{
     Endpoint, EndpointConfig, Role, TrafficClass, bind_socket, quinn::AsyncUdpSocket,
 };
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, Network, Parameters, RecordList, Schedule, Seed, Slot, ValIndex,
-    Validator,
+    ChainView, Epoch, EpochIndex, Network, Parameters, RecordList, Schedule, Seed, SigningKey,
+    Slot, ValIndex, Validator,
     codec::{self, Decode, Encode},
     messages::{MAX_RECORD_LIST_LEN, kind},
 };
@@ -42,6 +42,8 @@ pub struct ClientConfig {
     pub clock: Arc<dyn Clock>,
     /// Derives the connection key and every random choice. It is unrelated to the builder key.
     pub seed: Seed,
+    /// Replaces the derived connection key. A validator shows its own tickets to its own key only.
+    pub connection_key: Option<SigningKey>,
     /// The expected link rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: u32,
 }
@@ -50,7 +52,17 @@ impl ClientConfig {
     /// Returns a configuration with the system clock and a random seed.
     pub fn new(schedule: Arc<Schedule>, socket: Arc<dyn AsyncUdpSocket>) -> Self {
         let (clock, seed) = (Arc::new(SystemClock), Seed::generate());
-        Self { schedule, socket, clock, seed, link_mbit: 500 }
+        Self { schedule, socket, clock, seed, connection_key: None, link_mbit: 500 }
+    }
+
+    /// Returns [`ClientConfig::new`] for `network` on a free UDP port. It needs a Tokio runtime.
+    pub fn bind(network: Network) -> Result<Self, Error> {
+        let validators = &network.first_record().roster.validators;
+        let needs_ipv6 = validators.iter().any(|entry| SocketAddr::from(entry.address).is_ipv6());
+        let ip =
+            if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let socket = bind_socket(SocketAddr::new(ip, 0)).map_err(Error::Socket)?;
+        Ok(Self::new(Arc::new(Schedule::new(network)), socket))
     }
 }
 
@@ -71,19 +83,17 @@ impl Client {
     /// Creates a client of `network` on a free UDP port. Validators are dialed on first use.
     /// Must be called inside a Tokio runtime.
     pub fn connect(network: Network) -> Result<Self, Error> {
-        let validators = &network.first_record().roster.validators;
-        let needs_ipv6 = validators.iter().any(|entry| SocketAddr::from(entry.address).is_ipv6());
-        let ip =
-            if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-        let socket = bind_socket(SocketAddr::new(ip, 0)).map_err(Error::Socket)?;
-        Self::new(ClientConfig::new(Arc::new(Schedule::new(network)), socket))
+        Self::new(ClientConfig::bind(network)?)
     }
 
     /// Creates a client from `config`. Must be called inside a Tokio runtime.
     pub fn new(config: ClientConfig) -> Result<Self, Error> {
-        let ClientConfig { schedule, socket, clock, seed, link_mbit } = config;
+        let ClientConfig { schedule, socket, clock, seed, connection_key, link_mbit } = config;
         let mut rng = ChaCha8Rng::from_seed(seed.derive_random_seed(b"client"));
-        let secret_key = seed.derive_random_seed(b"client connection key");
+        let secret_key = connection_key.map_or_else(
+            || seed.derive_random_seed(b"client connection key"),
+            |key| key.to_secret_bytes(),
+        );
         let defaults = EndpointConfig::new(secret_key, schedule.network().id(), Role::Builder);
         let endpoint =
             Endpoint::new(EndpointConfig { link_mbit, seed: rng.random(), ..defaults }, socket)?;

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Epoch, Slot, ValIndex, Validator,
-    messages::{MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
+    CoreIndex, Epoch, EpochIndex, Slot, ValIndex, Validator, codec,
+    messages::{LotteryStatus, MAX_LOTTERY_STATUS_LEN, MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
 };
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -76,6 +76,18 @@ impl Client {
         validator: &Validator,
     ) -> Result<NodeStatus, RequestError> {
         self.send_request(validator, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN).await
+    }
+
+    /// Asks one validator for its tickets of `epoch`: the current epoch or, by default, the next.
+    /// The answer is that validator's word.
+    pub async fn fetch_lottery_status(
+        &self,
+        validator: &Validator,
+        epoch: Option<EpochIndex>,
+    ) -> Result<LotteryStatus, RequestError> {
+        let request = Some(codec::encode(&epoch));
+        self.send_request(validator, kind::GET_LOTTERY_STATUS, request, MAX_LOTTERY_STATUS_LEN)
+            .await
     }
 
     async fn time_node_status(

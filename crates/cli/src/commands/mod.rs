@@ -12,4 +12,5 @@ pub mod node;
 pub mod receipt;
 pub mod status;
 pub mod submit;
+pub mod tickets;
 pub mod verify;
