@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// One host's share of a run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Summary {
     pub run: RunIdentity,
@@ -45,7 +45,7 @@ pub struct Summary {
 }
 
 /// What all hosts of one run have in common.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct RunIdentity {
     pub scenario_text: String,
@@ -56,7 +56,7 @@ pub struct RunIdentity {
 }
 
 /// Where and how a share ran.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct HostDescription {
     pub hardware: String,

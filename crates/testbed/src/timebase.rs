@@ -19,7 +19,7 @@ pub fn get_time_until(timestamp: Timestamp) -> Duration {
 }
 
 /// Positions a run in time. Validators start before the run, so its slot 0 is not the genesis.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timebase {
     /// When the scenario's slot 0 starts.
     pub start_time: Timestamp,

@@ -12,6 +12,8 @@ mod local;
 mod merged;
 mod packages;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod validators;
 
 pub use expectations::check_expectations;

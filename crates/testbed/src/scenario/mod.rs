@@ -3,6 +3,8 @@
 mod dist;
 mod faults;
 mod rollups;
+#[cfg(test)]
+pub(crate) mod tests;
 mod validation;
 
 use coreguard_protocol::{CoreIndex, Parameters, Seed, Slot, ValIndex, codec::Encode};

@@ -1,0 +1,127 @@
+//! The merged checks, on summaries made by hand.
+
+use crate::{
+    faults::Injection,
+    report::Report,
+    scenario::{FaultKind, Overrides, SlotRange, tests::HEADER},
+    summary::{GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture, Summary},
+    timebase::Timebase,
+};
+
+/// Returns the summaries of two hosts. The first has one package in each of slots 0 to 9, due half
+/// way, with guarantors 0 to 2, a refine time of 100 ms and a latency of 300 ms.
+fn create_summaries(expectation: &str) -> [Summary; 2] {
+    let run = RunIdentity {
+        scenario_text: format!(
+            "{HEADER}[[rollups]]\nname = 'a'\ncount = 1\n[[expect]]\n{expectation}"
+        ),
+        overrides: Overrides::default(),
+        is_hedging_enabled: true,
+        timebase: Timebase { start_time: 1 << 40, first_slot: 12, slot_ms: 1_000 },
+        host_count: 2,
+    };
+    let mut summaries =
+        [0, 1].map(|host_index| Summary { run: run.clone(), host_index, ..Summary::default() });
+    summaries[0].packages.extend((0..10).map(|id| PackageOutcome {
+        id,
+        due_slot: f64::from(id) + 0.5,
+        is_first: true,
+        refine_ms: 100.0,
+        guarantors: [[0, 1, 2]; 2],
+        receipt_ms: Some(300.0),
+        ..PackageOutcome::default()
+    }));
+    summaries
+}
+
+fn create_injection(index: u16, kind: FaultKind, [start, end]: [f64; 2]) -> Injection {
+    let slots = SlotRange { start, end };
+    Injection { node: index.into(), index, kind, slots, value: 0.0, awaits_signature: false }
+}
+
+/// Returns whether the check whose name starts with `name` passed, and its observed value.
+fn evaluate_check(summaries: &[Summary], name: &str) -> (bool, Option<f64>) {
+    let report = Report::new(summaries.to_vec()).unwrap();
+    let check = report.checks.iter().find(|check| check.name.starts_with(name)).unwrap();
+    (check.is_passed, check.observed)
+}
+
+#[test]
+fn bounds_count_a_missing_receipt_as_infinite_latency() {
+    let mut summaries = create_summaries(
+        "slots = [0, 10]\np99_ms = 200\nin_slot_min = 0.9\nstall_max = 1\navailable_max = 0.9",
+    );
+    assert_eq!(evaluate_check(&summaries, "p99_ms"), (true, Some(200.0)));
+    assert_eq!(evaluate_check(&summaries, "available_max"), (false, Some(1.0)));
+    assert!(evaluate_check(&summaries, "invariant 6").0);
+
+    summaries[0].packages[3].receipt_ms = None;
+    summaries[0].packages[4].receipt_ms = Some(1_001.0);
+    assert_eq!(evaluate_check(&summaries, "p99_ms"), (false, Some(f64::INFINITY)));
+    assert_eq!(evaluate_check(&summaries, "in_slot_min"), (false, Some(0.8)));
+    assert_eq!(evaluate_check(&summaries, "stall_max"), (false, Some(2.0)));
+    assert_eq!(evaluate_check(&summaries, "available_max"), (true, Some(0.9)));
+    assert!(!evaluate_check(&summaries, "invariant 6").0);
+    let text = Report::new(summaries.into()).unwrap().to_string();
+    assert!(text.contains("slowest packages: [3, 4,") && text.ends_with("\np99_ms=inf"), "{text}");
+}
+
+#[test]
+fn a_check_without_items_fails() {
+    let summaries = create_summaries("slots = [20, 30]\nstall_max = 1\nrss_mb_max = 80");
+    for name in ["stall_max", "rss_mb_max", "invariant 2"] {
+        assert!(!evaluate_check(&summaries, name).0, "{name}");
+    }
+}
+
+#[test]
+fn faults_on_another_host_decide_eligibility() {
+    let count_eligible = |injections: &[Injection]| {
+        let mut summaries = create_summaries("slots = [0, 10]");
+        summaries[1].injections = injections.to_vec();
+        Report::new(summaries.into()).unwrap().classes[0].eligible_count
+    };
+    let [crash, pause, mute] = [(0, FaultKind::Crash), (4, FaultKind::Pause), (1, FaultKind::Mute)]
+        .map(|(index, kind)| create_injection(index, kind, [3.0, 5.0]));
+    assert_eq!(count_eligible(&[crash]), 10);
+    assert_eq!(count_eligible(&[crash, mute]), 10);
+    // The quorum is 5 of 6. The packages due at 2.5, 3.5 and 4.5 overlap the faults.
+    assert_eq!(count_eligible(&[crash, pause]), 7);
+}
+
+#[test]
+fn signatures_are_checked_across_hosts() {
+    let mut summaries = create_summaries("slots = [0, 10]");
+    let (package_hash, report_hash) = ([1; 32].into(), [2; 32].into());
+    let signing_ranges = std::iter::once(0.0..5.0).collect();
+    let sighting =
+        GuaranteeSighting { report_hash, package_hash, run_slot: 1.0, signer: 1, signing_ranges };
+    summaries[0].guarantees.push(sighting);
+    let signature =
+        SignatureDeparture { validator: 1, run_slot: 4.9, package_hash: None, report_hash };
+    let conflicting = SignatureDeparture {
+        package_hash: Some(package_hash),
+        report_hash: [3; 32].into(),
+        ..signature
+    };
+    let mut check_signatures = |signatures: &[SignatureDeparture], injections: &[Injection]| {
+        (summaries[1].signatures, summaries[1].injections) = (signatures.into(), injections.into());
+        evaluate_check(&summaries, "invariant 1").0
+    };
+    assert!(check_signatures(std::slice::from_ref(&signature), &[]));
+    assert!(!check_signatures(&[], &[]));
+    assert!(!check_signatures(&[SignatureDeparture { run_slot: 5.2, ..signature }], &[]));
+    let earlier = SignatureDeparture { run_slot: 1.0, ..signature };
+    let both = [earlier, conflicting];
+    assert!(!check_signatures(&both, &[]));
+    assert!(check_signatures(&both, &[create_injection(1, FaultKind::WrongReport, [4.0, 5.0])]));
+}
+
+#[test]
+fn a_report_needs_every_host_of_one_run() {
+    let [first, mut second] = create_summaries("slots = [0, 10]");
+    assert!(Report::new(vec![first.clone()]).is_err());
+    assert!(Report::new(vec![first.clone(), first.clone()]).is_err());
+    second.run.timebase.start_time += 1;
+    assert!(Report::new(vec![first, second]).is_err());
+}

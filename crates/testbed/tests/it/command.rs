@@ -1,0 +1,87 @@
+//! The `coreguard-testbed` command, on real processes. Nothing here bounds a latency.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output, Stdio},
+};
+
+use coreguard_testbed::timebase::get_timestamp;
+use serde_json::Value;
+
+const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+
+fn create_command(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_coreguard-testbed"));
+    command.current_dir(directory).env("TMPDIR", directory).args(arguments);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn describe_output(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
+}
+
+/// Asserts that `output` is that of a passed run of `smoke.toml`, and returns its JSON report.
+fn read_passed_report(directory: &Path, output: &Output) -> anyhow::Result<Value> {
+    let text = describe_output(output);
+    assert!(output.status.success(), "{text}");
+    assert!(text.lines().last().is_some_and(|line| line.starts_with("p99_ms=")), "{text}");
+    for invariant in [1, 2, 3, 5, 6] {
+        assert!(text.contains(&format!("pass invariant {invariant}")), "{text}");
+    }
+    Ok(serde_json::from_slice(&fs::read(directory.join("report.json"))?)?)
+}
+
+#[test]
+fn smoke_passes_and_leaves_only_its_report() -> anyhow::Result<()> {
+    let (directory, scenario) = (tempfile::tempdir()?, format!("{SCENARIO_DIRECTORY}/smoke.toml"));
+    let arguments = ["run", &scenario, "--report", "report.json"];
+    let output = create_command(directory.path(), &arguments).output()?;
+    let report = read_passed_report(directory.path(), &output)?;
+    assert_eq!(report["classes"][0]["available_count"], 36);
+    assert_eq!(report["reads"][0]["count"], 5);
+    assert_eq!(fs::read_dir(directory.path())?.count(), 1);
+    Ok(())
+}
+
+#[test]
+fn smoke_split_over_three_hosts_merges_into_one_report() -> anyhow::Result<()> {
+    let (directory, scenario) = (tempfile::tempdir()?, format!("{SCENARIO_DIRECTORY}/smoke.toml"));
+    // The process ID keeps these loopback addresses apart from those of a concurrent test run.
+    let [_, _, second, third] = std::process::id().to_be_bytes();
+    let hosts = [1, 2, 3].map(|fourth| format!("127.{second}.{third}.{fourth}")).join(",");
+    let start_time = (get_timestamp() / 1_000_000 + 10).to_string();
+    let runners = ["0", "1", "2"].map(|index| {
+        create_command(directory.path(), &["run", &scenario, "--slots", "8", "--hosts", &hosts])
+            .args(["--start-time", &start_time, "--host-index", index, "--summary", index])
+            .spawn()
+    });
+    for runner in runners {
+        let output = runner?.wait_with_output()?;
+        assert!(output.status.success(), "{}", describe_output(&output));
+    }
+    let arguments = ["report", "0", "1", "2", "--report", "report.json"];
+    let output = create_command(directory.path(), &arguments).output()?;
+    assert_eq!(read_passed_report(directory.path(), &output)?["classes"][0]["available_count"], 24);
+    Ok(())
+}
+
+#[test]
+fn exit_codes_tell_an_invalid_scenario_from_one_that_is_not_run() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let smoke = fs::read_to_string(format!("{SCENARIO_DIRECTORY}/smoke.toml"))?;
+    let cases = [
+        (format!("colour = 1\n{smoke}"), 2, "colour"),
+        (smoke.replace("hardware = \"host\"", "hardware = \"cluster\"\nvms = 3"), 3, "--hosts"),
+        (smoke.replace("refine_ms = 10", "refine_ms = 1000000"), 3, "gas limit"),
+    ];
+    for (text, exit_code, expected) in cases {
+        fs::write(directory.path().join("scenario.toml"), text)?;
+        let output = create_command(directory.path(), &["run", "scenario.toml"]).output()?;
+        assert_eq!(output.status.code(), Some(exit_code));
+        assert!(describe_output(&output).contains(expected), "{}", describe_output(&output));
+        assert_eq!(fs::read_dir(directory.path())?.count(), 1);
+    }
+    Ok(())
+}

@@ -1,0 +1,3 @@
+//! Runs of real validator processes.
+
+mod command;
