@@ -16,9 +16,10 @@ use coreguard_client::{
 use coreguard_network::{bind_socket, quinn::AsyncUdpSocket};
 use coreguard_node::{Environment, Node, Settings};
 use coreguard_protocol::{
-    ChainView, CoreIndex, Group, Network, Parameters, Schedule, Seed, SigningKey, ValIndex,
-    Validator, VerifiedReceipt, development,
+    ChainView, CodeHash, CoreIndex, Group, Network, Parameters, Schedule, Seed, SigningKey,
+    ValIndex, Validator, VerifiedReceipt, development,
 };
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
@@ -43,6 +44,19 @@ pub struct Cluster {
     pub client: Client,
     pub genesis: Genesis,
     pub directory: TempDir,
+}
+
+/// Gives another report than the built-in refiner.
+pub struct AlteredRefiner;
+
+impl Refiner for AlteredRefiner {
+    fn has_program(&self, _: &CodeHash) -> bool {
+        true
+    }
+
+    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
+        Ok(ItemOutput { gas_used: 1, ..BuiltinRefiner.refine(input)? })
+    }
 }
 
 pub fn get_builder_seed() -> Seed {
@@ -147,12 +161,19 @@ impl Cluster {
     }
 
     pub async fn start_node(&mut self, index: ValIndex) {
+        self.start_node_with_refiner(index, Arc::new(BuiltinRefiner)).await;
+    }
+
+    pub async fn start_node_with_refiner(&mut self, index: ValIndex, refiner: Arc<dyn Refiner>) {
         let node = Node::start(
             self.genesis.network.clone(),
             development::get_seed(index.into()),
             self.directory.path().join(format!("validator-{index}")),
             Settings::default(),
-            Environment::new(self.genesis.sockets[usize::from(index)].clone()),
+            Environment {
+                refiner,
+                ..Environment::new(self.genesis.sockets[usize::from(index)].clone())
+            },
         );
         self.nodes[usize::from(index)] = Some(node.await.unwrap());
     }

@@ -3,22 +3,10 @@
 use std::sync::Arc;
 
 use coreguard_client::{Error, PackageBuilder, Source, is_published_file};
-use coreguard_protocol::{CodeHash, SEGMENT_LEN, Slot, VerifiedGuarantee, messages::GuaranteeKey};
-use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
+use coreguard_protocol::{SEGMENT_LEN, Slot, VerifiedGuarantee, messages::GuaranteeKey};
+use coreguard_refine::BuiltinRefiner;
 
-use crate::cluster::{Cluster, generate_file, get_group, get_parameters};
-
-struct AlteredRefiner;
-
-impl Refiner for AlteredRefiner {
-    fn has_program(&self, _: &CodeHash) -> bool {
-        true
-    }
-
-    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
-        Ok(ItemOutput { gas_used: 1, ..BuiltinRefiner.refine(input)? })
-    }
-}
+use crate::cluster::{AlteredRefiner, Cluster, generate_file, get_group, get_parameters};
 
 #[tokio::test]
 async fn new_client_reads_back_what_was_certified() {

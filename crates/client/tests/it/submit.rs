@@ -9,7 +9,8 @@ use coreguard_protocol::{Parameters, Reason, SegmentTreeRoot, development};
 use tokio::sync::mpsc;
 
 use crate::cluster::{
-    Cluster, Genesis, generate_file, get_builder_key, get_group, get_parameters, record_events,
+    AlteredRefiner, Cluster, Genesis, generate_file, get_builder_key, get_group, get_parameters,
+    record_events, wait_until,
 };
 
 #[tokio::test]
@@ -101,6 +102,28 @@ async fn work_is_anchored_again_after_its_guarantors_restart() {
             .iter()
             .any(|(_, kind)| matches!(kind, EventKind::Failed(error) if *error == refusal))
     );
+}
+
+#[tokio::test]
+async fn restarted_guarantors_refuse_a_conflicting_report_for_resubmitted_bytes() {
+    let mut cluster = Cluster::start(get_parameters(6)).await;
+    let (client, work) = (cluster.client.clone(), PackageBuilder::compute(1).build().unwrap());
+    let package = work.sign(client.network(), 0, client.get_current_slot(), &get_builder_key());
+    let receipt = client.submit(&package, SubmitOptions::default()).await.unwrap();
+    for index in get_group(&client, 0) {
+        cluster.stop_node(index).await;
+        cluster.start_node_with_refiner(index, Arc::new(AlteredRefiner)).await;
+    }
+    wait_until(|| cluster.nodes.iter().flatten().all(|node| !node.get_status().is_syncing)).await;
+
+    let client = cluster.genesis.create_client(1);
+    for signer in receipt.guarantee().signers() {
+        let error = client.submit_to(signer, &package, SubmitOptions::default()).await.unwrap_err();
+        assert!(
+            matches!(error, SubmitError::Rejected(refusal) if refusal.reason == Reason::ConflictingReport),
+            "{error}"
+        );
+    }
 }
 
 #[tokio::test]

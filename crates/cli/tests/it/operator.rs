@@ -1,0 +1,61 @@
+//! A network made by hand from secret keys, as an operator would make it.
+
+use std::net::UdpSocket;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Workspace, get_text, wait_until};
+
+#[test]
+fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
+    let workspace = Workspace::new();
+    let sockets = [(); 6].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let mut desired_state = String::new();
+    for (index, socket) in sockets.iter().enumerate() {
+        let address = socket.local_addr().unwrap();
+        desired_state +=
+            &workspace.run_text(&format!("keygen --output {index}.key --address {address}"));
+        let config = format!(
+            "network_file = 'network.json'\nkey_file = '{index}.key'\ndata_directory = '{index}.data'\n"
+        );
+        workspace.write_file(&format!("{index}.toml"), config);
+    }
+    workspace.write_file("desired.toml", &desired_state);
+    workspace.run_json("keygen --output authority.key");
+    let plan = "--key authority.key --desired-state desired.toml --horizon-epochs 4";
+    let create = format!(
+        "network create {plan} --output network.json --slot-ms 500 --epoch-slots 2 --rotation-slots 2 --tickets-per-validator 0"
+    );
+    assert_eq!(
+        workspace.run_json(&create),
+        workspace.run_json("network show --network network.json")
+    );
+    workspace.assert_failure(&create, 1, "cannot create network.json");
+
+    drop(sockets);
+    let nodes = [0, 1, 2, 3, 4, 5]
+        .map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
+    let authority =
+        workspace.spawn_command(&format!("network authority --network network.json {plan}"));
+    let builder = workspace.run_json("keygen --output builder.key");
+    desired_state +=
+        &format!("[[rollups]]\nbuilder = '{}'\ncores = [1]\n", get_text(&builder, "ed25519"));
+    workspace.write_file("desired.toml", desired_state);
+
+    workspace.generate_file("file", 1_000);
+    let submit = "submit --network network.json --key builder.key --file file --receipt receipt";
+    wait_until(|| workspace.run_command(&format!("{submit} --core 1")).status.success());
+    // The first record lacks the rollup, so this needs the later one that the receipt embeds.
+    workspace.run_json("verify --network network.json receipt --file file");
+    assert!(authority.stop(Signal::TERM));
+    let advanced =
+        workspace.run_json(&format!("network authority --network network.json {plan} --once"));
+    assert!(advanced["schedule_end_epoch"].as_u64().unwrap() > 9);
+    workspace.assert_failure(&format!("{submit} --core 0"), 1, "not authorized");
+    assert_eq!(
+        workspace.run_json("status --network network.json")["unreachable_validators"],
+        json!([])
+    );
+    assert!(nodes.into_iter().all(|node| node.stop(Signal::TERM)));
+}
