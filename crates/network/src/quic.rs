@@ -110,7 +110,10 @@ impl QuicSettings {
             .send_fairness(false)
             .initial_mtu(mtu)
             .mtu_discovery_config(Some(discovery))
-            .congestion_controller_factory(Arc::new(path.clone()));
+            .congestion_controller_factory(Arc::new(crate::congestion::Factory(
+                path.clone(),
+                self.config.congestion,
+            )));
         Arc::new(transport)
     }
 }
