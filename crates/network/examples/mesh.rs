@@ -7,9 +7,11 @@
 mod echo;
 
 use std::{
+    cell::Cell,
     env, fs,
     io::{BufRead, BufReader, Write, stdin},
     process::{Child, ChildStdout, Command, Stdio},
+    thread,
     time::Duration,
 };
 
@@ -40,6 +42,9 @@ struct Options {
     bytes: usize,
     #[arg(long, default_value_t = 16_000)]
     mtu: u16,
+    /// Repeats the slots with each of these minimum intervals between a process's wake-ups.
+    #[arg(long, value_delimiter = ',', default_value = "0")]
+    wake_intervals_ms: Vec<u64>,
     /// Runs as the worker process with this index.
     #[arg(long, hide = true)]
     worker: Option<u16>,
@@ -48,8 +53,20 @@ struct Options {
 fn main() -> Result<()> {
     let options = Options::parse();
     let Some(index) = options.worker else { return run_coordinator(&options) };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().on_thread_park(limit_wake_rate).build()?;
     runtime.block_on(run_worker(&options, index))
+}
+
+thread_local! {
+static WAKE_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+static NEXT_PARK_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Sleeps outside `epoll`, so that datagrams and timers accumulate and share one wake-up.
+fn limit_wake_rate() {
+    thread::sleep(NEXT_PARK_AT.get() - Instant::now());
+    NEXT_PARK_AT.set(Instant::now() + WAKE_INTERVAL.get());
 }
 
 /// A child process that answers each line on its standard input with one line.
@@ -110,12 +127,17 @@ fn run_coordinator(options: &Options) -> Result<()> {
     let pair_count = u32::from(options.processes) * u32::from(options.processes - 1) / 2;
     println!("  {} dials for {pair_count} pairs", sum(&rows, 0));
     run_measured("settling", "")?;
-    let rows = run_measured(&format!("{} slots", options.slots), "")?;
-    let (request_count, failure_count) = (sum(&rows, 0), sum(&rows, 1));
-    let datagrams = sum(&rows, 2) / request_count;
-    let worst_ms = rows.iter().map(|row| row[3]).fold(0.0, f64::max);
-    println!("  {request_count} requests, {failure_count} failed, {datagrams:.2} datagrams each");
-    println!("  the slowest reply came {worst_ms} ms after its delay");
+    for interval_ms in &options.wake_intervals_ms {
+        let rows =
+            run_measured(&format!("{} slots, wake interval {interval_ms} ms", options.slots), "")?;
+        let (request_count, failure_count) = (sum(&rows, 0), sum(&rows, 1));
+        let datagrams = sum(&rows, 2) / request_count;
+        let worst_ms = rows.iter().map(|row| row[3]).fold(0.0, f64::max);
+        println!(
+            "  {request_count} requests, {failure_count} failed, {datagrams:.2} datagrams each"
+        );
+        println!("  the slowest reply came {worst_ms} ms after its delay");
+    }
     run_measured("idle", "")?;
     Ok(())
 }
@@ -154,13 +176,27 @@ async fn run_worker(options: &Options, index: u16) -> Result<()> {
         anyhow::Ok(())
     };
     run_idle_phase().await?;
-    read_command().await?;
-    let (start, previous_datagrams) = (Instant::now(), endpoint.get_stats().sent_datagrams);
-    let mut rng = ChaCha8Rng::seed_from_u64(index.into());
-    let offset = SLOT.mul_f64(rng.random());
     let mut others = validators;
     others.rotate_left(index.into());
     others.remove(0);
+    let mut rng = ChaCha8Rng::seed_from_u64(index.into());
+    for &interval_ms in &options.wake_intervals_ms {
+        read_command().await?;
+        WAKE_INTERVAL.set(Duration::from_millis(interval_ms));
+        run_slots(options, &endpoint, &mut others, &mut rng).await;
+    }
+    run_idle_phase().await?;
+    read_command().await.map(drop)
+}
+
+async fn run_slots(
+    options: &Options,
+    endpoint: &Endpoint,
+    others: &mut [PeerDetails],
+    rng: &mut ChaCha8Rng,
+) {
+    let (start, previous_datagrams) = (Instant::now(), endpoint.get_stats().sent_datagrams);
+    let offset = SLOT.mul_f64(rng.random());
     let (mut request_count, mut failure_count, mut worst) = (0, 0, Duration::ZERO);
     for slot in 0..options.slots {
         sleep_until(start + offset + SLOT * slot).await;
@@ -186,6 +222,4 @@ async fn run_worker(options: &Options, index: u16) -> Result<()> {
     sleep_until(start + SLOT * options.slots + Duration::from_millis(500)).await;
     let datagram_count = endpoint.get_stats().sent_datagrams - previous_datagrams;
     println!("{request_count} {failure_count} {datagram_count} {}", worst.as_millis());
-    run_idle_phase().await?;
-    read_command().await.map(drop)
 }
