@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use coreguard_network::{
-    Congestion, Endpoint, EndpointConfig, Role, TrafficClass,
+    Endpoint, Role, TrafficClass,
     simulation::{Link, Network},
 };
 use echo::{Request, create_config, get_details, spawn_server};
@@ -37,14 +37,6 @@ struct Options {
     slots: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// `link-rate`, `cubic` or `bbr`.
-    #[arg(long, default_value = "link-rate")]
-    congestion: String,
-    #[arg(long, default_value_t = 14_720)]
-    initial_window: u64,
-    /// The rate that endpoints are configured for. A huge value disables the pacer.
-    #[arg(long, default_value_t = 500)]
-    configured_mbit: u32,
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -80,22 +72,8 @@ async fn measure_case(
     let network = Network::new(options.seed);
     let queue = Duration::from_millis(options.queue_ms);
     let link = Link { mbit: options.mbit, queue, loss: options.loss, ..Link::default() };
-    let congestion = match options.congestion.as_str() {
-        "cubic" => Congestion::Cubic(options.initial_window),
-        "bbr" => Congestion::Bbr(options.initial_window),
-        _ => Congestion::LinkRate,
-    };
-    let start_host = |index| {
-        network.start_endpoint(
-            index,
-            EndpointConfig {
-                congestion,
-                link_mbit: options.configured_mbit,
-                ..create_config(index, Role::Validator)
-            },
-            link,
-        )
-    };
+    let start_host =
+        |index| network.start_endpoint(index, create_config(index, Role::Validator), link);
     let endpoints: Vec<_> = (0..=peer_count).map(start_host).collect();
     for (index, &rtt_ms) in (1..=peer_count).zip(rtts_ms.iter().cycle()) {
         network.set_link(index, Link { delay: Duration::from_millis(rtt_ms), ..link });

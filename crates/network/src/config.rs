@@ -13,17 +13,6 @@ pub enum Role {
     Builder,
 }
 
-/// The congestion controller of each connection.
-#[derive(Clone, Copy, Debug)]
-pub enum Congestion {
-    /// Starts at the link rate.
-    LinkRate,
-    /// quinn's Cubic with this initial window in bytes.
-    Cubic(u64),
-    /// quinn's BBR with this initial window in bytes.
-    Bbr(u64),
-}
-
 /// Limits on peers that are not in the validator set.
 #[derive(Clone, Copy, Debug)]
 pub struct OutsiderLimits {
@@ -56,8 +45,6 @@ pub struct EndpointConfig {
     pub loopback_mtu: u16,
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: u32,
-    /// The congestion controller.
-    pub congestion: Congestion,
     /// Seeds the dial order and QUIC's non-cryptographic choices.
     pub seed: u64,
     /// Limits on peers that are not validators.
@@ -77,7 +64,6 @@ impl EndpointConfig {
             mtu: 1_232,
             loopback_mtu: 16_000,
             link_mbit: 500,
-            congestion: Congestion::LinkRate,
             seed: 0,
             outsider_limits: OutsiderLimits::default(),
             interceptor: None,

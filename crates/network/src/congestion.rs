@@ -14,10 +14,8 @@ use std::{
 use parking_lot::Mutex;
 use quinn_proto::{
     RttEstimator,
-    congestion::{BbrConfig, Controller, ControllerFactory, CubicConfig},
+    congestion::{Controller, ControllerFactory},
 };
-
-use crate::Congestion;
 
 /// Added to the round-trip time in the window, for delayed acknowledgements and scheduling jitter.
 const WINDOW_SLACK: Duration = Duration::from_millis(25);
@@ -227,61 +225,6 @@ impl Controller for Path {
         self.window()
     }
 
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
-}
-
-/// One of quinn's controllers, which sets the window while the path still collects feedback.
-struct Stock(Path, Box<dyn Controller>);
-
-pub(crate) struct Factory(pub Path, pub Congestion);
-
-impl ControllerFactory for Factory {
-    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let own = Arc::new(self.0.clone()).build(now, mtu);
-        let stock = match self.1 {
-            Congestion::LinkRate => return own,
-            Congestion::Cubic(window) => {
-                Arc::new(CubicConfig::default().initial_window(window).clone()).build(now, mtu)
-            }
-            Congestion::Bbr(window) => {
-                Arc::new(BbrConfig::default().initial_window(window).clone()).build(now, mtu)
-            }
-        };
-        Box::new(Stock(self.0.clone(), stock))
-    }
-}
-
-impl Controller for Stock {
-    fn on_sent(&mut self, now: Instant, bytes: u64, number: u64) {
-        self.1.on_sent(now, bytes, number);
-    }
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
-        self.0.on_ack(now, sent, bytes, idle, rtt);
-        self.1.on_ack(now, sent, bytes, idle, rtt);
-    }
-    fn on_end_acks(&mut self, now: Instant, in_flight: u64, idle: bool, largest: Option<u64>) {
-        self.0.on_end_acks(now, in_flight, idle, largest);
-        self.1.on_end_acks(now, in_flight, idle, largest);
-    }
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, persistent: bool, lost: u64) {
-        self.0.on_congestion_event(now, sent, persistent, lost);
-        self.1.on_congestion_event(now, sent, persistent, lost);
-    }
-    fn on_mtu_update(&mut self, mtu: u16) {
-        self.0.on_mtu_update(mtu);
-        self.1.on_mtu_update(mtu);
-    }
-    fn window(&self) -> u64 {
-        self.1.window() + self.0.0.lock().probe_bytes
-    }
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self(self.0.clone(), self.1.clone_box()))
-    }
-    fn initial_window(&self) -> u64 {
-        self.1.initial_window()
-    }
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
     }

@@ -110,10 +110,7 @@ impl QuicSettings {
             .send_fairness(false)
             .initial_mtu(mtu)
             .mtu_discovery_config(Some(discovery))
-            .congestion_controller_factory(Arc::new(crate::congestion::Factory(
-                path.clone(),
-                self.config.congestion,
-            )));
+            .congestion_controller_factory(Arc::new(path.clone()));
         Arc::new(transport)
     }
 }
