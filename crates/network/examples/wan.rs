@@ -44,7 +44,7 @@ async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let bundle = Request::new(TrafficClass::Critical, 12_000_000);
     let shard = |len| Request::new(TrafficClass::Shards, len);
-    let fetch = Request { reply_len: 40_000, ..shard(100) };
+    let fetch = |reply_len, fan_in| Request { reply_len, fan_in, ..shard(100) };
     println!("Milliseconds until the reply; the quorum is two thirds of the peers.");
     println!("case                       | first | median | worst | median quorum | lost");
     for (name, peer_count, rtts_ms, request) in [
@@ -55,7 +55,10 @@ async fn main() -> anyhow::Result<()> {
         ("8 x 3 MB, 3 regions", 8, REGION_RTTS_MS, shard(3_000_000)),
         ("341 x 77 KB, 0 ms", 341, &[0], shard(77_000)),
         ("341 x 77 KB, 3 regions", 341, REGION_RTTS_MS, shard(77_000)),
-        ("fetch 400 x 40 KB", 400, REGION_RTTS_MS, fetch),
+        ("fetch 400 x 40 KB", 400, REGION_RTTS_MS, fetch(40_000, 1)),
+        ("  with set_fan_in", 400, REGION_RTTS_MS, fetch(40_000, 342)),
+        ("fetch 14 x 1.1 MB", 14, REGION_RTTS_MS, fetch(1_100_000, 1)),
+        ("  with set_fan_in", 14, REGION_RTTS_MS, fetch(1_100_000, 11)),
     ] {
         print!("{name:26} | ");
         measure_case(&options, peer_count, rtts_ms, request).await?;

@@ -7,6 +7,7 @@
 
 use std::{
     any::Any,
+    num::NonZero,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -31,6 +32,10 @@ const BURST_LOSS_BYTES: u64 = 256 << 10;
 const QUEUE_THRESHOLD: Duration = Duration::from_millis(5);
 /// A reduced rate doubles, up to the link rate, for each such interval without congestion.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The queue that a requester's link is assumed to have, for the replies of many peers together.
+const FAN_IN_QUEUE: Duration = Duration::from_millis(50);
+const MIN_FAN_IN_PACKETS: u64 = 8;
 
 /// The acknowledgements that one datagram carried.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +63,8 @@ struct PathState {
     latest_rtt: Duration,
     /// Extra window that lets liveness probes pass unacknowledged data.
     probe_bytes: u64,
+    /// A further limit on the window, which doubles every round trip.
+    slow_start_window: Option<u64>,
     round: Round,
     feedback: Option<Feedback>,
 }
@@ -97,6 +104,7 @@ impl Path {
             min_rtt: None,
             latest_rtt: Duration::ZERO,
             probe_bytes: 0,
+            slow_start_window: None,
             round: Round::new(now),
             feedback: None,
         })))
@@ -109,6 +117,17 @@ impl Path {
 
     pub fn get_latest_rtt(&self) -> Duration {
         self.0.lock().latest_rtt
+    }
+
+    /// Starts from one of `sender_count` equal shares of the receiver's queue.
+    pub fn enter_slow_start(&self, sender_count: NonZero<usize>) {
+        let mut state = self.0.lock();
+        let share = state.link_rate * FAN_IN_QUEUE.as_secs_f64() / sender_count.get() as f64;
+        state.slow_start_window = Some((share as u64).max(MIN_FAN_IN_PACKETS * state.mtu));
+    }
+
+    pub fn leave_slow_start(&self) {
+        self.0.lock().slow_start_window = None;
     }
 
     /// Makes room for one probe, even if the window is full.
@@ -172,6 +191,7 @@ impl Controller for Path {
         state.min_rtt = Some(min_rtt);
         state.latest_rtt = rtt;
         state.round.acked_bytes += bytes;
+        state.slow_start_window = state.slow_start_window.map(|window| window + bytes);
         // Packets are reported in sending order, so the last call describes the newest one.
         state.feedback = Some(Feedback {
             sent_at: sent,
@@ -214,7 +234,7 @@ impl Controller for Path {
 
     fn window(&self) -> u64 {
         let state = self.0.lock();
-        state.get_rate_window() + state.probe_bytes
+        state.get_rate_window().min(state.slow_start_window.unwrap_or(u64::MAX)) + state.probe_bytes
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -57,6 +57,12 @@ impl SendHalf {
         self.engine.lock().set_class(self.key, class);
     }
 
+    /// Declares that about `sender_count` peers answer the same request at once. The stream then
+    /// starts slowly, so that the replies together do not overflow the receiver's link.
+    pub fn set_fan_in(&mut self, sender_count: usize) {
+        self.engine.lock().set_fan_in(self.key, sender_count);
+    }
+
     /// Sends one message. Returns when little of it is left to transmit, not when it has arrived.
     pub async fn send(&mut self, message: impl Into<Bytes>) -> Result<()> {
         self.send_all([message.into()]).await
@@ -261,6 +267,11 @@ impl Stream {
     /// See [`SendHalf::set_class`].
     pub fn set_class(&mut self, class: TrafficClass) {
         self.send.set_class(class);
+    }
+
+    /// See [`SendHalf::set_fan_in`].
+    pub fn set_fan_in(&mut self, sender_count: usize) {
+        self.send.set_fan_in(sender_count);
     }
 
     /// See [`SendHalf::send`].

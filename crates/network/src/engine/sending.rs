@@ -6,6 +6,7 @@
 
 use std::{
     collections::VecDeque,
+    num::NonZero,
     task::{Context, Poll, Waker},
     time::Instant,
 };
@@ -30,6 +31,9 @@ pub(super) struct SendState {
     class: TrafficClass,
     /// The kind byte, until there is something to send it with.
     unsent_kind: Option<u8>,
+    /// The number of peers that send to the receiver at once, if there are several.
+    fan_in: Option<NonZero<usize>>,
+    has_started: bool,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
     phase: Phase,
@@ -53,6 +57,8 @@ impl SendState {
         Self {
             class,
             unsent_kind,
+            fan_in: None,
+            has_started: false,
             queue: VecDeque::new(),
             queued_bytes: 0,
             phase: Phase::Open,
@@ -85,6 +91,10 @@ impl Engine {
         }
         state.class = class;
         self.resume_sending(key);
+    }
+
+    pub fn set_fan_in(&mut self, key: StreamKey, sender_count: usize) {
+        self.streams[key].send.fan_in = NonZero::new(sender_count).filter(|count| count.get() > 1);
     }
 
     /// Queues `chunks` and returns whether the writer may continue without waiting.
@@ -210,6 +220,14 @@ impl Engine {
             } else if !self.scheduler.take_turn(class, position, &mut connection.next_turn) {
                 self.scheduler.insert(class, *position, key);
             } else {
+                let has_started = std::mem::replace(&mut stream.send.has_started, true);
+                match stream.send.fan_in {
+                    Some(sender_count) if !has_started => {
+                        connection.path.enter_slow_start(sender_count)
+                    }
+                    Some(_) => {}
+                    None => connection.path.leave_slow_start(),
+                }
                 let mtu = connection.quic.current_mtu();
                 let max_len = get_batch_packets(mtu) * (usize::from(mtu) - PACKET_OVERHEAD);
                 let len = self.feed_connection(key, max_len, now);

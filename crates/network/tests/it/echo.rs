@@ -31,16 +31,19 @@ pub struct Request {
     pub len: usize,
     pub reply_len: usize,
     pub reply_delay: Duration,
+    /// The number of servers that get this request at once.
+    pub fan_in: usize,
 }
 
 impl Request {
     pub fn new(class: TrafficClass, len: usize) -> Self {
-        Self { class, len, reply_len: 66, reply_delay: Duration::ZERO }
+        Self { class, len, reply_len: 66, reply_delay: Duration::ZERO, fan_in: 1 }
     }
 
     /// Sends the request and waits for the whole reply.
     pub async fn send(self, endpoint: &Endpoint, peer: &PeerDetails) -> Result<()> {
-        let header = [self.reply_len as u32, self.reply_delay.as_millis() as u32];
+        let header =
+            [self.reply_len as u32, self.reply_delay.as_millis() as u32, self.fan_in as u32];
         let header = Bytes::from(header.map(u32::to_le_bytes).concat());
         let mut stream = endpoint.open(peer, KIND, self.class).await?;
         stream.send_all([header, get_payload(self.len)]).await?;
@@ -61,9 +64,9 @@ pub fn spawn_server(endpoint: &Endpoint) {
 }
 
 async fn serve_request(Incoming { mut stream, .. }: Incoming) -> Result<()> {
-    let mut header = stream.receive(8).await?;
+    let mut header = stream.receive(12).await?;
     let (reply_len, delay_ms) = (header.get_u32_le(), header.get_u32_le());
-    drop(header);
+    stream.set_fan_in(header.get_u32_le() as usize);
     stream.receive(MAX_LEN).await?;
     stream.receive_end().await?;
     if delay_ms > 0 {

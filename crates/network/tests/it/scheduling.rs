@@ -107,3 +107,17 @@ async fn idle_connection_sends_a_bundle_at_the_link_rate() {
     // 200 ms on the link and one round trip of 180 ms.
     assert!(measure_request(&sender, &peer, bundle).await < millis(420));
 }
+
+#[tokio::test(start_paused = true)]
+async fn declared_fan_in_reduces_loss_at_the_requester() {
+    let mut lost_bytes = Vec::new();
+    for fan_in in [1, 200] {
+        let (requester, peers) = start_star(&Network::new(1), 200).await;
+        let fetch = Request { reply_len: 40_000, fan_in, ..Request::new(TrafficClass::Shards, 10) };
+        let times =
+            join_all(peers.iter().map(|peer| measure_request(&requester, peer, fetch))).await;
+        assert!(!times.contains(&Duration::MAX));
+        lost_bytes.push(peers.iter().map(|peer| peer.get_stats().lost_bytes).sum::<u64>());
+    }
+    assert!(lost_bytes[1] < lost_bytes[0] / 2, "{lost_bytes:?}");
+}
