@@ -20,13 +20,14 @@ pub struct OutsiderLimits {
     pub max_connections: usize,
     /// Concurrent streams on one connection.
     pub max_streams: u32,
-    /// Received but unread bytes in total. Past the limit, the connection with the most is closed.
-    pub max_unread_bytes: usize,
+    /// Bytes in total that were received but not read, or that dropped streams have yet to deliver.
+    /// Past the limit, the connection with the most is closed.
+    pub max_buffered_bytes: usize,
 }
 
 impl Default for OutsiderLimits {
     fn default() -> Self {
-        Self { max_connections: 1_024, max_streams: 64, max_unread_bytes: 128 << 20 }
+        Self { max_connections: 1_024, max_streams: 64, max_buffered_bytes: 128 << 20 }
     }
 }
 

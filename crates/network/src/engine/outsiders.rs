@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Instant};
 
-use super::{ConnectionKey, Engine, connection::CloseReason};
+use super::{ConnectionKey, Engine, connection::CloseReason, get_now};
 
 /// Datagrams are charged whole, so reads are credited with an allowance for packet overhead.
 const OVERHEAD_DIVISOR: usize = 16;
@@ -13,14 +13,22 @@ const OVERHEAD_DIVISOR: usize = 16;
 #[derive(Default)]
 pub(super) struct Outsiders {
     accounts: BTreeMap<ConnectionKey, Account>,
-    unread_bytes: usize,
+    buffered_bytes: usize,
 }
 
 #[derive(Default)]
 struct Account {
     /// An estimate of the stream data that quinn holds for this connection.
     unread_bytes: usize,
+    /// Data of finished streams that their callers have dropped, and so no longer account for.
+    undelivered_bytes: usize,
     stream_frame_count: u64,
+}
+
+impl Account {
+    fn get_buffered_bytes(&self) -> usize {
+        self.unread_bytes + self.undelivered_bytes
+    }
 }
 
 impl Outsiders {
@@ -33,7 +41,8 @@ impl Outsiders {
     }
 
     pub fn remove(&mut self, key: ConnectionKey) {
-        self.unread_bytes -= self.accounts.remove(&key).map_or(0, |account| account.unread_bytes);
+        self.buffered_bytes -=
+            self.accounts.remove(&key).as_ref().map_or(0, Account::get_buffered_bytes);
     }
 
     /// Credits `byte_count` bytes of stream data that were read or discarded.
@@ -42,7 +51,16 @@ impl Outsiders {
             let credit = byte_count.saturating_add(byte_count / OVERHEAD_DIVISOR);
             let credit = credit.min(account.unread_bytes);
             account.unread_bytes -= credit;
-            self.unread_bytes -= credit;
+            self.buffered_bytes -= credit;
+        }
+    }
+
+    /// Credits `byte_count` bytes that [`Engine::charge_undelivered`] charged.
+    pub fn credit_undelivered(&mut self, key: ConnectionKey, byte_count: usize) {
+        if let Some(account) = self.accounts.get_mut(&key) {
+            let credit = byte_count.min(account.undelivered_bytes);
+            account.undelivered_bytes -= credit;
+            self.buffered_bytes -= credit;
         }
     }
 }
@@ -70,13 +88,27 @@ impl Engine {
             return;
         }
         account.unread_bytes += len;
-        self.outsiders.unread_bytes += len;
-        if self.outsiders.unread_bytes > self.settings.get_config().outsider_limits.max_unread_bytes
+        self.outsiders.buffered_bytes += len;
+        self.enforce_buffer_limit(now);
+    }
+
+    /// Charges `len` bytes that a dropped stream still has to deliver, if they go to an outsider.
+    pub(super) fn charge_undelivered(&mut self, key: ConnectionKey, len: usize) {
+        let Some(account) = self.outsiders.accounts.get_mut(&key) else { return };
+        account.undelivered_bytes += len;
+        self.outsiders.buffered_bytes += len;
+        self.enforce_buffer_limit(get_now());
+    }
+
+    fn enforce_buffer_limit(&mut self, now: Instant) {
+        let max_bytes = self.settings.get_config().outsider_limits.max_buffered_bytes;
+        while self.outsiders.buffered_bytes > max_bytes
+            && let Some((&key, _)) =
+                self.outsiders.accounts.iter().max_by_key(|(_, a)| a.get_buffered_bytes())
         {
-            let largest = self.outsiders.accounts.iter().max_by_key(|(_, a)| a.unread_bytes);
-            let evicted_key = largest.map_or(key, |(key, _)| *key);
-            self.discard_unread(evicted_key);
-            self.close_connection(evicted_key, CloseReason::OverLimit, now);
+            self.outsiders.remove(key);
+            self.discard_unread(key);
+            self.close_connection(key, CloseReason::OverLimit, now);
         }
     }
 }

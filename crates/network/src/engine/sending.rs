@@ -15,7 +15,7 @@ use bytes::{Buf, Bytes};
 use quinn_proto::{Dir, Transmit, WriteError};
 
 use super::{ConnectionKey, Engine, StreamKey, streams::encode_varint, wake};
-use crate::{Error, Result, TrafficClass, scheduler::Position};
+use crate::{CANCELLED, Error, Result, TrafficClass, scheduler::Position};
 
 /// A queue of at most this many bytes bypasses the scheduler and the pacer.
 const MAX_BYPASS_BYTES: usize = 4 << 10;
@@ -36,6 +36,8 @@ pub(super) struct SendState {
     has_started: bool,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
+    /// The bytes charged to an outsider when the caller dropped the stream.
+    charged_bytes: usize,
     phase: Phase,
     /// Set while the stream is in the scheduler or blocked.
     position: Option<Position>,
@@ -61,6 +63,7 @@ impl SendState {
             has_started: false,
             queue: VecDeque::new(),
             queued_bytes: 0,
+            charged_bytes: 0,
             phase: Phase::Open,
             position: None,
             is_written: false,
@@ -140,6 +143,19 @@ impl Engine {
         }
     }
 
+    pub fn release_send_half(&mut self, key: StreamKey) {
+        let stream = &mut self.streams[key];
+        if stream.send.is_delivering() {
+            stream.send.charged_bytes = stream.send.queued_bytes;
+            let (connection_key, len) = (stream.connection, stream.send.charged_bytes);
+            self.charge_undelivered(connection_key, len);
+        } else {
+            self.reset_sending(key, CANCELLED);
+        }
+        self.streams[key].half_count -= 1;
+        self.remove_if_unused(key);
+    }
+
     pub fn reset_sending(&mut self, key: StreamKey, code: u64) {
         self.abort_sending(key, code, Error::StreamClosed);
     }
@@ -168,7 +184,8 @@ impl Engine {
             self.scheduler.remove(state.class, position);
             self.connections[stream.connection].parked_streams.retain(|parked| *parked != key);
         }
-        (state.queue, state.queued_bytes) = Default::default();
+        self.outsiders.credit_undelivered(stream.connection, state.charged_bytes);
+        (state.queue, state.queued_bytes, state.charged_bytes) = Default::default();
         state.phase = Phase::Ended(error);
         wake(&mut state.waker);
         self.delivery_wakers.wake_all();

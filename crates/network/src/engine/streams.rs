@@ -84,14 +84,6 @@ impl Engine {
         self.reset_sending(key, code);
     }
 
-    pub fn release_send_half(&mut self, key: StreamKey) {
-        if !self.streams[key].send.is_delivering() {
-            self.reset_sending(key, CANCELLED);
-        }
-        self.streams[key].half_count -= 1;
-        self.remove_if_unused(key);
-    }
-
     pub fn release_receive_half(&mut self, key: StreamKey) {
         self.stop_receiving(key, CANCELLED);
         self.streams[key].half_count -= 1;

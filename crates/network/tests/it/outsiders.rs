@@ -1,6 +1,7 @@
 //! Limits on peers that are not validators.
 
 use coreguard_network::{Endpoint, EndpointConfig, Error, OutsiderLimits, Role, TrafficClass};
+use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
 
 fn start_limited_host(network: &Network) -> Endpoint {
     let outsider_limits =
-        OutsiderLimits { max_connections: 3, max_streams: 5, max_unread_bytes: 1_000_000 };
+        OutsiderLimits { max_connections: 3, max_streams: 5, max_buffered_bytes: 1_000_000 };
     let config = EndpointConfig { outsider_limits, ..create_config(0, Role::Validator) };
     network.start_endpoint(0, config, create_link())
 }
@@ -78,4 +79,19 @@ async fn unread_bytes_are_limited_and_read_bytes_are_not() {
 
     spawn_server(&server);
     Request::new(TrafficClass::Reads, 12_000_000).send(&client, &details).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn undelivered_replies_are_limited_and_delivered_ones_are_not() {
+    let network = Network::new(1);
+    let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));
+    spawn_server(&server);
+    let read = Request { reply_len: 400_000, ..Request::new(TrafficClass::Reads, 10) };
+    let details = get_details(&server);
+    for _ in 0..10 {
+        read.send(&client, &details).await.unwrap();
+        sleep(millis(500)).await;
+    }
+    let result = try_join_all((0..3).map(|_| read.send(&client, &details))).await;
+    assert!(matches!(result, Err(Error::ConnectionLost(_))), "{result:?}");
 }
