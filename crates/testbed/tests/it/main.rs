@@ -1,3 +1,5 @@
 //! Runs of real validator processes.
 
+mod processes;
+mod sabotage;
 mod command;

@@ -1,0 +1,74 @@
+//! The checker can fail: each test breaks real validators on purpose, and the run must notice.
+
+use coreguard_testbed::{
+    RunOptions, checker::Check, cluster::Deployment, report::Report, run_scenario,
+    summary::Summary, validator::Sabotage,
+};
+
+const SIGNERS_ERROR: &str = "needs two or three distinct signers";
+
+/// Runs two rollups that import their own exports. `faults` has inline tables.
+async fn run_sabotaged(sabotage: Option<Sabotage>, faults: &str) -> (Summary, Report) {
+    let scenario = format!(
+        "name = 'sabotage'\nseed = 3\nslots = 4\nfaults = [{faults}]\n\
+         [cluster]\nvalidators = 6\nslot_ms = 400\nrotation_slots = 10\nepoch_slots = 20\n\
+         retention_slots = 100\n\
+         [[rollups]]\nname = 'chain'\ncount = 2\nbytes = 1000\nimports = 1\nexports = 1\n\
+         import_ref = 'package'"
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let executable = Some(env!("CARGO_BIN_EXE_coreguard-testbed").into());
+    let options = RunOptions {
+        deployment: Deployment { sabotage, executable, ..Deployment::default() },
+        directory: directory.path().into(),
+        ..RunOptions::default()
+    };
+    let summary = run_scenario(&scenario, &options).await.unwrap();
+    (summary.clone(), Report::new(vec![summary]).unwrap())
+}
+
+fn get_invariant(report: &Report, number: u32) -> &Check {
+    let prefix = format!("invariant {number}:");
+    report.checks.iter().find(|check| check.name.starts_with(&prefix)).unwrap()
+}
+
+#[track_caller]
+fn assert_violation(report: &Report, invariant: u32, expected_text: &str) {
+    let violations = &get_invariant(report, invariant).tally.violations;
+    let is_found = violations.iter().any(|violation| violation.message.contains(expected_text));
+    assert!(is_found && !report.is_passed, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_signature_violates_invariant_1() {
+    let (_, report) = run_sabotaged(Some(Sabotage::SignsTwice), "").await;
+    assert_violation(&report, 1, "after report");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn assurance_before_fsync_violates_invariant_2_in_a_power_loss() {
+    let faults = "{ kind = 'power_loss', slots = [3.5, 100], pick = 'all' }";
+    let ((_, sabotaged), (_, control)) = tokio::join!(
+        run_sabotaged(Some(Sabotage::AssuresBeforeFsync), faults),
+        run_sabotaged(None, faults)
+    );
+    assert_violation(&sabotaged, 2, "has no shard");
+    assert!(get_invariant(&control, 2).is_passed, "{control}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_of_unverified_imports_violates_invariant_3() {
+    let (_, report) = run_sabotaged(Some(Sabotage::UsesUnverifiedImports), "").await;
+    assert_violation(&report, 3, "but the bundle gives report");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_reports_no_success_for_a_guarantee_with_one_signature() {
+    let (summary, report) = run_sabotaged(Some(Sabotage::ReportsOneSignature), "").await;
+    let mut events = summary.packages.iter().flat_map(|package| &package.events);
+    assert!(events.any(|(_, event)| event.contains(SIGNERS_ERROR)), "{report}");
+    for package in &summary.packages {
+        assert_eq!((package.guarantee_ms, package.receipt_ms), (None, None));
+    }
+    assert_violation(&report, 1, SIGNERS_ERROR);
+}
