@@ -14,10 +14,11 @@ use std::{
 
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
-    Assurance, ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
+    Assurance, Hash, ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode, encode_sequence},
     messages::{GroupUpdate, GuaranteeLookup, ReportSignature, Status, kind},
 };
+use jam_std_common::hash_encoded;
 use parking_lot::Mutex;
 
 use super::fault_state::FaultState;
@@ -44,7 +45,8 @@ pub(super) struct Recorder {
 #[derive(Default)]
 struct Departures {
     signed_reports: HashSet<WorkReportHash>,
-    guaranteed_reports: HashSet<WorkReportHash>,
+    /// By the hash of their encoding, so that one with other signers or another slot is new.
+    guarantees: HashSet<Hash>,
     /// Hashes of recent messages with guarantees. One goes to hundreds of peers and is decoded once.
     seen_messages: HashSet<u64>,
     hasher: RandomState,
@@ -72,7 +74,7 @@ impl Recorder {
                     departures.signed_reports.insert(report_hash)
                 }
                 ValidatorEvent::Guaranteed(guarantee) => {
-                    departures.guaranteed_reports.insert(guarantee.report.hash())
+                    departures.guarantees.insert(hash_encoded(&guarantee))
                 }
                 _ => continue,
             };
@@ -193,7 +195,7 @@ impl Recorder {
         }
         // The lock keeps another thread from sending the guarantee before its record is written.
         let mut departures = self.departures.lock();
-        if departures.guaranteed_reports.insert(report_hash) {
+        if departures.guarantees.insert(hash_encoded(&guarantee)) {
             self.append(ValidatorEvent::Guaranteed(Box::new(guarantee)));
         }
     }

@@ -1,18 +1,15 @@
 //! The faults of a node's clock, refiner and disk.
 
-use std::{
-    io,
-    path::Path,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io, path::Path, sync::Arc, thread, time::Duration};
 
 use coreguard_protocol::{CodeHash, ValIndex};
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::{Clock, SystemClock};
 use coreguard_store::{File, FileLock, FileSystem};
-use rustix::io::Errno;
+use rustix::{
+    io::Errno,
+    time::{ClockId, clock_gettime},
+};
 
 use super::{Sabotage, fault_state::FaultState, recorder::Recorder};
 use crate::{history::ValidatorEvent, scenario::FaultKind};
@@ -39,17 +36,22 @@ pub(super) struct FaultyRefiner {
     pub sabotage: Option<Sabotage>,
 }
 
+/// Returns the thread's CPU time. Multiplying wall time would multiply the wait for a CPU too.
+fn get_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
 impl Refiner for FaultyRefiner {
     fn has_program(&self, code_hash: &CodeHash) -> bool {
         BuiltinRefiner.has_program(code_hash)
     }
 
     fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
-        let (start, package_hash) = (Instant::now(), input.package.hash());
+        let (start, package_hash) = (get_thread_time(), input.package.hash());
         let mut output = BuiltinRefiner.refine(input)?;
         if let Some(multiplier) = self.faults.get_value(FaultKind::SlowRefine) {
             // Spinning would slow the validators that share this CPU too.
-            thread::sleep(start.elapsed().mul_f64(multiplier - 1.0));
+            thread::sleep((get_thread_time() - start).mul_f64(multiplier - 1.0));
         }
         // Each cause has its own bytes, so that two together do not repeat an earlier report, and
         // each wrong report is unique, because two equal ones would be collusion.
