@@ -1,5 +1,7 @@
 //! Runs of real validator processes.
 
+#![cfg(test)]
+
+mod command;
 mod processes;
 mod sabotage;
-mod command;
