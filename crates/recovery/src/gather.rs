@@ -84,15 +84,15 @@ impl Candidates {
 }
 
 impl Recovery {
-    /// Plans to get `required_count` replies, each moving `message_len` bytes, from `holders`.
+    /// Plans to get `required_count` replies of `reply_len` bytes each from `holders`.
     pub(crate) fn plan_assurer_requests(
         &self,
         holders: Vec<Holder>,
         required_count: usize,
-        message_len: usize,
+        reply_len: usize,
     ) -> Candidates {
         let mut candidates =
-            self.plan(holders, self.inner.config.assurer_policy, required_count, message_len);
+            self.plan(holders, self.inner.config.assurer_policy, required_count, reply_len);
         candidates.plan.max_attempt_count = MAX_ASSURER_ATTEMPT_COUNT;
         candidates
     }
@@ -111,7 +111,7 @@ impl Recovery {
         holders: Vec<Holder>,
         policy: Policy,
         required_count: usize,
-        message_len: usize,
+        reply_len: usize,
     ) -> Candidates {
         // The median ignores the estimates that one pause has inflated.
         let mut round_trips: Vec<_> =
@@ -120,7 +120,7 @@ impl Recovery {
         let plan = Plan {
             policy: if self.inner.config.is_hedging_enabled { policy } else { Policy::Fixed(1.0) },
             required_count,
-            transfer_time: self.get_transfer_time(message_len),
+            transfer_time: self.get_transfer_time(reply_len),
             round_trip: round_trips.get(round_trips.len() / 2).copied().unwrap_or_default(),
             max_attempt_count: 1,
         };
@@ -134,7 +134,7 @@ impl Recovery {
         collector: &mut impl Collector,
         deadline: Instant,
     ) {
-        let hedge = Hedge::new(plan, holders.len());
+        let hedge = Hedge::new(Instant::now(), plan, holders.len());
         let mut run = Run { recovery: self, holders, hedge };
         let mut requests = FuturesUnordered::new();
         loop {

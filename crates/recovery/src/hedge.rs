@@ -10,6 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
+use crate::pacer::{BURST, Pacer};
+
 /// The most requests that one call starts, so that early replies can make later requests needless.
 const BATCH_LEN: usize = 64;
 /// The part of a soft timeout that covers scheduling and the peer's disk.
@@ -42,7 +44,7 @@ pub struct Plan {
     pub policy: Policy,
     /// The number of replies that complete the fetch.
     pub required_count: usize,
-    /// The time for which one request and its reply occupy the local link.
+    /// The time for which one reply occupies the local link.
     pub transfer_time: Duration,
     /// The expected round-trip time of the slowest required candidate.
     pub round_trip: Duration,
@@ -65,11 +67,14 @@ pub struct Hedge {
     /// Successful requests, in order of latency.
     replies: Vec<(Duration, usize)>,
     failure_count: usize,
+    pacer: Pacer,
+    /// The failed and overdue requests whose share of the link was given to others.
+    refunded_count: usize,
 }
 
 impl Hedge {
     /// Creates the state of a fetch from `candidate_count` peers.
-    pub fn new(plan: Plan, candidate_count: usize) -> Self {
+    pub fn new(now: Instant, plan: Plan, candidate_count: usize) -> Self {
         Self {
             plan,
             attempt_counts: vec![0; candidate_count],
@@ -78,6 +83,8 @@ impl Hedge {
             pending: Vec::new(),
             replies: Vec::new(),
             failure_count: 0,
+            pacer: Pacer::new(now),
+            refunded_count: 0,
         }
     }
 
@@ -85,13 +92,21 @@ impl Hedge {
     /// non-empty result the caller reports the replies that have arrived, and calls this again.
     pub fn start_requests(&mut self, now: Instant, deficit: usize) -> Vec<usize> {
         let overdue_count = self.count_overdue(now);
-        let timely_count = self.pending.len() - overdue_count;
-        let count = self.get_target(deficit, overdue_count).saturating_sub(timely_count);
-        let candidates: Vec<_> =
-            std::iter::from_fn(|| self.take_candidate(now)).take(count.min(BATCH_LEN)).collect();
-        for &candidate in &candidates {
+        let lost_count = self.failure_count + overdue_count;
+        let newly_lost_count = lost_count.saturating_sub(self.refunded_count);
+        self.pacer.refund(now, self.get_transfer_time(newly_lost_count));
+        self.refunded_count += newly_lost_count;
+
+        let (target, mut candidates) = (self.get_target(deficit, overdue_count), Vec::new());
+        for timely_count in (self.pending.len() - overdue_count..target).take(BATCH_LEN) {
+            if !self.pacer.is_ready(now, self.get_transfer_time(timely_count)) {
+                break;
+            }
+            let Some(candidate) = self.take_candidate(now) else { break };
+            self.pacer.charge(now, self.plan.transfer_time);
             self.attempt_counts[candidate] += 1;
             self.pending.push((now, candidate));
+            candidates.push(candidate);
         }
         candidates
     }
@@ -127,7 +142,8 @@ impl Hedge {
         let oldest_timely = self.pending.get(self.count_overdue(now));
         let expiry = oldest_timely.map(|(started_at, _)| *started_at + self.get_soft_timeout());
         let retry_time = self.retries.iter().map(|(time, _)| *time).find(|time| *time > now);
-        expiry.into_iter().chain(retry_time).min()
+        let pacer_time = Some(self.pacer.get_ready_time(now)).filter(|time| *time > now);
+        [expiry, retry_time, pacer_time].into_iter().flatten().min()
     }
 
     /// Returns whether no request is in flight and none can be started.
@@ -181,16 +197,27 @@ impl Hedge {
         if let Policy::Fixed(_) = self.plan.policy {
             return HARD_TIMEOUT;
         }
-        let expected_latency = self.get_expected_latency();
+        let total_transfer_time = self.get_transfer_time(self.plan.required_count);
         match self.get_latency_percentile(90) {
-            Some(latency) if self.has_enough_replies() => expected_latency.max(latency * 5 / 4),
-            _ => expected_latency * 2 + COLD_ALLOWANCE,
+            Some(latency) if self.has_enough_replies() => {
+                self.get_expected_latency().max(latency * 5 / 4)
+            }
+            _ => self.estimate_latency(total_transfer_time) * 2 + COLD_ALLOWANCE,
         }
     }
 
+    /// Returns the latency of a reply that queues behind a whole burst.
     fn get_expected_latency(&self) -> Duration {
-        let Plan { round_trip, transfer_time, required_count, .. } = self.plan;
-        SERVICE_TIME + round_trip * 5 / 4 + transfer_time * required_count as u32
+        let total_transfer_time = self.get_transfer_time(self.plan.required_count);
+        self.estimate_latency(total_transfer_time.min(BURST + self.plan.transfer_time))
+    }
+
+    fn estimate_latency(&self, transfer_time: Duration) -> Duration {
+        SERVICE_TIME + self.plan.round_trip * 5 / 4 + transfer_time
+    }
+
+    fn get_transfer_time(&self, reply_count: usize) -> Duration {
+        self.plan.transfer_time * reply_count as u32
     }
 
     fn has_enough_replies(&self) -> bool {

@@ -12,6 +12,7 @@ mod exchange;
 mod gather;
 mod guarantees;
 pub mod hedge;
+mod pacer;
 mod peers;
 mod recovery;
 mod segments;

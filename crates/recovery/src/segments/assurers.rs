@@ -110,16 +110,14 @@ impl Recovery {
         deadline: Instant,
     ) -> Result<Vec<Rows>, Error> {
         let code = self.parameters().code();
-        let get_message_len = |query: &Query| {
-            size_of::<ShardRequest>()
-                + query.coded_indices.len() * (size_of::<u16>() + code.segment_shard_len())
+        let get_reply_len = |query: &Query| {
+            query.coded_indices.len() * code.segment_shard_len()
                 + query.probed_indices.len() * PROOF_LEN
         };
-        let message_len = queries.iter().map(get_message_len).sum();
+        let reply_len = queries.iter().map(get_reply_len).sum();
         let epochs = queries.iter().map(|query| self.get_guarantee_epoch(&query.guarantee));
         let holders = self.rank_assurers(epochs.min().unwrap_or_default())?;
-        let candidates =
-            self.plan_assurer_requests(holders, code.recovery_threshold(), message_len);
+        let candidates = self.plan_assurer_requests(holders, code.recovery_threshold(), reply_len);
         let rows = vec![Rows::new(); queries.len()];
         let mut round = Round { recovery: self, queries, rows, fetch };
         self.gather(candidates, &mut round, deadline).await;

@@ -1,6 +1,6 @@
 //! Whole segments from the caches of the exporting package's guarantors (CE 148).
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use coreguard_coding::get_segment_proof_len;
 use coreguard_protocol::{
@@ -8,14 +8,29 @@ use coreguard_protocol::{
     messages::{SegmentsRequest, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use super::{ProvenSegment, SegmentId, Segments, Selections, proven::UnverifiedSegment};
-use crate::{Recovery, gather::Failure, peers::Holder, recovery::Fetch, send_request};
+use crate::{
+    Recovery,
+    gather::{Candidates, Failure},
+    pacer::Pacer,
+    peers::Holder,
+    recovery::Fetch,
+    send_request,
+};
 
 /// Half a megabyte: chunks are verified while later ones arrive, and only late ones are asked again.
 const CHUNK_SEGMENT_COUNT: usize = 128;
+
+/// The segments of one request.
+struct Chunk<'a> {
+    guarantee: &'a VerifiedGuarantee,
+    indices: &'a [u16],
+    candidates: Candidates,
+}
 
 impl Recovery {
     /// Returns a future that adds the segments of `selections` to `received` and reports whether it
@@ -27,7 +42,7 @@ impl Recovery {
         fetch: Fetch,
     ) -> (impl Future<Output = bool> + 'a, Duration) {
         let total_len = selections.count_segments() * SEGMENT_LEN;
-        let (chunks, mut fallback_delay) = (FuturesUnordered::new(), Duration::ZERO);
+        let (mut chunks, mut remaining_len) = (VecDeque::new(), total_len);
         for selection in &selections.0 {
             let guarantee = &selection.guarantees[0];
             let mut holders = self.rank_guarantors(guarantee);
@@ -36,20 +51,53 @@ impl Recovery {
                 + self.get_transfer_time(total_len);
             let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
             for indices in selection.indices.chunks(CHUNK_SEGMENT_COUNT) {
-                let candidates = self.plan_single_request(holders.clone(), total_len);
+                // A chunk is asked for again only when it threatens to be the last to arrive.
+                let candidates = self.plan_single_request(holders.clone(), remaining_len);
+                chunks.push_back(Chunk { guarantee, indices, candidates });
                 holders[..near_count].rotate_left(near_count.min(1));
-                fallback_delay = fallback_delay.max(candidates.get_fallback_delay());
-                chunks.push(async move {
-                    let request = |holder| self.request_segments(holder, guarantee, indices, fetch);
-                    let replies = self.collect(candidates, fetch.deadline, request).await;
-                    let Some(segments) = replies.into_values().next() else { return false };
-                    self.update_stats(|stats| stats.signer_segment_count += segments.len() as u64);
-                    received.lock().extend(segments);
-                    true
-                });
+                remaining_len -= indices.len() * SEGMENT_LEN;
             }
         }
-        (chunks.fold(true, async |has_all, has_chunk| has_all && has_chunk), fallback_delay)
+        let fallback_delay = chunks.iter().map(|chunk| chunk.candidates.get_fallback_delay()).max();
+        (self.download_chunks(chunks, received, fetch), fallback_delay.unwrap_or_default())
+    }
+
+    async fn download_chunks(
+        &self,
+        mut chunks: VecDeque<Chunk<'_>>,
+        received: &Mutex<Segments>,
+        fetch: Fetch,
+    ) -> bool {
+        let (mut pacer, mut in_flight_time) = (Pacer::new(Instant::now()), Duration::ZERO);
+        let (mut downloads, mut has_all) = (FuturesUnordered::new(), true);
+        loop {
+            let now = Instant::now();
+            while let Some(chunk) = chunks.pop_front_if(|_| pacer.is_ready(now, in_flight_time)) {
+                let Chunk { guarantee, indices, candidates } = chunk;
+                let transfer_time = self.get_transfer_time(indices.len() * SEGMENT_LEN);
+                pacer.charge(now, transfer_time);
+                in_flight_time += transfer_time;
+                let request =
+                    move |holder| self.request_segments(holder, guarantee, indices, fetch);
+                let replies = self.collect(candidates, fetch.deadline, request);
+                downloads.push(replies.map(move |replies| (transfer_time, replies)));
+            }
+            tokio::select! {
+                biased;
+                Some((transfer_time, replies)) = downloads.next() => {
+                    in_flight_time -= transfer_time;
+                    let Some(segments) = replies.into_values().next() else {
+                        pacer.refund(Instant::now(), transfer_time);
+                        has_all = false;
+                        continue;
+                    };
+                    self.update_stats(|stats| stats.signer_segment_count += segments.len() as u64);
+                    received.lock().extend(segments);
+                }
+                () = sleep_until(pacer.get_ready_time(now)), if !chunks.is_empty() => {}
+                else => return has_all,
+            }
+        }
     }
 
     async fn request_segments(
