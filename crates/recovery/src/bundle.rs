@@ -10,10 +10,11 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::try_join;
+use tokio::time::sleep;
 
 use crate::{
     Error, FetchOptions, Recovery, Source, exchange,
-    gather::{Failure, race_with_fallback},
+    gather::{Failure, MAX_GUARANTOR_SLOWDOWN, race_with_fallback},
     peers::Holder,
     recovery::Fetch,
     send_request,
@@ -120,13 +121,14 @@ impl Recovery {
                 return from_shards.await;
             }
             let candidates = self.plan_single_request(self.rank_guarantors(guarantee), data_len);
-            let delay = candidates.get_fallback_delay();
+            let delay = candidates.get_fallback_delay()
+                + self.get_transfer_time(data_len) * MAX_GUARANTOR_SLOWDOWN;
             let request = |holder| self.request_bundle(holder, commitment, fetch);
             let from_guarantor = async {
                 let replies = self.collect(candidates, fetch.deadline, request).await;
                 replies.into_values().next().map(|(bundle, holder)| (bundle, Some(holder)))
             };
-            race_with_fallback(from_guarantor, delay, from_shards).await
+            race_with_fallback(from_guarantor, sleep(delay), from_shards).await
         };
         let ((bundle, guarantor), exports) =
             try_join(bundle, self.download_exports(guarantee, fetch)).await?;

@@ -10,7 +10,7 @@ use futures::{
 };
 use tokio::{
     task::yield_now,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 
 use crate::{
@@ -23,6 +23,9 @@ use crate::{
 const MAX_ASSURER_ATTEMPT_COUNT: u32 = 5;
 /// Shards cost hundreds of requests, so one scheduling delay must not start them.
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(200);
+
+/// Guarantors that deliver slower than the link rate divided by this are raced with shards.
+pub(crate) const MAX_GUARANTOR_SLOWDOWN: u32 = 3;
 
 /// Why a request gave no usable reply.
 #[derive(Debug)]
@@ -77,9 +80,9 @@ pub(crate) struct Candidates {
 }
 
 impl Candidates {
-    /// Returns how long these candidates get before the next source starts beside them.
+    /// Returns how long these candidates may deliver nothing before shards are fetched too.
     pub fn get_fallback_delay(&self) -> Duration {
-        MIN_FALLBACK_DELAY + self.plan.round_trip * 5 + self.plan.transfer_time * 3
+        MIN_FALLBACK_DELAY + self.plan.round_trip * 5
     }
 }
 
@@ -179,17 +182,20 @@ impl Recovery {
 }
 
 /// Returns the result of `primary` if it has one. Starts `fallback` when `primary` has failed or
-/// `delay` has passed, and then returns the first success, or else the fallback's error.
+/// `soft_timeout` ends, and then returns the first success, or else the fallback's error.
 pub(crate) async fn race_with_fallback<T, E>(
     primary: impl Future<Output = Option<T>>,
-    delay: Duration,
+    soft_timeout: impl Future<Output = ()>,
     fallback: impl Future<Output = Result<T, E>>,
 ) -> Result<T, E> {
     let mut primary = pin!(primary);
-    match timeout(delay, &mut primary).await {
-        Ok(Some(value)) => return Ok(value),
-        Ok(None) => return fallback.await,
-        Err(_) => {}
+    tokio::select! {
+        biased;
+        result = &mut primary => return match result {
+            Some(value) => Ok(value),
+            None => fallback.await,
+        },
+        () = soft_timeout => {}
     }
     match select(primary, pin!(fallback)).await {
         Either::Left((Some(value), _)) | Either::Right((Ok(value), _)) => Ok(value),

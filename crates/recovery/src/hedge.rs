@@ -20,6 +20,8 @@ const SERVICE_TIME: Duration = Duration::from_millis(5);
 const COLD_ALLOWANCE: Duration = Duration::from_millis(30);
 /// Extra replies may occupy the link for this long, plus half a round trip.
 const EXTRA_TRANSFER_TIME: Duration = Duration::from_millis(16);
+/// Scales every estimate of the requests needed, so that the slowest few never matter.
+const MARGIN: f64 = 17.0 / 16.0;
 const HARD_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -52,10 +54,23 @@ pub struct Plan {
     pub max_attempt_count: u32,
 }
 
+impl Plan {
+    /// Returns how many requests yield `reply_count` replies if a third of the peers are silent,
+    /// or fewer if the extra replies would take too long.
+    fn get_tolerant_count(&self, reply_count: usize) -> usize {
+        // Half as many again suffice on average. The root term is about three standard deviations.
+        let extra_count = reply_count as f64 / 2.0 + 2.0 * (reply_count as f64).sqrt();
+        let extra_time = EXTRA_TRANSFER_TIME + self.round_trip / 2;
+        reply_count + extra_count.min(extra_time.div_duration_f64(self.transfer_time)) as usize
+    }
+}
+
 /// The requests of one fetch. Candidates are identified by rank, best first.
 #[derive(Debug)]
 pub struct Hedge {
     plan: Plan,
+    /// The candidates that are asked without evidence of a fault, unless the fetch ends first.
+    first_wave_len: usize,
     /// How often each candidate was asked.
     attempt_counts: Vec<u32>,
     /// The best candidate that was never asked.
@@ -75,8 +90,16 @@ pub struct Hedge {
 impl Hedge {
     /// Creates the state of a fetch from `candidate_count` peers.
     pub fn new(now: Instant, plan: Plan, candidate_count: usize) -> Self {
+        let first_wave_len = match plan.policy {
+            Policy::Adaptive => plan.get_tolerant_count(plan.required_count).min(candidate_count),
+            Policy::Fixed(factor) => {
+                candidate_count.min((plan.required_count as f64 * factor) as usize)
+            }
+            _ => 0,
+        };
         Self {
             plan,
+            first_wave_len,
             attempt_counts: vec![0; candidate_count],
             next_candidate: 0,
             retries: VecDeque::new(),
@@ -98,8 +121,9 @@ impl Hedge {
         self.refunded_count += newly_lost_count;
 
         let (target, mut candidates) = (self.get_target(deficit, overdue_count), Vec::new());
-        for timely_count in (self.pending.len() - overdue_count..target).take(BATCH_LEN) {
-            if !self.pacer.is_ready(now, self.get_transfer_time(timely_count)) {
+        for timely_count in (self.pending.len() - overdue_count..).take(BATCH_LEN) {
+            let is_needed = timely_count < target || self.next_candidate < self.first_wave_len;
+            if !is_needed || !self.pacer.is_ready(now, self.get_transfer_time(timely_count)) {
                 break;
             }
             let Some(candidate) = self.take_candidate(now) else { break };
@@ -164,22 +188,14 @@ impl Hedge {
 
     /// Returns the number of timely requests to keep in flight.
     fn get_target(&self, deficit: usize, overdue_count: usize) -> usize {
-        let deficit = deficit as f64;
-        let target = match self.plan.policy {
-            Policy::Fixed(factor) => deficit * factor,
-            Policy::Staggered => deficit,
-            Policy::Reactive => deficit / self.estimate_success_rate(overdue_count) * 1.0625,
+        let observed_target = deficit as f64 / self.estimate_success_rate(overdue_count) * MARGIN;
+        match self.plan.policy {
+            Policy::Fixed(_) | Policy::Staggered => deficit,
+            Policy::Reactive => observed_target.ceil() as usize,
             Policy::Adaptive => {
-                // With a third of the peers silent, 1.5 x deficit requests suffice on average.
-                // The square root term is about three standard deviations.
-                let tolerant_target = 1.5 * deficit + 2.0 * deficit.sqrt();
-                let affordable_count = (EXTRA_TRANSFER_TIME + self.plan.round_trip / 2)
-                    .div_duration_f64(self.plan.transfer_time);
-                let observed_target = deficit / self.estimate_success_rate(overdue_count) * 1.0625;
-                tolerant_target.min(deficit + affordable_count).max(observed_target)
+                self.plan.get_tolerant_count(deficit).max(observed_target.ceil() as usize)
             }
-        };
-        target.ceil() as usize
+        }
     }
 
     fn estimate_success_rate(&self, overdue_count: usize) -> f64 {

@@ -37,6 +37,7 @@ const PROBED_SEGMENT_COUNT: usize = 4;
 const PROOF_LEN: usize = 700;
 /// How long a root's first guarantee is tried before the next. It doubles with each round.
 const FIRST_ALTERNATIVE_DELAY: Duration = Duration::from_millis(500);
+const MAX_ALTERNATIVE_DELAY: Duration = Duration::from_secs(60);
 
 /// For some of a round's queries, by position, the row of one assurer if it holds the shard.
 type Reply = Vec<(usize, Option<Bytes>)>;
@@ -65,7 +66,7 @@ impl Recovery {
             if has_alternative {
                 let transfer_time = self.get_transfer_time(missing.count_segments() * SEGMENT_LEN);
                 deadline = deadline.min(Instant::now() + alternative_delay + 3 * transfer_time);
-                alternative_delay *= 2;
+                alternative_delay = MAX_ALTERNATIVE_DELAY.min(alternative_delay * 2);
             }
             let rows = self.gather_rows(queries.clone(), fetch, deadline).await?;
             let row_counts: Vec<_> = rows.iter().map(Rows::len).collect();

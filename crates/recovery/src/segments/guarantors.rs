@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use super::{ProvenSegment, SegmentId, Segments, Selections, proven::UnverifiedSegment};
 use crate::{
     Recovery,
-    gather::{Candidates, Failure},
+    gather::{Candidates, Failure, MAX_GUARANTOR_SLOWDOWN},
     pacer::Pacer,
     peers::Holder,
     recovery::Fetch,
@@ -34,13 +34,13 @@ struct Chunk<'a> {
 
 impl Recovery {
     /// Returns a future that adds the segments of `selections` to `received` and reports whether it
-    /// got all, and the time after which shards should be fetched beside it.
+    /// got all, and one that ends when the first has fallen behind, so that shards should start.
     pub(super) fn plan_guarantor_requests<'a>(
         &'a self,
         selections: &'a Selections,
         received: &'a Mutex<Segments>,
         fetch: Fetch,
-    ) -> (impl Future<Output = bool> + 'a, Duration) {
+    ) -> (impl Future<Output = bool> + 'a, impl Future<Output = ()> + 'a) {
         let total_len = selections.count_segments() * SEGMENT_LEN;
         let (mut chunks, mut remaining_len) = (VecDeque::new(), total_len);
         for selection in &selections.0 {
@@ -59,7 +59,17 @@ impl Recovery {
             }
         }
         let fallback_delay = chunks.iter().map(|chunk| chunk.candidates.get_fallback_delay()).max();
-        (self.download_chunks(chunks, received, fetch), fallback_delay.unwrap_or_default())
+        let first_deadline = Instant::now() + fallback_delay.unwrap_or_default();
+        let get_deadline = move || {
+            let received_len = received.lock().len() * SEGMENT_LEN;
+            first_deadline + self.get_transfer_time(received_len) * MAX_GUARANTOR_SLOWDOWN
+        };
+        let soft_timeout = async move {
+            while Instant::now() < get_deadline() {
+                sleep_until(get_deadline()).await;
+            }
+        };
+        (self.download_chunks(chunks, received, fetch), soft_timeout)
     }
 
     async fn download_chunks(

@@ -156,13 +156,14 @@ impl Recovery {
             return self.decode_from_assurers(selections.clone(), fetch).await;
         }
         let received = Mutex::new(Segments::new());
-        let (from_guarantors, delay) = self.plan_guarantor_requests(selections, &received, fetch);
+        let (from_guarantors, soft_timeout) =
+            self.plan_guarantor_requests(selections, &received, fetch);
         let from_guarantors = async { from_guarantors.await.then(Segments::new) };
         let from_assurers = async {
             let missing = selections.subtract(&received.lock());
             self.decode_from_assurers(missing, fetch).await
         };
-        let mut segments = race_with_fallback(from_guarantors, delay, from_assurers).await?;
+        let mut segments = race_with_fallback(from_guarantors, soft_timeout, from_assurers).await?;
         segments.append(&mut received.into_inner());
         Ok(segments)
     }
