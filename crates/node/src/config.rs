@@ -62,6 +62,9 @@ impl Config {
 pub struct Settings {
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: NonZeroU32,
+    /// The UDP payload size, from 1,200 to 16,000, if every path to a peer is known to carry it.
+    /// By default it is discovered, up to 1,452.
+    pub mtu: Option<u16>,
     /// The download rate in Mbit/s that backfill and repair may use.
     pub repair_mbit: NonZeroU32,
     /// Memory in MiB for the bundles and shards of packages being guaranteed.
@@ -85,6 +88,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             link_mbit: const { NonZeroU32::new(500).expect("500 is not zero") },
+            mtu: None,
             repair_mbit: const { NonZeroU32::new(100).expect("100 is not zero") },
             package_memory_mib: const { NonZeroU32::new(1_024).expect("1,024 is not zero") },
             cache_mib: 256,

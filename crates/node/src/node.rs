@@ -96,11 +96,13 @@ impl Node {
         let schedule = saved.schedule.clone();
         let random_seed = seed.derive_random_seed(&clock.now().as_millis().to_le_bytes());
         let random_seed = u64::from_le_bytes(random_seed.as_chunks().0[0]);
+        let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
+            mtu: settings.mtu.unwrap_or(defaults.mtu),
             link_mbit: settings.link_mbit.get(),
             seed: random_seed,
             interceptor,
-            ..EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator)
+            ..defaults
         };
         let endpoint = Endpoint::new(endpoint_config, socket)?;
         let catalog = Catalog { store };

@@ -41,6 +41,9 @@ pub struct Deployment {
     /// The first of the consecutive UDP ports of validators, builders and readers
     #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
     pub base_port: u16,
+    /// The UDP payload size between validators on different hosts [default: discovered, up to 1452]
+    #[arg(long)]
+    pub mtu: Option<u16>,
     /// Makes fetches ask no more assurers than they need, as an experimental control
     #[arg(long)]
     pub no_hedging: bool,
@@ -59,6 +62,7 @@ impl Default for Deployment {
             host_index: 0,
             start_time: None,
             base_port: DEFAULT_BASE_PORT,
+            mtu: None,
             no_hedging: false,
             sabotage: None,
             executable: None,

@@ -200,6 +200,7 @@ impl Supervisor {
             thread_count: cpus.get_thread_count(),
             import_path: scenario.cluster.import_path,
             is_hedging_enabled: !deployment.no_hedging,
+            mtu: deployment.mtu,
             sabotage: deployment.sabotage,
             tickets: self.shared.tickets.get(&node).cloned().unwrap_or_default(),
             link: layout.get_link_profile(scenario, node),

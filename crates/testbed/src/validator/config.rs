@@ -34,6 +34,7 @@ pub(crate) struct ValidatorConfig {
     pub thread_count: usize,
     pub import_path: ImportPath,
     pub is_hedging_enabled: bool,
+    pub mtu: Option<u16>,
     pub link: LinkProfile,
     pub timebase: Timebase,
     pub injections: Vec<Injection>,

@@ -132,6 +132,7 @@ fn build_settings(config: &ValidatorConfig) -> Settings {
             ImportPath::Shards => coreguard_node::ImportPath::Shards,
         },
         is_hedging_enabled: config.is_hedging_enabled,
+        mtu: config.mtu,
         is_ticket_generation_enabled: false,
         ..defaults
     }
