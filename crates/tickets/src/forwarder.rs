@@ -21,7 +21,7 @@ use crate::{Lottery, Timing, lottery::get_phase};
 /// A late first pass runs at most this much faster. An on-time ticket needs up to 85 / 35.
 const MAX_FIRST_PASS_SPEEDUP: f64 = 2.5;
 /// During the first pass, there is at most one retry for this many scheduled forwards.
-const FORWARDS_PER_RETRY: u32 = 5;
+const FORWARDS_PER_RETRY: u32 = 10;
 
 /// Decides when a proxy forwards one ticket, and to whom.
 #[derive(Debug)]
@@ -152,12 +152,13 @@ impl Forwarder {
 
     fn get_next_retry_time(&self, now: Duration, ready_count: u32) -> Duration {
         let (timing, window) = (&self.timing, self.timing.window());
-        if ready_count == 0 {
-            return now + window / 200;
-        }
+        // An idle turn takes as long as a retry, or a healed partition would release all proxies at once.
         if now < timing.first_pass_end() {
             let interval = timing.get_forward_interval(self.validator_count) * FORWARDS_PER_RETRY;
             return (now + interval).min(timing.first_pass_end());
+        }
+        if ready_count == 0 {
+            return now + window / 200;
         }
         let min_interval = timing.get_min_retry_interval(self.validator_count);
         let remaining_time = timing.retry_end().saturating_sub(now);

@@ -214,13 +214,11 @@ impl Sender {
 
     fn handle_failure(&mut self, position: usize, now: Duration) {
         let is_final_phase = now >= self.get_final_phase_start();
-        let next_poll_time = self.get_next_poll_time(now);
         let proxy = &mut self.proxies[position];
+        proxy.next_request_time = now + self.timing.window() / 100;
         if !proxy.is_selected {
-            proxy.next_request_time = next_poll_time;
             return;
         }
-        proxy.next_request_time = now + self.timing.window() / 100;
         let had_failed = std::mem::replace(&mut proxy.has_failed, true);
         if had_failed || is_final_phase && proxy.accepted_at.is_none() {
             self.replace_proxy(position);
