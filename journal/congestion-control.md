@@ -7,7 +7,7 @@ between slots, and a rotation changes which ones carry bundles. Slow start from 
 ## Method
 `examples/wan.rs`: the real endpoints on simulated 500 Mbit/s links with 50 ms drop-tail queues and 0.01% loss, in virtual
 time, so there is no CPU cost and no noise from the host. Ten transfers 6 s apart. All rows use the node-wide pacer.
-The alternatives are in the commit "Make the congestion controller selectable, to compare Cubic and BBR".
+The alternatives are in commit b1baa12, "Make the congestion controller selectable, to compare Cubic and BBR".
 
 Milliseconds, first / median / worst, for seed 1. The ideal is 202 ms plus one round trip.
 

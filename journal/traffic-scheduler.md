@@ -13,7 +13,7 @@ first two thirds.
    position. Nothing is held, so nothing needs a timeout.
 
 `examples/wan.rs`, simulated 500 Mbit/s links in virtual time, seed 1; medians of ten transfers in ms. "No pacer" configures a
-rate of 1 Tbit/s, in the commit "Make the congestion controller selectable, to compare Cubic and BBR".
+rate of 1 Tbit/s, in commit b1baa12, "Make the congestion controller selectable, to compare Cubic and BBR".
 
 | 341 x 77 KB | Two thirds | All | Lost |
 |---|---|---|---|
