@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -21,6 +21,8 @@ use crate::{
 
 /// Lets guarantors finish scattering the last packages, and the last resource sample be taken.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
+/// From `statfs(2)`.
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 /// How and where to run a scenario.
 #[derive(Clone, Debug, Default)]
@@ -71,7 +73,6 @@ fn check_support(scenario: &Scenario, deployment: &Deployment) -> Result<(), Not
     if scenario.hardware == Hardware::Cluster && deployment.hosts.is_empty() {
         return Err(NotRunnable("hardware = \"cluster\" needs --hosts".into()));
     }
-
     Ok(())
 }
 
@@ -101,7 +102,8 @@ fn summarize_host(
         run,
         host_index: layout.host_index,
         host: HostDescription {
-            hardware: describe_hardware().context("cannot describe the hardware")?,
+            hardware: describe_hardware(&layout.get_network_path())
+                .context("cannot describe the hardware")?,
             commit: env!("COREGUARD_COMMIT").into(),
             cpu_enforcement: outcome.cpu_enforcement,
             link_enforcement: outcome.link_enforcement,
@@ -120,7 +122,8 @@ fn summarize_host(
     })
 }
 
-fn describe_hardware() -> anyhow::Result<String> {
+/// Describes this machine, and the file system of `path` if it is not on a disk.
+fn describe_hardware(path: &Path) -> anyhow::Result<String> {
     let read_field = |path: &str, name: &str| {
         let text = fs::read_to_string(path)?;
         let value = text.lines().find_map(|line| line.strip_prefix(name)?.split_once(':'));
@@ -129,5 +132,7 @@ fn describe_hardware() -> anyhow::Result<String> {
     let cpu_count = std::thread::available_parallelism()?;
     let model = read_field("/proc/cpuinfo", "model name")?;
     let memory = read_field("/proc/meminfo", "MemTotal")?;
-    Ok(format!("{cpu_count} CPUs ({model}), {memory} of memory"))
+    let is_in_memory = rustix::fs::statfs(path)?.f_type == TMPFS_MAGIC;
+    let warning = if is_in_memory { "; data on a tmpfs, where fsync costs nothing" } else { "" };
+    Ok(format!("{cpu_count} CPUs ({model}), {memory} of memory{warning}"))
 }
