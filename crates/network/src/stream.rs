@@ -114,6 +114,12 @@ impl SendHalf {
         }
     }
 
+    /// Sends `bytes` without a length prefix, so that a test can send malformed frames.
+    #[cfg(feature = "simulation")]
+    pub async fn write_unframed(&mut self, bytes: Bytes) -> Result<()> {
+        self.write_chunks([bytes]).await
+    }
+
     /// Ends this direction after the queued data. Inside a message, resets it instead.
     pub fn finish(&mut self) {
         if self.remaining_len > 0 {
