@@ -9,6 +9,7 @@
 //! Unix epoch as an input and perform no I/O.
 
 mod forwarder;
+mod kzg;
 mod lottery;
 mod penalties;
 mod pool;

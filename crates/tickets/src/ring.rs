@@ -5,15 +5,24 @@
 //! output and obtain several IDs for one attempt.
 
 use ark_vrf::{
+    Suite,
+    pedersen::Verifier as _,
     reexports::ark_serialize::CanonicalDeserialize,
-    ring::Verifier as _,
-    suites::bandersnatch::{self as suite, AffinePoint, RingProofParams},
+    suites::bandersnatch::{
+        self as suite, AffinePoint, BandersnatchSha512Ell2, BaseField, RingProofParams,
+    },
 };
 use coreguard_protocol::{
     Hash,
     messages::{TicketBody, TicketEnvelope},
 };
 use jam_std_common::bandersnatch::{Message, Public, Secret, ring_vrf::RingContext};
+
+use w3f_ring_proof::{ArkTranscript, RingProof, ring_verifier};
+
+use crate::kzg::{Kzg, transcode};
+
+type Curve = ark_vrf::CurveConfig<BandersnatchSha512Ell2>;
 
 /// A ticket whose proof has been checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,23 +49,27 @@ impl VerifiedTicket {
 }
 
 /// Checks tickets against one ring.
-pub struct RingVerifier(suite::RingVerifier);
+pub struct RingVerifier(ring_verifier::RingVerifier<BaseField, Kzg, Curve>);
 
 impl RingVerifier {
-    /// Commits to `ring`, which takes about as long as 60 verifications.
+    /// Commits to `ring`, which takes about as long as 100 verifications.
     pub fn new(ring: &[Public]) -> Self {
         let parameters = build_parameters(ring.len());
-        Self(parameters.verifier(parameters.verifier_key(&decode_ring(ring))))
+        let key = transcode(&parameters.verifier_key(&decode_ring(ring)));
+        let transcript = ArkTranscript::new(BandersnatchSha512Ell2::SUITE_ID);
+        Self(ring_verifier::RingVerifier::init(key, parameters.piop, transcript))
     }
 
     /// Returns the ticket if a member of the ring made it for `entropy`.
     pub fn verify(&self, entropy: Hash, envelope: TicketEnvelope) -> Option<VerifiedTicket> {
         let mut bytes = envelope.signature.0.as_slice();
         let output = suite::Output::deserialize_compressed(&mut bytes).ok()?;
-        let proof = suite::RingProof::deserialize_compressed(&mut bytes).ok()?;
+        let key_proof = suite::PedersenProof::deserialize_compressed(&mut bytes).ok()?;
         let input = get_seal_message(entropy, envelope.attempt).using_encoded(suite::Input::new)?;
-        suite::Public::verify(input, output, [], &proof, &self.0).ok()?;
-        Some(VerifiedTicket::from_trusted(envelope))
+        suite::Public::verify(input, output, [], &key_proof).ok()?;
+        let ring_proof = RingProof::<BaseField, Kzg>::deserialize_compressed(bytes).ok()?;
+        let is_member = self.0.verify(ring_proof, key_proof.key_commitment());
+        is_member.then(|| VerifiedTicket::from_trusted(envelope))
     }
 }
 

@@ -6,10 +6,12 @@ use ark_vrf::{
     reexports::{
         ark_ec::CurveGroup,
         ark_ff::{AdditiveGroup, Field},
-        ark_serialize::CanonicalSerialize,
+        ark_serialize::{CanonicalDeserialize, CanonicalSerialize},
     },
     ring::Prover,
-    suites::bandersnatch::{AffinePoint, BaseField, Input, Output, RingProofParams, Secret},
+    suites::bandersnatch::{
+        AffinePoint, BaseField, Input, Output, RingProof, RingProofParams, Secret,
+    },
 };
 use coreguard_protocol::{codec, hex::parse_hex, messages::TicketEnvelope};
 use coreguard_tickets::RingVerifier;
@@ -73,6 +75,24 @@ fn altered_proof_is_rejected() {
     for byte in [0x00, 0xc0, 0xff] {
         let constant = codec::decode(&[byte; 785]).unwrap();
         assert!(verifier.verify(lottery.entropy(), constant).is_none());
+    }
+}
+
+/// A flipped bit rarely gives a valid point. A point of another proof does, and reaches the pairing.
+#[test]
+fn proof_with_a_point_of_another_proof_is_rejected() {
+    let lottery = build_lottery(6, 1);
+    let verifier = RingVerifier::new(&lottery.get_ring());
+    let (ticket, other) = (prove_ticket(&lottery, 0, 0), prove_ticket(&lottery, 1, 0));
+    let mut identity = [0; 48];
+    identity[0] = 0xc0;
+    for offset in [192, 240, 288, 336, 608, 688, 736] {
+        for point in [&other.signature.0[offset..offset + 48], &identity] {
+            let mut altered = ticket.clone();
+            altered.signature.0[offset..offset + 48].copy_from_slice(point);
+            assert!(RingProof::deserialize_compressed(&altered.signature.0[32..]).is_ok());
+            assert!(verifier.verify(lottery.entropy(), altered).is_none(), "{offset}");
+        }
     }
 }
 
