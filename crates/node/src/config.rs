@@ -28,6 +28,9 @@ pub struct Config {
     /// Limits and policies.
     #[serde(default)]
     pub settings: Settings,
+    /// The HTTP port.
+    #[serde(default)]
+    pub rpc: RpcSettings,
 }
 
 /// Why a configuration file is unusable.
@@ -114,6 +117,32 @@ pub enum ShardRelay {
     Always,
     /// Never. Choose it if validators have CPU time and fsyncs to spare.
     Never,
+}
+
+/// The HTTP port that serves JSON-RPC, metrics, health checks and the dashboard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RpcSettings {
+    /// Whether the port is opened.
+    pub is_enabled: bool,
+    /// The TCP address to bind. The default is 127.0.0.1 with the number of the validator's UDP
+    /// port, so that validators on one host get different ports.
+    pub listen_address: Option<SocketAddr>,
+    /// DNS names that a request's `Host` may have, besides `localhost` and IP addresses.
+    pub allowed_hosts: Vec<String>,
+    /// The limit on JSON-RPC calls of all clients together. It is also the largest burst.
+    pub max_calls_per_second: NonZeroU32,
+}
+
+impl Default for RpcSettings {
+    fn default() -> Self {
+        Self {
+            is_enabled: true,
+            listen_address: None,
+            allowed_hosts: Vec::new(),
+            max_calls_per_second: const { NonZeroU32::new(200).expect("200 is not zero") },
+        }
+    }
 }
 
 /// Where a guarantor gets imported segments.

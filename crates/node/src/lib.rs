@@ -30,7 +30,7 @@ mod request;
 mod sync;
 mod tickets;
 
-pub use config::{Config, ConfigError, ImportPath, Settings, ShardRelay};
+pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;
 pub use events::{Event, Milestone, Timeline};
 pub use node::{Node, StartError, Status};

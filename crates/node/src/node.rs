@@ -3,9 +3,9 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use coreguard_coding::Exports;
-use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, Role};
+use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
-    EpochIndex, Network, Refusal, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
+    EpochIndex, Network, PeerId, Refusal, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
     VerifiedGuarantee, development,
     messages::{GuaranteeKey, LotteryStatus, NodeStatus, TicketMessage},
 };
@@ -15,7 +15,7 @@ use coreguard_store::{Identity, Store, StoreConfig};
 use tokio::sync::broadcast;
 
 use crate::{
-    Environment, Event, Settings,
+    Environment, Event, Settings, Timeline,
     assurer::Assurer,
     cache::PackageCache,
     catalog::Catalog,
@@ -173,6 +173,17 @@ impl Node {
         }
     }
 
+    /// Returns the state of the connection to `peer`.
+    pub fn get_peer_state(&self, peer: &PeerId) -> PeerState {
+        self.services.context.endpoint.get_peer_state(peer)
+    }
+
+    /// Returns the timelines so far of the packages that this validator is guaranteeing. Recently
+    /// finished ones may be among them.
+    pub fn list_timelines(&self) -> Vec<Timeline> {
+        self.services.guarantor.list_timelines()
+    }
+
     /// Returns where imported segments came from, and which peers were slow or wrong.
     pub fn get_recovery_stats(&self) -> coreguard_recovery::Stats {
         self.services.context.recovery.get_stats()
@@ -205,6 +216,12 @@ impl Node {
 
     /// Stops all tasks and closes all connections. Everything assured is already on disk.
     pub async fn shutdown(self) {
+        self.close().await;
+    }
+
+    /// As [`shutdown`](Self::shutdown), for a shared node. The data directory stays locked until
+    /// the node is dropped.
+    pub async fn close(&self) {
         let context = &self.services.context;
         context.shutdown.cancel();
         context.tasks.close();

@@ -6,7 +6,7 @@ use anyhow::Result;
 
 use crate::{
     devnet::{Devnet, DevnetOptions},
-    output::{Report, print_text},
+    output::{Report, print_progress, print_text},
     process::run_until_shutdown,
 };
 
@@ -30,6 +30,8 @@ pub fn run(args: Args) -> Result<Report> {
             layout.get_network_path().display(),
             layout.get_builder_key_path().display(),
         ))?;
+        let address = devnet.client().network().first_record().roster.validators[0].address;
+        print_progress(format_args!("dashboard and JSON-RPC: http://{address}/"));
         devnet.supervise().await
     })?;
     Ok(Report::default())

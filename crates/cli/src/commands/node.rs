@@ -1,13 +1,14 @@
 //! `coreguard node`.
 
 use std::{
-    io, net::SocketAddr, num::NonZeroUsize, os::fd::AsFd, path::PathBuf,
+    io, net::SocketAddr, num::NonZeroUsize, os::fd::AsFd, path::PathBuf, sync::Arc,
     thread::available_parallelism,
 };
 
 use anyhow::{Context, Result};
 use coreguard_node::{Config, Environment, Node};
 use coreguard_protocol::{Network, Seed, hex::to_hex};
+use coreguard_rpc::Server;
 use tokio::net::unix::pipe;
 
 use crate::{
@@ -44,8 +45,11 @@ async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
     let environment = Environment::bind(address).with_context(|| {
         format!("cannot listen on {address}; stop the process that uses it, or set listen_address")
     })?;
-    let node =
-        Node::start(network, seed, config.data_directory, config.settings, environment).await?;
+    let data_directory = config.data_directory;
+    let node = Arc::new(
+        Node::start(network, seed, data_directory.clone(), config.settings, environment).await?,
+    );
+    let server = Server::start_configured(node.clone(), data_directory, config.rpc)?;
     tracing::info!(%address, "listening");
     let result = tokio::select! {
         biased;
@@ -53,7 +57,8 @@ async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
         result = wait_for_stdin_close(), if exit_on_stdin_close => result,
     };
     tracing::info!("shutting down");
-    node.shutdown().await;
+    drop(server);
+    node.close().await;
     result.context("cannot watch standard input")
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::Range,
     path::{Path, PathBuf},
     thread::available_parallelism,
@@ -26,6 +26,9 @@ const DEFAULT_VALIDATOR_COUNT: ValIndex = 6;
 /// Below the ports that Linux assigns to clients, so that a stopped validator keeps its port.
 const AUTOMATIC_BASE_PORTS: Range<u16> = 10_000..31_000;
 const PORT_SEARCH_ATTEMPT_COUNT: usize = 100;
+/// In a larger network, only the first few validators pay for an HTTP port and its monitoring.
+const MAX_VALIDATORS_WITH_RPC: ValIndex = 99;
+const LARGE_NETWORK_RPC_COUNT: ValIndex = 3;
 /// Estimates of the time from creating a network until its last validator has started.
 const STARTUP_TIME: Duration = Duration::from_millis(400);
 const STARTUP_TIME_PER_VALIDATOR: Duration = Duration::from_millis(15);
@@ -186,6 +189,9 @@ impl Layout {
         if usize::from(validator_count) > available_parallelism()?.get() {
             config += "worker_threads = 1\n";
         }
+        if validator_count > MAX_VALIDATORS_WITH_RPC && index >= LARGE_NETWORK_RPC_COUNT {
+            config += "\n[rpc]\nis_enabled = false\n";
+        }
         create_output(&self.get_config_path(index), &config, PUBLIC_MODE)?;
         Ok(Validator::new(&seed, address))
     }
@@ -197,8 +203,9 @@ fn check_ports(base_port: u16, count: u16) -> Result<Vec<SocketAddr>> {
         .with_context(|| format!("--base-port {base_port} leaves fewer than {count} ports"))?;
     (base_port..=last_port)
         .map(|port| {
-            (UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).and_then(|socket| socket.local_addr()))
-                .with_context(|| format!("cannot bind UDP port {port}; choose another --base-port"))
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+            (UdpSocket::bind(address).and_then(|_| TcpListener::bind(address)?.local_addr()))
+                .with_context(|| format!("cannot bind port {port}; choose another --base-port"))
         })
         .collect()
 }
@@ -206,5 +213,5 @@ fn check_ports(base_port: u16, count: u16) -> Result<Vec<SocketAddr>> {
 fn find_free_ports(count: u16) -> Result<Vec<SocketAddr>> {
     (0..PORT_SEARCH_ATTEMPT_COUNT)
         .find_map(|_| check_ports(rand::random_range(AUTOMATIC_BASE_PORTS), count).ok())
-        .with_context(|| format!("found no {count} consecutive free UDP ports; set --base-port"))
+        .with_context(|| format!("found no {count} consecutive free ports; set --base-port"))
 }

@@ -29,7 +29,7 @@ pub struct DevnetOptions {
     /// The number of validators: a multiple of 3 from 6 to 1,023 [default: 6]
     #[arg(long, value_name = "COUNT", value_parser = parse_validator_count)]
     pub validators: Option<ValIndex>,
-    /// Validator I listens on this UDP port plus I [default: a free range]
+    /// Validator I listens on this port plus I, with QUIC and HTTP [default: a free range]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
     #[command(flatten)]

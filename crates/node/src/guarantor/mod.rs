@@ -33,11 +33,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use coreguard_protocol::{Slot, WorkPackageHash};
 use coreguard_runtime::ByteBudget;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 pub use self::job::SCATTER_SLOTS;
 use self::{job::Job, rate_limit::RateLimiter};
-use crate::{assurer::Assurer, context::Context};
+use crate::{Timeline, assurer::Assurer, context::Context};
 
 /// How long a stream waits for the job that it names, which another stream may be about to create.
 const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -64,6 +67,12 @@ impl Guarantor {
             context,
             assurer,
         })
+    }
+
+    pub fn list_timelines(&self) -> Vec<Timeline> {
+        let now = Instant::now();
+        let jobs = self.jobs.lock();
+        jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()
     }
 
     /// Returns the newest job of `package_hash` that `is_match` accepts, waiting briefly for one.

@@ -1,0 +1,75 @@
+//! What all requests share.
+
+use std::{path::PathBuf, sync::Arc};
+
+use coreguard_client::Client;
+use coreguard_node::Node;
+use coreguard_protocol::{
+    ChainView, CoreIndex, EpochIndex, Parameters, Refusal, VerifiedGuarantee,
+    messages::{GuaranteeKey, LotteryStatus},
+};
+use tokio::{runtime::Handle, sync::OnceCell};
+
+use crate::{error::Error, limits::Limits, monitor::Monitor, submissions::Submissions};
+
+pub struct Backend {
+    pub node: Arc<Node>,
+    pub data_directory: PathBuf,
+    pub limits: Arc<Limits>,
+    pub monitor: Monitor,
+    pub submissions: Submissions,
+    node_runtime: Handle,
+    client: OnceCell<Client>,
+}
+
+impl Backend {
+    /// Must be called inside the runtime of `node`.
+    pub fn new(node: Arc<Node>, data_directory: PathBuf, limits: Limits) -> Self {
+        Self {
+            monitor: Monitor::new(node.schedule().parameters().clone()),
+            node,
+            data_directory,
+            limits: Arc::new(limits),
+            submissions: Submissions::default(),
+            node_runtime: Handle::current(),
+            client: OnceCell::new(),
+        }
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        self.node.schedule().parameters()
+    }
+
+    /// Returns the client through which every submission and read goes, creating it on first use.
+    /// To the validators, this one included, it is an ordinary builder with a builder's limits.
+    pub async fn get_client(&self) -> Result<&Client, Error> {
+        let connect = async || Client::connect(self.node.schedule().network().clone());
+        Ok(self.client.get_or_try_init(connect).await?)
+    }
+
+    /// Returns `None` if validators that have synced the retention window do not know `key`.
+    pub async fn find_guarantee(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<Option<VerifiedGuarantee>, Error> {
+        match self.get_client().await?.find_guarantee(key).await {
+            Err(coreguard_client::Error::NotFound(_)) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    pub async fn get_lottery_status(
+        &self,
+        epoch: Option<EpochIndex>,
+    ) -> Result<LotteryStatus, Refusal> {
+        // The call may open a lottery, whose tasks must run on the node's executor.
+        let node = self.node.clone();
+        let task = self.node_runtime.spawn(async move { node.get_lottery_status(epoch).await });
+        task.await.map_err(|_| coreguard_protocol::Reason::LocalFailure)?
+    }
+
+    pub fn check_core(&self, core: CoreIndex) -> Result<(), Error> {
+        let core_count = self.parameters().core_count();
+        if core < core_count { Ok(()) } else { Err(Error::UnknownCore { core, core_count }) }
+    }
+}

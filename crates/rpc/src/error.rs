@@ -1,0 +1,91 @@
+//! Why a call failed, and its JSON-RPC error code.
+
+use coreguard_client::SubmitError;
+use coreguard_protocol::{CoreIndex, PackageError, Refusal, Slot, WorkReportHash};
+use jam_std_common::NodeError;
+use jsonrpsee::types::{
+    ErrorObjectOwned,
+    error::{INVALID_PARAMS_CODE, SERVER_IS_BUSY_CODE},
+};
+use serde::Serialize;
+
+/// JIP-2's codes. `jam-std-common` does not export its constants.
+const OTHER_CODE: i32 = 0;
+const SEGMENT_UNAVAILABLE_CODE: i32 = 3;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid package: {0}")]
+    Package(#[from] PackageError),
+    #[error("extrinsics has {actual} entries, but the package specifies {expected}")]
+    ExtrinsicCount { expected: usize, actual: usize },
+    #[error("extrinsic {index} has {actual} bytes, but the package specifies {expected}")]
+    ExtrinsicLength { index: usize, expected: usize, actual: usize },
+    #[error("the bundle has {actual} bytes, but its package and extrinsics need {required}")]
+    TruncatedBundle { required: usize, actual: usize },
+    #[error("indices has {actual} entries, but the limit is {limit}")]
+    TooManyIndices { limit: usize, actual: usize },
+    #[error("core is {core}, but must be below the network's core count, {core_count}")]
+    UnknownCore { core: CoreIndex, core_count: CoreIndex },
+    #[error("no schedule record covers slot {0}")]
+    UnknownSlot(Slot),
+    #[error("the limit of {limit} {quantity} is reached; retry later")]
+    Busy { quantity: &'static str, limit: usize },
+    #[error("the work report is unavailable")]
+    ReportUnavailable(WorkReportHash),
+    #[error("the segments are unavailable: {0}")]
+    SegmentsUnavailable(coreguard_client::Error),
+    #[error("{}", .0.message)]
+    Submission(Failure),
+    #[error("the server is shutting down")]
+    Cancelled,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Client(#[from] coreguard_client::Error),
+}
+
+/// Why a package got no receipt.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Failure {
+    pub message: String,
+    /// The code of the guarantors' refusal, if they gave one.
+    pub reason_code: Option<u8>,
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self { message: refusal.to_string(), reason_code: Some(refusal.reason as u8) }
+    }
+}
+
+impl From<SubmitError> for Failure {
+    fn from(error: SubmitError) -> Self {
+        let reason_code = match &error {
+            SubmitError::Rejected(refusal) => Some(refusal.reason as u8),
+            _ => None,
+        };
+        Self { message: error.to_string(), reason_code }
+    }
+}
+
+impl From<Error> for ErrorObjectOwned {
+    fn from(error: Error) -> Self {
+        let message = error.to_string();
+        let (code, failure) = match error {
+            Error::ReportUnavailable(hash) => return NodeError::WorkReportUnavailable(hash).into(),
+            Error::Package(_)
+            | Error::ExtrinsicCount { .. }
+            | Error::ExtrinsicLength { .. }
+            | Error::TruncatedBundle { .. }
+            | Error::TooManyIndices { .. }
+            | Error::UnknownCore { .. } => (INVALID_PARAMS_CODE, None),
+            Error::Busy { .. } => (SERVER_IS_BUSY_CODE, None),
+            Error::SegmentsUnavailable(_) => (SEGMENT_UNAVAILABLE_CODE, None),
+            Error::Submission(failure) => (OTHER_CODE, Some(failure)),
+            Error::Refused(refusal) => (OTHER_CODE, Some(refusal.into())),
+            Error::UnknownSlot(_) | Error::Cancelled | Error::Client(_) => (OTHER_CODE, None),
+        };
+        Self::owned(code, message, failure)
+    }
+}

@@ -1,0 +1,25 @@
+//! A validator's HTTP port: JSON-RPC, Prometheus metrics, health checks and the dashboard.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `server` | Accepts connections, on an executor of its own |
+//! | `routes`, `origin`, `limits` | Route each request, and refuse other origins and overload |
+//! | `jip2`, `methods` | JIP-2's methods, and the `coreguard_*` methods |
+//! | `backend`, `submissions` | What the methods share: the node, a client and running submissions |
+//! | `monitor` | Turns the node's events and state into metrics and the dashboard's data |
+//!
+//! `docs/rpc.md` and `docs/monitoring.md` are the reference.
+
+mod backend;
+mod error;
+mod jip2;
+mod limits;
+mod methods;
+mod monitor;
+mod origin;
+mod routes;
+mod server;
+mod submissions;
+mod views;
+
+pub use server::{Server, StartError};

@@ -1,0 +1,278 @@
+//! The `coreguard_*` methods and subscriptions.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use coreguard_node::Event;
+use coreguard_protocol::{
+    CoreIndex, EpochIndex, Slot, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
+    messages::GuaranteeKey,
+};
+use jam_types::AnyBytes;
+use jsonrpsee::{
+    PendingSubscriptionSink, SubscriptionSink,
+    core::{SubscriptionResult, async_trait, to_json_raw_value},
+    proc_macros::rpc,
+};
+use serde::Serialize;
+use tokio::{sync::broadcast, time::timeout};
+
+use crate::{
+    backend::Backend,
+    error::Error,
+    monitor::{CoreDetails, Dashboard, Peer},
+    submissions::{PackageState, Upload},
+    views::{
+        GuaranteeView, LotteryView, PackageHashParam, ReceiptView, StatusView, TicketEventView,
+        TimelineView,
+    },
+};
+
+#[rpc(server, namespace = "coreguard")]
+pub trait Coreguard {
+    /// As `submitWorkPackage`, but waits for the receipt.
+    #[method(name = "submitAndWait")]
+    async fn submit_and_wait(
+        &self,
+        core: CoreIndex,
+        package: AnyBytes,
+        extrinsics: Vec<AnyBytes>,
+    ) -> Result<ReceiptView, Error>;
+
+    #[method(name = "packageStatus")]
+    async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error>;
+
+    #[method(name = "receipt")]
+    async fn fetch_receipt(&self, hash: PackageHashParam) -> Result<Option<ReceiptView>, Error>;
+
+    #[method(name = "guarantors")]
+    fn get_guarantors(&self, core: CoreIndex, slot: Option<Slot>) -> Result<Vec<Peer>, Error>;
+
+    #[method(name = "tickets")]
+    async fn get_tickets(&self, epoch: Option<EpochIndex>) -> Result<LotteryView, Error>;
+
+    #[method(name = "timelines")]
+    fn get_timelines(&self, hash: PackageHashParam) -> Result<Vec<TimelineView>, Error>;
+
+    #[method(name = "coreDetails")]
+    fn get_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error>;
+
+    #[method(name = "dashboard")]
+    async fn get_dashboard(&self) -> Result<Dashboard, Error>;
+
+    #[subscription(name = "subscribePackageStatus", item = StatusView)]
+    async fn subscribe_package_status(&self, hash: PackageHashParam) -> SubscriptionResult;
+
+    #[subscription(name = "subscribeGuarantees", item = GuaranteeView)]
+    async fn subscribe_guarantees(&self, core: Option<CoreIndex>) -> SubscriptionResult;
+
+    #[subscription(name = "subscribeTickets", item = TicketEventView)]
+    async fn subscribe_tickets(&self) -> SubscriptionResult;
+}
+
+#[async_trait]
+impl CoreguardServer for Arc<Backend> {
+    async fn submit_and_wait(
+        &self,
+        core: CoreIndex,
+        package: AnyBytes,
+        extrinsics: Vec<AnyBytes>,
+    ) -> Result<ReceiptView, Error> {
+        let upload = Upload::from_parts(&package, extrinsics)?;
+        Ok((&*self.submit_until(core, upload, select_receipt).await?).into())
+    }
+
+    async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error> {
+        Ok((&self.fetch_package_state(hash.0).await?).into())
+    }
+
+    async fn fetch_receipt(&self, hash: PackageHashParam) -> Result<Option<ReceiptView>, Error> {
+        Ok(match self.fetch_package_state(hash.0).await? {
+            PackageState::Available(receipt) => Some((&*receipt).into()),
+            PackageState::Guaranteed(guarantee) => {
+                Some((&self.collect_receipt(&guarantee).await?).into())
+            }
+            _ => None,
+        })
+    }
+
+    fn get_guarantors(&self, core: CoreIndex, slot: Option<Slot>) -> Result<Vec<Peer>, Error> {
+        self.list_guarantors(core, slot.unwrap_or_else(|| self.node.get_status().slot))
+    }
+
+    async fn get_tickets(&self, epoch: Option<EpochIndex>) -> Result<LotteryView, Error> {
+        Ok((&self.get_lottery_status(epoch).await?).into())
+    }
+
+    fn get_timelines(&self, hash: PackageHashParam) -> Result<Vec<TimelineView>, Error> {
+        Ok(self.list_timelines(|timeline| timeline.package_hash == hash.0))
+    }
+
+    fn get_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error> {
+        self.build_core_details(core, slot)
+    }
+
+    async fn get_dashboard(&self) -> Result<Dashboard, Error> {
+        Ok(self.build_dashboard().await)
+    }
+
+    async fn subscribe_package_status(
+        &self,
+        pending: PendingSubscriptionSink,
+        hash: PackageHashParam,
+    ) -> SubscriptionResult {
+        let sink = pending.accept().await?;
+        run_until_closed(&sink, self.follow_package(&sink, hash.0)).await
+    }
+
+    async fn subscribe_guarantees(
+        &self,
+        pending: PendingSubscriptionSink,
+        core: Option<CoreIndex>,
+    ) -> SubscriptionResult {
+        if let Some(Err(error)) = core.map(|core| self.check_core(core)) {
+            pending.reject(error).await;
+            return Ok(());
+        }
+        // The node announces a guarantee again when its shard is pushed twice, or follows later.
+        let mut announced = BTreeSet::new();
+        relay_events(pending, self.node.subscribe(), |event| match event {
+            Event::Stored { guarantee, .. } if core.is_none_or(|core| core == guarantee.core()) => {
+                let is_new = announced.insert((guarantee.anchor_slot(), guarantee.report_hash()));
+                if announced.len() > MAX_ANNOUNCED_COUNT {
+                    announced.pop_first();
+                }
+                is_new.then(|| GuaranteeView::from(&guarantee))
+            }
+            _ => None,
+        })
+        .await
+    }
+
+    async fn subscribe_tickets(&self, pending: PendingSubscriptionSink) -> SubscriptionResult {
+        relay_events(pending, self.node.subscribe(), |event| match event {
+            Event::TicketPooled { epoch, ticket } => {
+                Some(TicketEventView::Pooled { epoch, ticket: (&ticket).into() })
+            }
+            Event::TicketDecided { epoch, ticket } => {
+                Some(TicketEventView::Decided { epoch, ticket: (&ticket).into() })
+            }
+            _ => None,
+        })
+        .await
+    }
+}
+
+/// Three slots of all 341 cores.
+const MAX_ANNOUNCED_COUNT: usize = 1_024;
+
+impl Backend {
+    async fn fetch_package_state(&self, hash: WorkPackageHash) -> Result<PackageState, Error> {
+        match self.submissions.find(hash).map(|states| states.borrow().clone()) {
+            Some(state) if !matches!(state, PackageState::Failed(_)) => Ok(state),
+            // A failed submission does not prove that the package was not guaranteed.
+            failure => {
+                let guarantee = self.find_guarantee(GuaranteeKey::Package(hash)).await?;
+                Ok(guarantee
+                    .map(PackageState::Guaranteed)
+                    .or(failure)
+                    .unwrap_or(PackageState::Unknown))
+            }
+        }
+    }
+
+    async fn collect_receipt(
+        &self,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<VerifiedReceipt, Error> {
+        Ok(self.get_client().await?.collect_receipt(guarantee).await?)
+    }
+
+    /// Sends each change of the package's state, up to a final one.
+    async fn follow_package(
+        &self,
+        sink: &SubscriptionSink,
+        hash: WorkPackageHash,
+    ) -> SubscriptionResult {
+        let mut last_kind = None;
+        let mut send_change = async |state: &PackageState| {
+            let kind = Some(std::mem::discriminant(state));
+            if std::mem::replace(&mut last_kind, kind) == kind {
+                return Ok(());
+            }
+            send_item(sink, &StatusView::from(state)).await
+        };
+        loop {
+            let events = self.node.subscribe();
+            let submission =
+                self.submissions.find(hash).filter(|states| !states.borrow().is_final());
+            let mut state = self.fetch_package_state(hash).await?;
+            send_change(&state).await?;
+            if let (PackageState::Guaranteed(guarantee), None) = (&state, &submission)
+                && let Ok(receipt) = self.collect_receipt(guarantee).await
+            {
+                state = PackageState::Available(Arc::new(receipt));
+                send_change(&state).await?;
+            }
+            if state.is_final() {
+                return Ok(());
+            }
+            let change = async {
+                match submission {
+                    Some(mut states) => {
+                        let kind = std::mem::discriminant(&state);
+                        _ = states.wait_for(|state| std::mem::discriminant(state) != kind).await;
+                    }
+                    None => wait_until_stored(events, hash).await,
+                }
+            };
+            // The timeout covers a push that this validator missed, and a quorum that comes late.
+            _ = timeout(self.parameters().slot_duration(), change).await;
+        }
+    }
+}
+
+fn select_receipt(state: &PackageState) -> Option<Arc<VerifiedReceipt>> {
+    if let PackageState::Available(receipt) = state { Some(receipt.clone()) } else { None }
+}
+
+/// Also returns when events were lost, since one of them may have been the expected one.
+async fn wait_until_stored(mut events: broadcast::Receiver<Event>, hash: WorkPackageHash) {
+    while let Ok(event) = events.recv().await {
+        if matches!(event, Event::Stored { guarantee, .. } if guarantee.package_hash() == hash) {
+            return;
+        }
+    }
+}
+
+/// Sends what `select` returns for each event. A subscriber that falls behind gets an error.
+async fn relay_events<T: Serialize>(
+    pending: PendingSubscriptionSink,
+    mut events: broadcast::Receiver<Event>,
+    mut select: impl FnMut(Event) -> Option<T>,
+) -> SubscriptionResult {
+    let sink = pending.accept().await?;
+    let relay = async {
+        loop {
+            if let Some(item) = select(events.recv().await?) {
+                send_item(&sink, &item).await?;
+            }
+        }
+    };
+    run_until_closed(&sink, relay).await
+}
+
+async fn send_item(sink: &SubscriptionSink, item: &impl Serialize) -> SubscriptionResult {
+    Ok(sink.send(to_json_raw_value(item)?).await?)
+}
+
+/// `jsonrpsee` does not cancel a subscription's task when its subscriber leaves.
+async fn run_until_closed(
+    sink: &SubscriptionSink,
+    task: impl Future<Output = SubscriptionResult>,
+) -> SubscriptionResult {
+    tokio::select! {
+        biased;
+        () = sink.closed() => Ok(()),
+        result = task => result,
+    }
+}

@@ -1,0 +1,58 @@
+//! Turns the node's events and state into metrics and the dashboard's data. It has no timers: work
+//! happens per event and per request.
+
+mod dashboard;
+mod history;
+mod metrics;
+mod readiness;
+
+use std::sync::Arc;
+
+use coreguard_node::Event;
+use coreguard_protocol::Parameters;
+use coreguard_runtime::{Clock, SystemClock};
+use parking_lot::Mutex;
+use tokio::sync::broadcast::{Receiver, error::RecvError};
+
+pub use self::dashboard::{CoreDetails, Dashboard, Peer};
+use self::{history::History, metrics::EventMetrics};
+
+#[derive(Clone)]
+pub struct Monitor {
+    history: Arc<Mutex<History>>,
+    metrics: Arc<EventMetrics>,
+}
+
+impl Monitor {
+    pub fn new(parameters: Parameters) -> Self {
+        Self { history: Arc::new(Mutex::new(History::new(parameters))), metrics: Arc::default() }
+    }
+
+    pub async fn record_events(self, mut events: Receiver<Event>) {
+        loop {
+            match events.recv().await {
+                Ok(event) => self.record_event(event),
+                Err(RecvError::Lagged(count)) => _ = self.metrics.lost_events.inc_by(count),
+                Err(RecvError::Closed) => return,
+            }
+        }
+    }
+
+    fn record_event(&self, event: Event) {
+        match event {
+            Event::Stored { guarantee, has_shard } => {
+                let mut history = self.history.lock();
+                if let Some(arrival) = history.add_arrival(SystemClock.now(), &guarantee, has_shard)
+                {
+                    self.metrics.record_arrival(arrival);
+                }
+            }
+            Event::PackageFinished(timeline) => {
+                self.metrics.record_timeline(&timeline);
+                self.history.lock().add_timeline(*timeline);
+            }
+            Event::TicketDecided { ticket, .. } => self.metrics.record_ticket(&ticket),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Whether a validator can do its duties now.
+
+use coreguard_node::Status;
+use coreguard_protocol::{EpochIndex, Slot};
+
+use crate::backend::Backend;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NotReady {
+    #[error("syncing: the validator signs nothing until peers confirm its clock and history")]
+    Syncing,
+    #[error("no schedule record covers epoch {0}; check the network's authority")]
+    ScheduleEnded(EpochIndex),
+    #[error("the validator's key is not in the schedule")]
+    NotScheduled,
+    #[error("{actual} validators are connected, counting this one, but the quorum is {quorum}")]
+    NoQuorum { actual: usize, quorum: usize },
+    #[error("the validator has just started, and signs packages from slot {0} on")]
+    Starting(Slot),
+}
+
+impl Backend {
+    pub fn check_readiness(&self, status: &Status) -> Result<(), NotReady> {
+        let first_anchor = status.sync.first_signable_anchor.ok_or(NotReady::Syncing)?;
+        let epoch = self.parameters().get_epoch_index(status.slot);
+        let (actual, quorum) =
+            (status.network.connected_validators + 1, self.parameters().quorum());
+        if epoch >= status.sync.schedule_end_epoch {
+            Err(NotReady::ScheduleEnded(epoch))
+        } else if status.validator_index.is_none() {
+            Err(NotReady::NotScheduled)
+        } else if actual < quorum {
+            Err(NotReady::NoQuorum { actual, quorum })
+        } else if first_anchor > status.slot {
+            Err(NotReady::Starting(first_anchor))
+        } else {
+            Ok(())
+        }
+    }
+}

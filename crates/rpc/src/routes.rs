@@ -1,0 +1,80 @@
+//! Which handler answers an HTTP request.
+
+use std::{sync::Arc, time::Duration};
+
+use hyper::{
+    Method, Request, StatusCode,
+    body::Incoming,
+    header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS},
+};
+use jsonrpsee::{
+    core::BoxError,
+    server::{HttpBody, HttpResponse, ws::is_upgrade_request},
+};
+use tokio::time::timeout;
+use tower::{Service, ServiceExt};
+
+use crate::{backend::Backend, origin::check_origin};
+
+/// Outlasts the slowest call, and ends an upload that has stalled.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
+const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
+
+/// The dashboard's files: path, content type and contents.
+const ASSETS: &[(&str, &str, &str)] = &[];
+
+pub struct Router {
+    pub backend: Arc<Backend>,
+    pub allowed_hosts: Vec<String>,
+}
+
+impl Router {
+    pub async fn route(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        rpc_service: impl Service<Request<Incoming>, Response = HttpResponse, Error = BoxError>,
+    ) -> Result<HttpResponse, BoxError> {
+        if let Err(error) = check_origin(request.headers(), &self.allowed_hosts) {
+            return build_response(StatusCode::FORBIDDEN, PLAIN_TEXT, format!("{error}\n"));
+        }
+        if !matches!(*request.method(), Method::GET | Method::HEAD) || is_upgrade_request(&request)
+        {
+            return timeout(REQUEST_TIMEOUT, rpc_service.oneshot(request)).await?;
+        }
+        match request.uri().path() {
+            "/health" => build_response(StatusCode::OK, PLAIN_TEXT, "ok\n"),
+            "/ready" => match self.backend.check_readiness(&self.backend.node.get_status()) {
+                Ok(()) => build_response(StatusCode::OK, PLAIN_TEXT, "ready\n"),
+                Err(error) => build_response(
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    PLAIN_TEXT,
+                    format!("{error}\n"),
+                ),
+            },
+            "/metrics" => {
+                build_response(StatusCode::OK, OPEN_METRICS, self.backend.encode_metrics().await?)
+            }
+            path => match ASSETS.iter().find(|(asset_path, ..)| *asset_path == path) {
+                Some(&(_, content_type, text)) => {
+                    build_response(StatusCode::OK, content_type, text)
+                }
+                None => build_response(StatusCode::NOT_FOUND, PLAIN_TEXT, "not found\n"),
+            },
+        }
+    }
+}
+
+fn build_response(
+    status: StatusCode,
+    content_type: &str,
+    body: impl Into<HttpBody>,
+) -> Result<HttpResponse, BoxError> {
+    let builder = (hyper::Response::builder().status(status))
+        .header(CONTENT_TYPE, content_type)
+        .header(CACHE_CONTROL, "no-store")
+        .header(CONTENT_SECURITY_POLICY, SECURITY_POLICY)
+        .header(X_CONTENT_TYPE_OPTIONS, "nosniff");
+    Ok(builder.body(body.into())?)
+}

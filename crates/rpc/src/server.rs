@@ -1,0 +1,154 @@
+//! The listener and its executor.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use coreguard_node::{Node, RpcSettings};
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use jsonrpsee::{
+    Methods,
+    server::{middleware::rpc::RpcServiceBuilder, stop_channel},
+};
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Runtime},
+    sync::Semaphore,
+    time::sleep,
+};
+
+use crate::{
+    backend::Backend,
+    jip2::Jip2Server,
+    limits::{Limits, MAX_HTTP_CONNECTIONS, RateLimit, build_server_config},
+    methods::CoreguardServer,
+    routes::Router,
+};
+
+/// One thread keeps packets moving while the other parses a large request.
+const THREAD_COUNT: usize = 2;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Why the server did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum StartError {
+    #[error("cannot listen on TCP {address}: {error}; set rpc.listen_address to a free address")]
+    Bind { address: SocketAddr, error: io::Error },
+    #[error("cannot start the RPC server's runtime")]
+    Runtime(#[from] io::Error),
+}
+
+/// A running server. Dropping it closes its port and cancels its calls.
+///
+/// It has its own executor, so that parsing 17 MB of JSON never delays the validator's duties.
+pub struct Server {
+    local_address: SocketAddr,
+    runtime: Option<Runtime>,
+}
+
+impl Server {
+    /// As [`start`](Self::start), but returns `None` if `settings` disable the server, or if they
+    /// name no address and the default one is in use. A validator never fails over a default.
+    pub fn start_configured(
+        node: Arc<Node>,
+        data_directory: PathBuf,
+        settings: RpcSettings,
+    ) -> Result<Option<Self>, StartError> {
+        let is_default_address = settings.listen_address.is_none();
+        match settings.is_enabled.then(|| Self::start(node, data_directory, settings)) {
+            Some(Err(error @ StartError::Bind { .. })) if is_default_address => {
+                tracing::warn!(%error, "continuing without RPC, metrics and dashboard");
+                Ok(None)
+            }
+            result => result.transpose(),
+        }
+    }
+
+    /// Serves `node`, whose files are in `data_directory`. Must be called inside the node's runtime.
+    pub fn start(
+        node: Arc<Node>,
+        data_directory: PathBuf,
+        settings: RpcSettings,
+    ) -> Result<Self, StartError> {
+        let default_address = (Ipv4Addr::LOCALHOST, node.local_address().port()).into();
+        let address = settings.listen_address.unwrap_or(default_address);
+        let listener = std::net::TcpListener::bind(address)
+            .map_err(|error| StartError::Bind { address, error })?;
+        listener.set_nonblocking(true)?;
+        let local_address = listener.local_addr()?;
+        let limits = Limits::new(settings.max_calls_per_second);
+        let backend = Arc::new(Backend::new(node, data_directory, limits));
+
+        let runtime = (Builder::new_multi_thread().worker_threads(THREAD_COUNT))
+            .thread_name("rpc")
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        let server = Self { local_address, runtime: Some(runtime) };
+        let _context = handle.enter();
+        handle.spawn(backend.monitor.clone().record_events(backend.node.subscribe()));
+        let router = Router { backend, allowed_hosts: settings.allowed_hosts };
+        handle.spawn(accept_connections(TcpListener::from_std(listener)?, Arc::new(router)));
+        tracing::info!(url = %format_args!("http://{local_address}/"), "serving RPC and dashboard");
+        Ok(server)
+    }
+
+    /// Returns the address that the server listens on.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        // Dropping a runtime blocks, which panics inside another runtime.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+async fn accept_connections(listener: TcpListener, router: Arc<Router>) {
+    let mut methods = Methods::from(Jip2Server::into_rpc(router.backend.clone()));
+    (methods.merge(CoreguardServer::into_rpc(router.backend.clone())))
+        .expect("no JIP-2 method has the prefix coreguard_");
+    let limits = router.backend.limits.clone();
+    let rate_limit = move |service| RateLimit { service, limits: limits.clone() };
+    let rpc_builder = jsonrpsee::server::Server::builder()
+        .set_config(build_server_config())
+        .set_rpc_middleware(RpcServiceBuilder::new().layer_fn(rate_limit))
+        .to_service_builder();
+    let (stop_handle, _server_handle) = stop_channel();
+    let connection_permits = Arc::new(Semaphore::new(MAX_HTTP_CONNECTIONS));
+    while let Ok(permit) = connection_permits.clone().acquire_owned().await {
+        let accepted = listener.accept().await;
+        let socket =
+            match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+                Ok(socket) => socket,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+        let rpc_service = rpc_builder.clone().build(methods.clone(), stop_handle.clone());
+        let router = router.clone();
+        let service = service_fn(move |request| router.clone().route(request, rpc_service.clone()));
+        // With a timer, hyper closes a connection that sends no request header for 30 s.
+        let connection = (http1::Builder::new().timer(TokioTimer::new()))
+            .serve_connection(TokioIo::new(socket), service)
+            .with_upgrades();
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "an HTTP connection failed");
+            }
+            drop(permit);
+        });
+    }
+}

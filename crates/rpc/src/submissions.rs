@@ -1,0 +1,168 @@
+//! Submissions that came through RPC. They outlive their calls; the client does the failover.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use coreguard_client::{EventKind, SignedPackage, SubmitEvent, SubmitOptions};
+use coreguard_protocol::{
+    CoreIndex, Package, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, messages::Stage,
+};
+use jam_types::AnyBytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{
+    backend::Backend,
+    error::{Error, Failure},
+};
+
+/// Running and ended submissions. At 1,023 validators, their receipts take up to 18 MB.
+const MAX_SUBMISSION_COUNT: usize = 256;
+
+/// How far a package has come.
+#[derive(Clone)]
+pub enum PackageState {
+    Unknown,
+    Submitting,
+    /// A guarantor claims to have the package and its extrinsics.
+    Received,
+    Guaranteed(VerifiedGuarantee),
+    Available(Arc<VerifiedReceipt>),
+    Failed(Failure),
+}
+
+impl PackageState {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Available(_) | Self::Failed(_))
+    }
+}
+
+/// The latest submissions, oldest first.
+#[derive(Default)]
+pub struct Submissions(Mutex<VecDeque<(WorkPackageHash, watch::Receiver<PackageState>)>>);
+
+impl Submissions {
+    /// Returns the newest submission of `hash` that has not failed, or else the newest.
+    pub fn find(&self, hash: WorkPackageHash) -> Option<watch::Receiver<PackageState>> {
+        let entries = self.0.lock();
+        let states = entries.iter().filter(|entry| entry.0 == hash).map(|(_, state)| state);
+        states.max_by_key(|state| !matches!(*state.borrow(), PackageState::Failed(_))).cloned()
+    }
+
+    fn insert(&self, hash: WorkPackageHash) -> Result<watch::Sender<PackageState>, Error> {
+        let mut entries = self.0.lock();
+        if entries.len() == MAX_SUBMISSION_COUNT {
+            let index = (entries.iter().position(|(_, state)| state.borrow().is_final())).ok_or(
+                Error::Busy { quantity: "running submissions", limit: MAX_SUBMISSION_COUNT },
+            )?;
+            entries.remove(index);
+        }
+        let (sender, receiver) = watch::channel(PackageState::Submitting);
+        entries.push_back((hash, receiver));
+        Ok(sender)
+    }
+}
+
+/// A package with extrinsics of the lengths that it specifies. Guarantors check their hashes.
+pub struct Upload {
+    package: Package,
+    extrinsics: Vec<Bytes>,
+    /// The memory that `extrinsics` keep allocated.
+    retained_len: usize,
+}
+
+impl Upload {
+    pub fn from_parts(package: &[u8], extrinsics: Vec<AnyBytes>) -> Result<Self, Error> {
+        let package = Package::decode(package)?;
+        let expected: Vec<_> = package.extrinsic_specs().map(|spec| spec.len as usize).collect();
+        if expected.len() != extrinsics.len() {
+            let (expected, actual) = (expected.len(), extrinsics.len());
+            return Err(Error::ExtrinsicCount { expected, actual });
+        }
+        for (index, (expected, extrinsic)) in expected.into_iter().zip(&extrinsics).enumerate() {
+            if extrinsic.len() != expected {
+                return Err(Error::ExtrinsicLength { index, expected, actual: extrinsic.len() });
+            }
+        }
+        let retained_len = package.encoded().len() + package.extrinsics_len();
+        Ok(Self {
+            package,
+            extrinsics: extrinsics.into_iter().map(Into::into).collect(),
+            retained_len,
+        })
+    }
+
+    /// Ignores the bundle's imported segments: guarantors fetch and prove those themselves.
+    pub fn from_bundle(bundle: Bytes) -> Result<Self, Error> {
+        let package = Package::decode_from_bundle(&bundle)?;
+        let required = package.encoded().len() + package.extrinsics_len();
+        if bundle.len() < required {
+            return Err(Error::TruncatedBundle { required, actual: bundle.len() });
+        }
+        let mut remaining = bundle.slice(package.encoded().len()..);
+        let extrinsics =
+            package.extrinsic_specs().map(|spec| remaining.split_to(spec.len as usize)).collect();
+        Ok(Self { package, extrinsics, retained_len: bundle.len() })
+    }
+}
+
+impl Backend {
+    /// Starts a submission, and returns its first state for which `select` gives a value.
+    pub async fn submit_until<T>(
+        &self,
+        core: CoreIndex,
+        upload: Upload,
+        select: impl Fn(&PackageState) -> Option<T>,
+    ) -> Result<T, Error> {
+        let mut states = self.start_submission(core, upload).await?;
+        loop {
+            match &*states.borrow_and_update() {
+                PackageState::Failed(failure) => return Err(Error::Submission(failure.clone())),
+                state if let Some(value) = select(state) => return Ok(value),
+                _ => {}
+            }
+            states.changed().await.map_err(|_| Error::Cancelled)?;
+        }
+    }
+
+    async fn start_submission(
+        &self,
+        core: CoreIndex,
+        Upload { package, extrinsics, retained_len }: Upload,
+    ) -> Result<watch::Receiver<PackageState>, Error> {
+        self.check_core(core)?;
+        let permit = self.limits.reserve_bytes(retained_len)?;
+        let client = self.get_client().await?.clone();
+        let sender = self.submissions.insert(package.hash())?;
+        let (receiver, event_sender) = (sender.subscribe(), sender.clone());
+        let on_event = move |event: SubmitEvent<'_>| {
+            event_sender.send_if_modified(|state| apply_event(state, event.kind));
+        };
+        let options = SubmitOptions { on_event: Some(Arc::new(on_event)), ..Default::default() };
+        tokio::spawn(async move {
+            let package = SignedPackage::new(core, &package, extrinsics);
+            sender.send_replace(match client.submit(&package, options).await {
+                Ok(receipt) => PackageState::Available(Arc::new(receipt)),
+                Err(error) => PackageState::Failed(error.into()),
+            });
+            drop(permit);
+        });
+        Ok(receiver)
+    }
+}
+
+/// Returns whether `state` advanced. Several guarantors may report, so it never moves back.
+fn apply_event(state: &mut PackageState, event: EventKind) -> bool {
+    *state = match (&state, event) {
+        (PackageState::Submitting, EventKind::Progress(progress))
+            if progress.stage > Stage::Receiving =>
+        {
+            PackageState::Received
+        }
+        (PackageState::Submitting | PackageState::Received, EventKind::Guaranteed(guarantee)) => {
+            PackageState::Guaranteed(guarantee)
+        }
+        _ => return false,
+    };
+    true
+}

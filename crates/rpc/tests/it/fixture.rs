@@ -1,0 +1,154 @@
+//! Six validators in this process, each with a server on a free port.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_client::{PackageBuilder, SignedPackage};
+use coreguard_node::{Environment, Node, RpcSettings, Settings};
+use coreguard_protocol::{CoreIndex, Network, Parameters, SigningKey, Slot, development};
+use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_rpc::Server;
+use coreguard_runtime::{Clock, SystemClock};
+use jam_types::AnyBytes;
+use jsonrpsee::{
+    core::{ClientError, params::ArrayParams},
+    http_client::HttpClient,
+    rpc_params,
+    types::ErrorObjectOwned,
+    ws_client::{WsClient, WsClientBuilder},
+};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+pub const ANY_ADDRESS: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
+
+pub struct TestNetwork {
+    pub network: Network,
+    pub servers: Vec<Server>,
+    pub nodes: Vec<Arc<Node>>,
+    pub directory: TempDir,
+}
+
+pub fn get_builder_key() -> SigningKey {
+    SigningKey::new([7; 32])
+}
+
+/// Returns parameters without a lottery, whose first rotation outlasts any test.
+pub fn build_parameters() -> Parameters {
+    let defaults = Parameters::new(6, SystemClock.now());
+    Parameters { slot_ms: 1_000, rotation_slots: 600, tickets_per_validator: 0, ..defaults }
+}
+
+impl TestNetwork {
+    /// Starts all validators, and waits until each is ready.
+    pub async fn start(parameters: Parameters) -> Self {
+        let this = Self::start_first(parameters, 6).await;
+        for server in &this.servers {
+            wait_until(async || send_get(server, "/ready").await.0 == 200).await;
+        }
+        this
+    }
+
+    /// Starts the first `node_count` validators.
+    pub async fn start_first(parameters: Parameters, node_count: u32) -> Self {
+        let environments = [(); 6].map(|()| Environment::bind(ANY_ADDRESS).unwrap());
+        let builder = get_builder_key().public();
+        let roster = development::build_roster(
+            environments.iter().map(|environment| environment.socket.local_addr().unwrap()),
+            (0..2).map(|core| vec![BuilderAuthorizer { core, builder }.hash()]).collect(),
+            Program::ALL.map(Program::code_hash).into(),
+        );
+        let network = development::build_network(parameters, roster, 100).unwrap();
+        let directory = TempDir::new().unwrap();
+        let mut this = Self { network, servers: Vec::new(), nodes: Vec::new(), directory };
+        for (index, environment) in (0..node_count).zip(environments) {
+            let (seed, path) =
+                (development::get_seed(index), this.directory.path().join(index.to_string()));
+            let node = Node::start(
+                this.network.clone(),
+                seed,
+                path.clone(),
+                Settings::default(),
+                environment,
+            );
+            let node = Arc::new(node.await.unwrap());
+            let settings = RpcSettings { listen_address: Some(ANY_ADDRESS), ..Default::default() };
+            this.servers.push(Server::start(node.clone(), path, settings).unwrap());
+            this.nodes.push(node);
+        }
+        this
+    }
+
+    pub fn get_current_slot(&self) -> Slot {
+        self.network.parameters().get_slot(SystemClock.now())
+    }
+
+    /// Returns a package that exports `file`.
+    pub fn sign_package(&self, core: CoreIndex, file: &Bytes, key: &SigningKey) -> SignedPackage {
+        let work = PackageBuilder::publish(file.clone()).build().unwrap();
+        work.sign(&self.network, core, self.get_current_slot(), key)
+    }
+}
+
+/// Returns a file in which any two segments differ.
+pub fn build_file(file_len: usize) -> Bytes {
+    (0..file_len).map(|offset| (offset % 251 + file_len) as u8).collect()
+}
+
+pub fn encode_extrinsics(package: &SignedPackage) -> Vec<AnyBytes> {
+    package.extrinsics.iter().cloned().map(Into::into).collect()
+}
+
+pub fn build_submit_params(package: &SignedPackage) -> ArrayParams {
+    rpc_params![package.core, AnyBytes(package.encoded.clone()), encode_extrinsics(package)]
+}
+
+pub fn connect_http(server: &Server) -> HttpClient {
+    let builder = HttpClient::builder().max_request_size(32 << 20).max_response_size(32 << 20);
+    builder
+        .request_timeout(TEST_TIMEOUT)
+        .build(format!("http://{}", server.local_address()))
+        .unwrap()
+}
+
+pub async fn connect_websocket(server: &Server) -> WsClient {
+    WsClientBuilder::new().build(format!("ws://{}", server.local_address())).await.unwrap()
+}
+
+pub fn expect_call_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> ErrorObjectOwned {
+    match result {
+        Err(ClientError::Call(error)) => error,
+        result => panic!("expected a JSON-RPC error, got {result:?}"),
+    }
+}
+
+/// Returns the status code and the body.
+pub async fn send_get(server: &Server, path: &str) -> (u16, String) {
+    let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+    send_request(server, &request).await
+}
+
+/// `request` must make the server close the connection.
+pub async fn send_request(server: &Server, request: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(server.local_address()).await.unwrap();
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.into())
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, poll).await.expect("the condition holds within TEST_TIMEOUT");
+}

@@ -1,0 +1,110 @@
+//! `jam-std-common`'s own client calls each JIP-2 method that is served.
+
+use bytes::Bytes;
+use coreguard_client::{Client, PackageBuilder, SignedPackage};
+use coreguard_protocol::{
+    SEGMENT_LEN, SigningKey, VerifiedGuarantee, codec, messages::GuaranteeKey,
+};
+use jam_std_common::{NodeError, RpcClient, SyncStatus, VersionedParameters};
+use jsonrpsee::types::error::INVALID_PARAMS_CODE;
+
+use crate::fixture::*;
+
+async fn wait_for_guarantee(test: &TestNetwork, package: &SignedPackage) -> VerifiedGuarantee {
+    let (client, key) =
+        (Client::connect(test.network.clone()).unwrap(), GuaranteeKey::Package(package.hash()));
+    wait_until(async || client.find_guarantee(key).await.is_ok()).await;
+    let guarantee = client.find_guarantee(key).await.unwrap();
+    wait_until(async || client.collect_receipt(&guarantee).await.is_ok()).await;
+    guarantee
+}
+
+fn build_bundle(package: &SignedPackage) -> Bytes {
+    [std::slice::from_ref(&package.encoded), &package.extrinsics].concat().concat().into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reference_client_calls_every_served_method() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let client = connect_websocket(&test.servers[0]).await;
+    let VersionedParameters::V1(parameters) = client.parameters().await.unwrap();
+    parameters.validate().unwrap();
+    assert_eq!(
+        (parameters.core_count, parameters.slot_period_sec, parameters.rotation_period),
+        (2, 1, 600)
+    );
+    wait_until(async || client.sync_state().await.unwrap().num_peers == 5).await;
+    assert_eq!(client.sync_state().await.unwrap().status, SyncStatus::Completed);
+
+    // Validator 0 guarantees only one of the two cores.
+    let files = [build_file(10 * SEGMENT_LEN), build_file(11 * SEGMENT_LEN)];
+    let packages =
+        [0, 1].map(|core| test.sign_package(core, &files[usize::from(core)], &get_builder_key()));
+    let (encoded, extrinsics) =
+        (packages[0].encoded.clone().into(), encode_extrinsics(&packages[0]));
+    client.submit_work_package(0, encoded, extrinsics).await.unwrap();
+    client.submit_work_package_bundle(1, build_bundle(&packages[1]).into()).await.unwrap();
+
+    for (package, file) in packages.iter().zip(&files) {
+        let guarantee = wait_for_guarantee(&test, package).await;
+        let expected = [&file[9 * SEGMENT_LEN..10 * SEGMENT_LEN], &file[..SEGMENT_LEN]];
+        for server in &test.servers {
+            let client = connect_http(server);
+            let report = client.work_report(guarantee.report_hash()).await.unwrap();
+            assert_eq!(report.0, codec::encode(guarantee.report()));
+            let by_root =
+                client.fetch_segments(guarantee.segments_root(), vec![9, 0]).await.unwrap();
+            let by_hash =
+                client.fetch_work_package_segments(package.hash(), vec![9, 0]).await.unwrap();
+            for segments in [by_root, by_hash] {
+                assert!(segments.iter().map(|segment| &segment[..]).eq(expected));
+            }
+        }
+        let error = client.fetch_segments(guarantee.segments_root(), vec![11]).await.unwrap_err();
+        assert!(matches!(error.into(), NodeError::SegmentUnavailable));
+    }
+    let error = client.work_report([9; 32].into()).await.unwrap_err();
+    assert!(matches!(error.into(), NodeError::WorkReportUnavailable(hash) if hash.0 == [9; 32]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_file_is_submitted_and_fetched() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let (client, file) =
+        (connect_http(&test.servers[0]), build_file(PackageBuilder::max_file_len()));
+    let package = test.sign_package(0, &file, &get_builder_key());
+    client.submit_work_package_bundle(0, build_bundle(&package).into()).await.unwrap();
+    let root = wait_for_guarantee(&test, &package).await.segments_root();
+    let segments = client.fetch_segments(root, (0..3_072).collect()).await.unwrap();
+    assert!(segments.iter().map(|segment| &segment[..]).eq(file.chunks(SEGMENT_LEN)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_requests_get_specific_errors() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let (client, file) = (connect_http(&test.servers[0]), build_file(100));
+    let package = test.sign_package(0, &file, &get_builder_key());
+    let (encoded, bundle) = (|| package.encoded.clone().into(), build_bundle(&package));
+    let cases = [
+        (client.submit_work_package(2, encoded(), encode_extrinsics(&package)).await, "core is 2"),
+        (client.submit_work_package(0, encoded(), vec![]).await, "extrinsics has 0 entries"),
+        (
+            client.submit_work_package(0, encoded(), vec![file.slice(1..).into()]).await,
+            "has 99 bytes",
+        ),
+        (client.submit_work_package_bundle(0, bundle.slice(..10).into()).await, "invalid package"),
+        (client.submit_work_package_bundle(0, encoded()).await, "the bundle has"),
+        (client.fetch_segments([0; 32].into(), vec![0; 3_073]).await.map(drop), "limit is 3072"),
+    ];
+    for (result, expected) in cases {
+        let error = expect_call_error(result);
+        assert_eq!(error.code(), INVALID_PARAMS_CODE);
+        assert!(error.message().contains(expected), "{error} lacks {expected:?}");
+    }
+
+    let unauthorized = test.sign_package(0, &file, &SigningKey::new([8; 32]));
+    let error = expect_call_error(
+        client.submit_work_package_bundle(0, build_bundle(&unauthorized).into()).await,
+    );
+    assert!(error.data().unwrap().get().contains(r#""reason_code":6"#), "{error}");
+}

@@ -1,0 +1,7 @@
+//! Tests of the HTTP port, against six validators on loopback.
+#![allow(clippy::unwrap_used)]
+
+mod fixture;
+mod http;
+mod jip2;
+mod methods;

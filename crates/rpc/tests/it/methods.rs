@@ -1,0 +1,152 @@
+//! The `coreguard_*` methods and subscriptions.
+
+use coreguard_client::Client;
+use coreguard_protocol::{Parameters, Receipt, SigningKey, hex::to_hex};
+use jam_types::AnyBytes;
+use jsonrpsee::{
+    core::{
+        client::{ClientT, Subscription, SubscriptionClientT},
+        params::ArrayParams,
+    },
+    rpc_params,
+    ws_client::WsClient,
+};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::fixture::*;
+
+async fn call_method(client: &WsClient, name: &str, params: ArrayParams) -> Value {
+    client.request(&format!("coreguard_{name}"), params).await.unwrap()
+}
+
+async fn open_subscription(
+    client: &WsClient,
+    name: &str,
+    params: ArrayParams,
+) -> Subscription<Value> {
+    let [subscribe, unsubscribe] =
+        ["", "un"].map(|prefix| format!("coreguard_{prefix}subscribe{name}"));
+    client.subscribe(&subscribe, params, &unsubscribe).await.unwrap()
+}
+
+async fn receive_match(
+    subscription: &mut Subscription<Value>,
+    is_match: impl Fn(&Value) -> bool,
+) -> Value {
+    loop {
+        let item = timeout(TEST_TIMEOUT, subscription.next()).await.unwrap().unwrap().unwrap();
+        if is_match(&item) {
+            return item;
+        }
+    }
+}
+
+fn verify_receipt(test: &TestNetwork, view: &Value) -> Value {
+    let bytes: AnyBytes = serde_json::from_value(view["receipt"].clone()).unwrap();
+    json!(
+        Receipt::from_bytes(&bytes)
+            .unwrap()
+            .verify(&test.network)
+            .unwrap()
+            .guarantee()
+            .package_hash()
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn package_is_followed_on_the_submitting_validator_and_on_another() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let clients =
+        [connect_websocket(&test.servers[0]).await, connect_websocket(&test.servers[5]).await];
+    let package = test.sign_package(1, &build_file(5_000), &get_builder_key());
+    let hash = json!(package.hash());
+    let mut guarantees = open_subscription(&clients[1], "Guarantees", rpc_params![1]).await;
+    let mut subscriptions = Vec::new();
+    for client in &clients {
+        assert_eq!(call_method(client, "receipt", rpc_params![&hash]).await, Value::Null);
+        let mut statuses = open_subscription(client, "PackageStatus", rpc_params![&hash]).await;
+        assert_eq!(receive_match(&mut statuses, |_| true).await, json!({"status": "unknown"}));
+        subscriptions.push(statuses);
+    }
+
+    let receipt = call_method(&clients[0], "submitAndWait", build_submit_params(&package)).await;
+    assert_eq!(verify_receipt(&test, &receipt), hash);
+    assert_eq!(receive_match(&mut guarantees, |_| true).await["package_hash"], hash);
+    for ((client, statuses), expected) in
+        clients.iter().zip(&mut subscriptions).zip(["available", "guaranteed"])
+    {
+        let status = receive_match(statuses, |item| item["status"] == "available").await;
+        assert_eq!(verify_receipt(&test, &status), hash);
+        assert_eq!(
+            verify_receipt(&test, &call_method(client, "receipt", rpc_params![&hash]).await),
+            hash
+        );
+        let status =
+            call_method(client, "packageStatus", rpc_params![to_hex(&package.hash())]).await;
+        assert_eq!(status["status"], expected);
+    }
+
+    let signer = &receipt["guarantee"]["signers"][0];
+    let guarantors = call_method(&clients[0], "guarantors", rpc_params![1]).await;
+    assert!(guarantors.as_array().unwrap().iter().any(|guarantor| guarantor["index"] == *signer));
+    let server = &test.servers[signer.as_u64().unwrap() as usize];
+    wait_until(async || {
+        send_get(server, "/metrics").await.1.contains("\ncoreguard_packages_total 1\n")
+    })
+    .await;
+    let timelines =
+        call_method(&connect_websocket(server).await, "timelines", rpc_params![&hash]).await;
+    let [timeline] = &timelines.as_array().unwrap()[..] else { panic!("{timelines}") };
+    assert!(timeline["milestones"].as_array().unwrap().iter().any(|entry| entry[0] == "assured"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rejected_package_has_failed_status() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let client = connect_websocket(&test.servers[0]).await;
+    let package = test.sign_package(0, &build_file(100), &SigningKey::new([8; 32]));
+    expect_call_error::<Value>(
+        client.request("coreguard_submitAndWait", build_submit_params(&package)).await,
+    );
+    let status = call_method(&client, "packageStatus", rpc_params![package.hash()]).await;
+    assert_eq!((&status["status"], &status["reason_code"]), (&json!("failed"), &json!(6)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn package_sent_after_its_slot_is_late_on_the_dashboard_and_in_metrics() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let package = test.sign_package(1, &build_file(100), &get_builder_key());
+    let (builder, slot) = (Client::connect(test.network.clone()).unwrap(), package.anchor_slot);
+    builder.wait_for_slot(slot + 1).await;
+    builder.submit(&package, Default::default()).await.unwrap();
+
+    let server = &test.servers[0];
+    wait_until(async || {
+        send_get(server, "/metrics").await.1.contains("\ncoreguard_late_guarantees_total 1\n")
+    })
+    .await;
+    let client = connect_websocket(server).await;
+    let dashboard = call_method(&client, "dashboard", rpc_params![]).await;
+    let row =
+        dashboard["slots"].as_array().unwrap().iter().find(|row| row["slot"] == slot).unwrap();
+    assert_eq!((&row["cells"][0], &row["cells"][1][0]), (&Value::Null, &json!("late")));
+    let details = call_method(&client, "coreDetails", rpc_params![1, slot]).await;
+    assert_eq!(details["arrivals"][0]["package_hash"], json!(package.hash()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pooled_ticket_is_announced_and_listed() {
+    let parameters = Parameters {
+        epoch_slots: 12,
+        rotation_slots: 12,
+        tickets_per_validator: 1,
+        ..build_parameters()
+    };
+    let test = TestNetwork::start_first(parameters, 6).await;
+    let client = connect_websocket(&test.servers[0]).await;
+    let mut events = open_subscription(&client, "Tickets", rpc_params![]).await;
+    let event = receive_match(&mut events, |item| item["event"] == "pooled").await;
+    let lottery = call_method(&client, "tickets", rpc_params![&event["epoch"]]).await;
+    assert!(lottery["pool"].as_array().unwrap().contains(&event["ticket"]));
+}
