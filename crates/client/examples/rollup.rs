@@ -64,7 +64,8 @@ struct Checkpoint {
     height: u64,
     #[serde_as(as = "Option<Hex>")]
     parent_root: Option<SegmentTreeRoot>,
-    anchor_slot: Slot,
+    /// Set once a package of this height may have been sent.
+    anchor_slot: Option<Slot>,
 }
 
 #[tokio::main]
@@ -85,13 +86,9 @@ pub async fn run_rollup(args: Args) -> Result<()> {
     lock.try_lock().context("another process is using --dir")?;
     let checkpoint_path = args.directory.join("checkpoint.json");
     let mut checkpoint = match fs::read(&checkpoint_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Checkpoint {
-            network_id,
-            core,
-            height: 0,
-            parent_root: None,
-            anchor_slot: client.get_current_slot(),
-        },
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            Checkpoint { network_id, core, height: 0, parent_root: None, anchor_slot: None }
+        }
         result => serde_json::from_slice(&result?).context("checkpoint.json is invalid")?,
     };
     ensure!(
@@ -99,13 +96,19 @@ pub async fn run_rollup(args: Args) -> Result<()> {
         "--dir belongs to another network or core"
     );
 
-    loop {
-        files::replace_file(&checkpoint_path, &serde_json::to_vec_pretty(&checkpoint)?)?;
+    let save_checkpoint = |checkpoint: &Checkpoint| {
+        files::replace_file(&checkpoint_path, &serde_json::to_vec_pretty(checkpoint)?)
+    };
+
+    while checkpoint.height < args.block_count {
         let Checkpoint { height, parent_root, anchor_slot, .. } = checkpoint;
-        if height >= args.block_count {
-            client.close().await;
-            return Ok(());
-        }
+        let anchor_slot = match anchor_slot {
+            Some(slot) => slot,
+            None => client.wait_for_signable_slot(core).await?,
+        };
+        checkpoint.anchor_slot = Some(anchor_slot);
+        save_checkpoint(&checkpoint)?;
+
         let mut builder = PackageBuilder::compute(ROUNDS_PER_BLOCK)
             .payload(&height.to_le_bytes())
             .export_count(1);
@@ -113,7 +116,6 @@ pub async fn run_rollup(args: Args) -> Result<()> {
             builder = builder.import(root, 0);
         }
         let package = builder.build()?.sign(client.network(), core, anchor_slot, &key);
-        client.wait_for_slot(anchor_slot).await;
 
         if let Some(receipt) = settle_package(&client, &package).await? {
             let receipt_path = args.directory.join(format!("block-{height}.receipt"));
@@ -126,8 +128,12 @@ pub async fn run_rollup(args: Args) -> Result<()> {
             );
             (checkpoint.height, checkpoint.parent_root) = (height + 1, Some(state_root));
         }
-        checkpoint.anchor_slot = client.get_current_slot().max(anchor_slot + 1);
+        checkpoint.anchor_slot = None;
+        save_checkpoint(&checkpoint)?;
+        client.wait_for_slot(anchor_slot + 1).await;
     }
+    client.close().await;
+    Ok(())
 }
 
 /// Returns the receipt of `package`, or `None` once its window has ended without a certificate.

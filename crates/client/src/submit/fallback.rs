@@ -1,7 +1,5 @@
 //! Issues the same work as further packages: with a later anchor, or on a fallback core.
 
-use std::time::Duration;
-
 use coreguard_protocol::{CoreIndex, SigningKey, VerifiedReceipt};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::sleep;
@@ -9,12 +7,10 @@ use tokio::time::sleep;
 use super::{
     SubmitError, SubmitOptions,
     failover::Failover,
+    guarantors::PROBE_INTERVAL,
     submission::{Observer, Submission},
 };
 use crate::{Client, Work};
-
-/// Time between checks of a group that has not yet guaranteed the package.
-const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 impl Client {
     /// Signs `work` for `core`, anchored at the current slot, submits it and waits for the receipt.

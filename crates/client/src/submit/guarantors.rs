@@ -5,13 +5,15 @@ use std::{collections::BTreeMap, future::ready, time::Duration};
 use coreguard_protocol::{CoreIndex, Public, Slot, ValIndex, Validator};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::failover::SILENCE_TIMEOUT;
 use crate::{Client, Error};
 
 /// How long a guarantor that was late is tried after the others.
 const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
+/// Time between two probes of a group.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const SIGNER_COUNT: usize = 2;
 
 /// A validator in its role for one core.
@@ -56,6 +58,18 @@ impl Client {
         Ok(())
     }
 
+    /// Waits until two guarantors of `core` would sign a package anchored now, and returns the slot.
+    ///
+    /// A builder that commits to its bytes before it sends them should anchor at this slot: a
+    /// package that is anchored before its guarantors started occupies a whole signing window.
+    pub async fn wait_for_signable_slot(&self, core: CoreIndex) -> Result<Slot, Error> {
+        self.check_core(core)?;
+        while !self.probe_group(core).await {
+            sleep(PROBE_INTERVAL).await;
+        }
+        Ok(self.get_current_slot())
+    }
+
     /// Returns the guarantors of `core` in `slot`: in random order, but the reachable ones first,
     /// and among those the recently slow ones last.
     pub(super) async fn fetch_guarantors(
@@ -90,7 +104,7 @@ impl Client {
         Ok(reachable.count() < SIGNER_COUNT)
     }
 
-    /// Returns whether two current guarantors of `core` answer, and say that they sign.
+    /// Returns whether two current guarantors of `core` answer, and sign the current slot.
     pub(super) async fn probe_group(&self, core: CoreIndex) -> bool {
         let Ok(guarantors) = self.fetch_guarantors(core, self.get_current_slot()).await else {
             return false;
@@ -104,7 +118,8 @@ impl Client {
         let state = self.endpoint.get_peer_state(&guarantor.validator.to_peer().id);
         let request = self.fetch_node_status(&guarantor.validator);
         let result = timeout(SILENCE_TIMEOUT + state.rtt.unwrap_or_default(), request).await;
-        matches!(result, Ok(Ok(status)) if status.first_signable_anchor.is_some())
+        let Ok(Ok(status)) = result else { return false };
+        status.first_signable_anchor.is_some_and(|anchor| anchor <= self.get_current_slot())
     }
 
     fn is_unreachable(&self, guarantor: &Guarantor) -> bool {

@@ -9,6 +9,7 @@ use std::fs;
 use coreguard_client::Source;
 use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot};
 use example::{Args, run_rollup};
+use serde_json::Value;
 
 use crate::cluster::{Cluster, get_builder_seed, get_parameters};
 
@@ -28,12 +29,21 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
     let wait_for_window_end =
         || client.wait_for_slot(client.get_current_slot() + client.parameters().window_slots() + 1);
 
+    let read_checkpoint =
+        || serde_json::from_slice::<Value>(&fs::read(&checkpoint_path).unwrap()).unwrap();
+    let write_checkpoint = |mut checkpoint: Value, anchor_slot: Slot| {
+        checkpoint["anchor_slot"] = anchor_slot.into();
+        fs::write(&checkpoint_path, checkpoint.to_string()).unwrap();
+    };
+    let read_receipt =
+        |height| Receipt::from_bytes(&fs::read(get_receipt_path(height)).unwrap()).unwrap();
+
     // Crashes after a block was certified but before that was recorded: a short and a long one.
     run_until(1).await;
     for height in [1, 2] {
-        let checkpoint = fs::read(&checkpoint_path).unwrap();
+        let checkpoint = read_checkpoint();
         run_until(height + 1).await;
-        fs::write(&checkpoint_path, checkpoint).unwrap();
+        write_checkpoint(checkpoint, read_receipt(height).guarantee.report.context.anchor_slot);
         fs::remove_file(get_receipt_path(height)).unwrap();
         if height == 2 {
             wait_for_window_end().await;
@@ -41,6 +51,7 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
         run_until(height + 1).await;
     }
     // A long crash after a block was anchored but before it was sent.
+    write_checkpoint(read_checkpoint(), client.get_current_slot());
     wait_for_window_end().await;
     run_until(4).await;
 
@@ -48,7 +59,7 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
     assert_eq!(guarantees.len(), 4);
     let mut parent_root = None;
     for (height, guarantee) in (0..).zip(&guarantees) {
-        let receipt = Receipt::from_bytes(&fs::read(get_receipt_path(height)).unwrap()).unwrap();
+        let receipt = read_receipt(height);
         assert_eq!(
             receipt.verify(client.network()).unwrap().guarantee().report_hash(),
             guarantee.report_hash()
