@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use clap::Parser;
 use cluster::{Behavior, Cluster, FROM_ANY, FROM_SHARDS, Link, SLOT, TestPackage, measure};
 use coreguard_network::Endpoint;
-use coreguard_recovery::{FetchOptions, RecoveryConfig, SegmentSelection, hedge::Policy};
+use coreguard_recovery::{FetchOptions, RecoveryConfig, SegmentSelection};
 use rand::seq::index::sample;
 use tokio::time::sleep;
 
@@ -70,23 +70,18 @@ async fn main() {
         "| Imports | Packages | Source | Fault | Median ms | Max ms | Requests | Received MB |"
     );
     for fault in [Fault::None, Fault::Mute, Fault::Liars] {
-        bench.run_trials(FROM_SHARDS, fault, Policy::Adaptive).await;
+        bench.run_trials(FROM_SHARDS, fault).await;
     }
     for fault in [Fault::None, Fault::SlowSigners, Fault::DeadSigners] {
-        bench.run_trials(FROM_ANY, fault, Policy::Adaptive).await;
-    }
-    for policy in [Policy::Fixed(1.65), Policy::Reactive, Policy::Fixed(1.1), Policy::Fixed(3.0)] {
-        for fault in [Fault::None, Fault::Mute] {
-            bench.run_trials(FROM_SHARDS, fault, policy).await;
-        }
+        bench.run_trials(FROM_ANY, fault).await;
     }
 }
 
 impl Bench {
-    async fn run_trials(&mut self, options: FetchOptions, fault: Fault, assurer_policy: Policy) {
+    async fn run_trials(&mut self, options: FetchOptions, fault: Fault) {
         let (mut times, mut request_count, mut byte_count) = (Vec::new(), 0, 0);
         for seed in 0..TRIAL_COUNT {
-            let config = RecoveryConfig { seed, assurer_policy, ..Default::default() };
+            let config = RecoveryConfig { seed, ..Default::default() };
             let reader = self.cluster.create_recovery(self.endpoint.clone(), None, config);
             let selections = self.select_imports();
             reader.fetch_segments(&selections, options).await.expect("there is no fault yet");
@@ -108,7 +103,7 @@ impl Bench {
         }
         times.sort();
         println!(
-            "| {} | {} | {:?} {assurer_policy:?} | {fault:?} | {} | {} | {} | {:.2} |",
+            "| {} | {} | {:?} | {fault:?} | {} | {} | {} | {:.2} |",
             self.packages.len() * self.imports_per_package,
             self.packages.len(),
             options.source,

@@ -94,8 +94,7 @@ impl Recovery {
         required_count: usize,
         reply_len: usize,
     ) -> Candidates {
-        let mut candidates =
-            self.plan(holders, self.inner.config.assurer_policy, required_count, reply_len);
+        let mut candidates = self.plan(holders, Policy::Adaptive, required_count, reply_len);
         candidates.plan.max_attempt_count = MAX_ASSURER_ATTEMPT_COUNT;
         candidates
     }
@@ -121,7 +120,7 @@ impl Recovery {
             holders.iter().take(2 * required_count - 1).map(|holder| holder.round_trip).collect();
         round_trips.sort_unstable();
         let plan = Plan {
-            policy: if self.inner.config.is_hedging_enabled { policy } else { Policy::Fixed(1.0) },
+            policy: if self.inner.config.is_hedging_enabled { policy } else { Policy::Exact },
             required_count,
             transfer_time: self.get_transfer_time(reply_len),
             round_trip: round_trips.get(round_trips.len() / 2).copied().unwrap_or_default(),

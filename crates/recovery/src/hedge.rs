@@ -3,8 +3,6 @@
 //! A fetch needs replies from any `deficit` more of its candidates. It keeps enough *timely*
 //! requests in flight to expect that many. A request stops being timely after a soft timeout that
 //! follows this fetch's own replies, so no history is needed; it stays open, and a late reply counts.
-//!
-//! The module is public for the `hedging` benchmark.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -27,21 +25,19 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// How many requests beyond the deficit are sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Policy {
+pub(crate) enum Policy {
     /// Enough for a third of the peers to be silent, as far as that is cheap, and more when
     /// requests are overdue.
     Adaptive,
-    /// A sixteenth more than the deficit, and more only when requests are overdue.
-    Reactive,
-    /// One request at a time per missing reply. An overdue request gets a second one beside it.
+    /// None at first. An overdue request gets a second one beside it.
     Staggered,
-    /// This multiple of the deficit. A request is replaced after a failure or a hard timeout only.
-    Fixed(f64),
+    /// None. A request is replaced only after a failure or a hard timeout.
+    Exact,
 }
 
 /// What is known about a fetch before it starts.
 #[derive(Clone, Copy, Debug)]
-pub struct Plan {
+pub(crate) struct Plan {
     /// How many requests beyond the deficit are sent.
     pub policy: Policy,
     /// The number of replies that complete the fetch.
@@ -67,7 +63,7 @@ impl Plan {
 
 /// The requests of one fetch. Candidates are identified by rank, best first.
 #[derive(Debug)]
-pub struct Hedge {
+pub(crate) struct Hedge {
     plan: Plan,
     /// The candidates that are asked without evidence of a fault, unless the fetch ends first.
     first_wave_len: usize,
@@ -92,10 +88,7 @@ impl Hedge {
     pub fn new(now: Instant, plan: Plan, candidate_count: usize) -> Self {
         let first_wave_len = match plan.policy {
             Policy::Adaptive => plan.get_tolerant_count(plan.required_count).min(candidate_count),
-            Policy::Fixed(factor) => {
-                candidate_count.min((plan.required_count as f64 * factor) as usize)
-            }
-            _ => 0,
+            Policy::Staggered | Policy::Exact => 0,
         };
         Self {
             plan,
@@ -188,14 +181,11 @@ impl Hedge {
 
     /// Returns the number of timely requests to keep in flight.
     fn get_target(&self, deficit: usize, overdue_count: usize) -> usize {
-        let observed_target = deficit as f64 / self.estimate_success_rate(overdue_count) * MARGIN;
-        match self.plan.policy {
-            Policy::Fixed(_) | Policy::Staggered => deficit,
-            Policy::Reactive => observed_target.ceil() as usize,
-            Policy::Adaptive => {
-                self.plan.get_tolerant_count(deficit).max(observed_target.ceil() as usize)
-            }
+        if self.plan.policy != Policy::Adaptive {
+            return deficit;
         }
+        let observed_target = deficit as f64 / self.estimate_success_rate(overdue_count) * MARGIN;
+        self.plan.get_tolerant_count(deficit).max(observed_target.ceil() as usize)
     }
 
     fn estimate_success_rate(&self, overdue_count: usize) -> f64 {
@@ -210,7 +200,7 @@ impl Hedge {
     /// While replies keep arriving, their 90th percentile keeps pace with the requests' age, so
     /// nothing is overdue. It stops growing when only silent peers are left.
     fn get_soft_timeout(&self) -> Duration {
-        if let Policy::Fixed(_) = self.plan.policy {
+        if self.plan.policy == Policy::Exact {
             return HARD_TIMEOUT;
         }
         let total_transfer_time = self.get_transfer_time(self.plan.required_count);
@@ -261,5 +251,69 @@ impl Hedge {
     fn remove_pending(&mut self, candidate: usize) -> Instant {
         let position = self.pending.iter().position(|(_, other)| *other == candidate);
         self.pending.remove(position.expect("each started request is recorded once")).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    fn create_hedge(start: Instant, policy: Policy, transfer_time: Duration) -> Hedge {
+        let round_trip = 20 * MILLISECOND;
+        let plan =
+            Plan { policy, required_count: 342, transfer_time, round_trip, max_attempt_count: 2 };
+        Hedge::new(start, plan, 1_023)
+    }
+
+    fn start_all(hedge: &mut Hedge, now: Instant, deficit: usize) -> Vec<usize> {
+        let batches = std::iter::repeat_with(|| hedge.start_requests(now, deficit));
+        batches.take_while(|batch| !batch.is_empty()).flatten().collect()
+    }
+
+    #[test]
+    fn first_wave_tolerates_a_silent_third_unless_replies_are_large() {
+        let now = Instant::now();
+        let count_requests = |policy, transfer_time| {
+            start_all(&mut create_hedge(now, policy, transfer_time), now, 342).len()
+        };
+        assert_eq!(count_requests(Policy::Adaptive, Duration::ZERO), 549);
+        assert_eq!(count_requests(Policy::Exact, Duration::ZERO), 342);
+        assert_eq!(count_requests(Policy::Adaptive, MILLISECOND), 21, "one burst");
+    }
+
+    #[test]
+    fn overdue_requests_are_hedged_and_still_count() {
+        let start = Instant::now();
+        let mut hedge = create_hedge(start, Policy::Adaptive, Duration::ZERO);
+        let first_wave = start_all(&mut hedge, start, 342);
+        let reply_time = start + 40 * MILLISECOND;
+        first_wave[..300].iter().for_each(|&peer| hedge.record_success(reply_time, peer));
+        assert!(start_all(&mut hedge, reply_time, 42).is_empty());
+        let wake_time = hedge.get_wake_time(reply_time).unwrap();
+        assert_eq!(wake_time, start + 50 * MILLISECOND);
+        // 42 missing replies at the observed success rate of 300 in 549, plus the margin.
+        assert_eq!(start_all(&mut hedge, wake_time, 42), Vec::from_iter(549..631));
+
+        hedge.record_success(start + 60 * MILLISECOND, 300);
+        let mut delays = hedge.get_delays(start + 60 * MILLISECOND);
+        assert!(delays.any(|delay| delay == (300, 20 * MILLISECOND)));
+    }
+
+    #[test]
+    fn failed_candidates_are_retried_after_all_others_and_a_backoff() {
+        let mut now = Instant::now();
+        let mut hedge = create_hedge(now, Policy::Staggered, Duration::ZERO);
+        for _attempt in 0..2 {
+            assert!(!hedge.is_exhausted());
+            for candidate in 0..1_023 {
+                assert_eq!(hedge.start_requests(now, 1), [candidate]);
+                hedge.record_failure(now, candidate, Some(Duration::ZERO));
+            }
+            assert!(hedge.start_requests(now, 1).is_empty());
+            now += FIRST_RETRY_DELAY;
+        }
+        assert!(hedge.is_exhausted());
     }
 }

@@ -11,7 +11,7 @@ mod error;
 mod exchange;
 mod gather;
 mod guarantees;
-pub mod hedge;
+mod hedge;
 mod pacer;
 mod peers;
 mod recovery;

@@ -19,19 +19,11 @@ pub struct RecoveryConfig {
     pub link_mbit: u32,
     /// Seeds the order of equally fast peers, and the choice of shards whose proofs are checked.
     pub seed: u64,
-    /// How many assurers are asked, for the `imports` example.
-    pub assurer_policy: crate::hedge::Policy,
 }
 
 impl Default for RecoveryConfig {
     fn default() -> Self {
-        Self {
-            memory_limit_bytes: 256 << 20,
-            is_hedging_enabled: true,
-            link_mbit: 500,
-            seed: 0,
-            assurer_policy: crate::hedge::Policy::Adaptive,
-        }
+        Self { memory_limit_bytes: 256 << 20, is_hedging_enabled: true, link_mbit: 500, seed: 0 }
     }
 }
 

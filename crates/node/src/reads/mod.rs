@@ -68,9 +68,8 @@ impl Reads {
             _ => (&self.bulk_lane, TrafficClass::Reads),
         };
         request.sender.set_class(class);
-        if let kind::GET_BUNDLE_SHARD | kind::GET_SEGMENT_SHARDS | kind::GET_HELD_SEGMENT_SHARDS =
-            request.kind
-        {
+        // Only standard peers use CE 139. Our own readers pace their requests, which is faster.
+        if request.kind == kind::GET_SEGMENT_SHARDS {
             request.sender.set_fan_in(self.context.parameters().recovery_threshold());
         }
         Read { context: &self.context, quota: lane.enter(request.peer), request }

@@ -59,17 +59,22 @@ impl Recovery {
             }
         }
         let fallback_delay = chunks.iter().map(|chunk| chunk.candidates.get_fallback_delay()).max();
-        let first_deadline = Instant::now() + fallback_delay.unwrap_or_default();
-        let get_deadline = move || {
-            let received_len = received.lock().len() * SEGMENT_LEN;
-            first_deadline + self.get_transfer_time(received_len) * MAX_GUARANTOR_SLOWDOWN
-        };
-        let soft_timeout = async move {
-            while Instant::now() < get_deadline() {
-                sleep_until(get_deadline()).await;
-            }
-        };
+        let soft_timeout = self.wait_until_behind(received, fallback_delay.unwrap_or_default());
         (self.download_chunks(chunks, received, fetch), soft_timeout)
+    }
+
+    /// Returns once `received` has not grown for `delay`, or lags the slowest tolerated rate by it.
+    async fn wait_until_behind(&self, received: &Mutex<Segments>, delay: Duration) {
+        let (started_at, mut received_len) = (Instant::now(), 0);
+        loop {
+            let earned_time = self.get_transfer_time(received_len) * MAX_GUARANTOR_SLOWDOWN;
+            sleep_until(Instant::now().min(started_at + earned_time) + delay).await;
+            let previous_len = received_len;
+            received_len = received.lock().len() * SEGMENT_LEN;
+            if received_len == previous_len {
+                return;
+            }
+        }
     }
 
     async fn download_chunks(
