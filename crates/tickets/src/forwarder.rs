@@ -18,8 +18,6 @@ use jam_std_common::hash_encoded;
 
 use crate::{Lottery, Timing, lottery::get_phase};
 
-/// The experimental control: every forward is due at the start of the first pass.
-const FORWARDS_AT_ONCE: bool = true;
 /// A late first pass runs at most this much faster. An on-time ticket needs up to 85 / 35.
 const MAX_FIRST_PASS_SPEEDUP: f64 = 2.5;
 /// During the first pass, there is at most one retry for this many scheduled forwards.
@@ -126,7 +124,6 @@ impl Forwarder {
         let min_interval =
             self.timing.get_forward_interval(self.validator_count).div_f64(MAX_FIRST_PASS_SPEEDUP);
         let interval = (end.saturating_sub(start) / recipients.len() as u32).max(min_interval);
-        let interval = if FORWARDS_AT_ONCE { Duration::ZERO } else { interval };
         let first_time = start + interval.mul_f64(get_phase(&self.seed));
         let order = shuffle(recipients.iter().copied().collect(), &self.seed);
         let schedule = (0..).map(|position| first_time + interval * position).zip(order);
