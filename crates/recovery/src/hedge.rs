@@ -193,8 +193,8 @@ impl Hedge {
         if !self.has_enough_replies() {
             return 1.0;
         }
-        let request_count = self.replies.len() + self.failure_count + self.pending.len();
-        (1.0 - (self.failure_count + overdue_count) as f64 / request_count as f64).max(1.0 / 3.0)
+        let decided_count = self.replies.len() + self.failure_count + overdue_count;
+        (self.replies.len() as f64 / decided_count as f64).max(1.0 / 3.0)
     }
 
     /// While replies keep arriving, their 90th percentile keeps pace with the requests' age, so
