@@ -13,8 +13,10 @@ use crate::{NotRunnable, scenario::Scenario};
 
 /// Covers process start and the nodes' first synchronization.
 const MIN_STARTUP: Duration = Duration::from_secs(4);
-/// Three times the CPU time of one handshake, both sides together.
-const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(3_000);
+/// Processes are spawned one at a time, which is slow on a busy host.
+const STARTUP_PER_PROCESS: Duration = Duration::from_millis(20);
+/// About 2.5 times the CPU time of one handshake, both sides together.
+const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(2_500);
 /// Lower bounds, so that only a run that cannot fit is refused.
 const MEMORY_PER_NODE: u64 = 8 << 20;
 const MEMORY_PER_CONNECTION: u64 = 32 << 10;
@@ -61,7 +63,9 @@ impl CpuPlan {
     /// Returns a time in which a full mesh of `total_count` validators forms.
     pub fn estimate_startup(&self, total_count: usize) -> Duration {
         let connections_per_cpu = self.validator_count * total_count / 2 / self.cpus.len();
-        MIN_STARTUP + STARTUP_CPU_PER_CONNECTION * connections_per_cpu as u32
+        MIN_STARTUP
+            + STARTUP_PER_PROCESS * self.validator_count as u32
+            + STARTUP_CPU_PER_CONNECTION * connections_per_cpu as u32
     }
 
     /// Says how `cpu_cores` is enforced.
