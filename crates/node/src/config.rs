@@ -66,7 +66,7 @@ pub struct Settings {
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: NonZeroU32,
     /// The UDP payload size, from 1,200 to 16,000, if every path to a peer is known to carry it.
-    /// By default it is discovered, up to 1,452.
+    /// By default it is discovered, up to 1,452, and is 16,000 on loopback.
     pub mtu: Option<u16>,
     /// The download rate in Mbit/s that backfill and repair may use.
     pub repair_mbit: NonZeroU32,

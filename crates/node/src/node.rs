@@ -99,6 +99,7 @@ impl Node {
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
             mtu: settings.mtu.unwrap_or(defaults.mtu),
+            loopback_mtu: settings.mtu.unwrap_or(defaults.loopback_mtu),
             link_mbit: settings.link_mbit.get(),
             seed: random_seed,
             interceptor,
