@@ -26,7 +26,7 @@ One run of `scenarios/dead-groups.toml` scaled to 99 validators, 33 rollups, 32 
 | | |
 |---|---|
 | Packages certified within their slot | 726 of 726 |
-| Of those, ineligible: their own core had no signing pair | 126 |
+| Of those, ineligible: no signing pair of their own core stayed up for the slot | 126 |
 | Time to receipt of the eligible ones: p50, p99, maximum | 98, 870, 950 ms |
 
 The p99 is close to the silence timeout plus the median, which is what a lead that has just crashed should cost.
