@@ -67,9 +67,17 @@ impl Services {
             kind::GET_SCHEDULE => synchronizer.serve_schedule(request).boxed(),
             kind::OFFER_SCHEDULE => synchronizer.handle_schedule_offer(request).boxed(),
             kind::GET_LOTTERY_STATUS => tickets.serve_status(request).boxed(),
+            _ => self.route_validator_stream(request),
+        }
+    }
 
-            // The remaining kinds are for validators only.
-            _ if !request.is_validator => future::err(Reason::Forbidden.into()).boxed(),
+    fn route_validator_stream<'a>(
+        &'a self,
+        request: &'a mut Request,
+    ) -> BoxFuture<'a, Result<(), RequestError>> {
+        let Self { guarantor, assurer, reads, synchronizer, tickets, .. } = self;
+        let is_validator = request.is_validator;
+        let handler = match request.kind {
             kind::SHARE_BUNDLE | kind::RELAY_BUNDLE => guarantor.handle_share(request).boxed(),
             kind::UPDATE_GROUP => guarantor.handle_group_updates(request).boxed(),
             kind::PUSH_SHARD => assurer.handle_push(request).boxed(),
@@ -82,7 +90,8 @@ impl Services {
             kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
                 tickets.handle_forward(request).boxed()
             }
-            _ => future::err(Reason::Unsupported.into()).boxed(),
-        }
+            _ => return future::err(Reason::Unsupported.into()).boxed(),
+        };
+        if is_validator { handler } else { future::err(Reason::Forbidden.into()).boxed() }
     }
 }
