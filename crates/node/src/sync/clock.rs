@@ -8,11 +8,13 @@ use coreguard_protocol::{
 };
 use futures::{StreamExt, stream};
 use rand::Rng;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Synchronizer;
 
 const CONCURRENT_QUERY_COUNT: usize = 16;
+/// The nearest peers answer first, and are the likeliest to share this clock's error.
+const MIN_POLL_DURATION: Duration = Duration::from_millis(300);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// This many disagreeing peers in a row suggest that the local clock has drifted.
@@ -44,7 +46,8 @@ impl Synchronizer {
         }
     }
 
-    /// Returns once R peers agree with the clock. Meanwhile it is distrusted if R peers disagree.
+    /// Returns once R peers agree with the clock and no more disagree. Meanwhile it is distrusted
+    /// if R peers disagree.
     async fn confirm_clock(&self, rng: &mut impl Rng) {
         let (context, parameters) = (&self.context, self.context.parameters());
         let required_count = parameters.recovery_threshold();
@@ -58,10 +61,16 @@ impl Synchronizer {
                 .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) })
                 .buffer_unordered(CONCURRENT_QUERY_COUNT);
             let mut disagreeing_count = 0;
-            while agreeing.len() < required_count
-                && disagreeing_count < parameters.quorum()
-                && let Some((key, comparison)) = comparisons.next().await
-            {
+            let earliest_end = Instant::now() + MIN_POLL_DURATION;
+            loop {
+                // A shared time source can mislead R peers, so each disagreement widens the poll.
+                let is_decided = agreeing.len() >= required_count + disagreeing_count
+                    || disagreeing_count >= parameters.quorum();
+                let reply = match is_decided {
+                    true => timeout_at(earliest_end, comparisons.next()).await.unwrap_or(None),
+                    false => comparisons.next().await,
+                };
+                let Some((key, comparison)) = reply else { break };
                 agreeing.extend((comparison == Some(true)).then_some(key));
                 disagreeing_count += usize::from(comparison == Some(false));
             }
@@ -71,10 +80,11 @@ impl Synchronizer {
                 // The clock jumped, so the peers so far agreed with another one.
                 (time, instant) = (context.clock.now(), Instant::now());
                 agreeing.clear();
-            } else if agreeing.len() >= required_count {
-                // `time` is after the start, so no earlier run can have signed a later anchor.
+            } else if agreeing.len() >= required_count.max(disagreeing_count) {
+                // No earlier run can have signed a later anchor: `time` is after the start, and that
+                // run's clock was at most one skew ahead of the peers' as this one is behind.
                 let first_signable_anchor =
-                    parameters.get_slot(time + MAX_CLOCK_SKEW).saturating_add(1);
+                    parameters.get_slot(time + 2 * MAX_CLOCK_SKEW).saturating_add(1);
                 context.sync.confirm_clock(time, instant, first_signable_anchor);
                 return;
             } else if disagreeing_count >= required_count {
@@ -83,6 +93,7 @@ impl Synchronizer {
                     "peers disagree with the local clock; signing is suspended"
                 );
                 context.sync.distrust_clock();
+                agreeing.clear();
                 retry_delay = MAX_RETRY_DELAY.max(parameters.slot_duration() / 2);
             }
             sleep(retry_delay).await;
