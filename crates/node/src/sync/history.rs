@@ -38,12 +38,21 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A listing from a peer that has synced the range counts as this many from peers that have not.
 const SYNCED_WEIGHT: usize = 3;
 
-/// The total weight of listings that a pass collects.
+/// What a pass requires before it moves on from a page.
 #[derive(Clone, Copy)]
-enum Thoroughness {
-    OnePeer = 1,
-    TwoPeers = 2 * SYNCED_WEIGHT as isize,
-    ThreePeers = 3 * SYNCED_WEIGHT as isize,
+struct Thoroughness {
+    /// The total weight of the listings.
+    weight: usize,
+    /// Peers on one side of a partition miss the same guarantees. So a pass whose result lets this
+    /// node call a guarantee unknown repeats its page until two thirds of the validators are connected.
+    needs_two_thirds: bool,
+}
+
+impl Thoroughness {
+    const STARTUP: Self = Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false };
+    const RECENT: Self = Self { weight: 1, needs_two_thirds: true };
+    const SETTLED: Self = Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true };
+    const SWEEP: Self = Self { weight: 1, needs_two_thirds: false };
 }
 
 impl Synchronizer {
@@ -69,17 +78,21 @@ impl Synchronizer {
         let (context, mut rng) = (&self.context, self.context.create_rng("recent"));
         let slot = self.wait_for_agreed_slot().await;
         let start = self.get_settled_limit(slot);
-        self.reconcile(start..slot.saturating_add(1), Thoroughness::TwoPeers, &mut rng).await;
-        let mut end = slot.saturating_sub(RECENT_AGE_SLOTS);
-        context.sync.set_recent(start..end);
+        self.reconcile(start..slot.saturating_add(1), Thoroughness::STARTUP, &mut rng).await;
+        context.sync.set_caught_up();
         tracing::info!(slot, "synced with peers");
+        let mut end = start;
         loop {
-            sleep(context.parameters().slot_duration()).await;
-            let new_end =
-                self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS).max(end);
-            self.reconcile(end..new_end, Thoroughness::OnePeer, &mut rng).await;
+            let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS);
+            // After an interruption, one peer may have been on the same side of a partition.
+            let is_resumed = new_end > end.saturating_add(2);
+            let thoroughness =
+                if is_resumed { Thoroughness::SETTLED } else { Thoroughness::RECENT };
+            self.reconcile(end..new_end, thoroughness, &mut rng).await;
+            // If the network's time went back, `end` follows it.
             end = new_end;
             context.sync.set_recent(start..end);
+            sleep(context.parameters().slot_duration()).await;
         }
     }
 
@@ -88,16 +101,17 @@ impl Synchronizer {
         let mut saved_end = context.sync.get_settled_end();
         loop {
             let slot = self.wait_for_agreed_slot().await;
-            let start = context
-                .sync
-                .get_settled_end()
-                .max(context.parameters().get_oldest_retained_anchor(slot));
-            let mut remaining = Some(build_request(start..self.get_settled_limit(slot).max(start)));
+            let (oldest, limit) = (
+                context.parameters().get_oldest_retained_anchor(slot),
+                self.get_settled_limit(slot),
+            );
+            let start = context.sync.get_settled_end().min(limit).max(oldest);
+            let mut remaining = Some(build_request(start..limit.max(start)));
             while let Some(request) = remaining {
-                remaining = self.reconcile_page(request, Thoroughness::ThreePeers, &mut rng).await;
+                remaining = self.reconcile_page(request, Thoroughness::SETTLED, &mut rng).await;
                 let end = remaining.map_or(request.end_slot, |next| next.first_slot);
                 context.sync.set_settled_end(end);
-                if end >= saved_end.saturating_add(SAVE_INTERVAL_SLOTS) {
+                if end.abs_diff(saved_end) >= SAVE_INTERVAL_SLOTS {
                     let store = context.catalog.store.clone();
                     let save = move || store.write_state(SETTLED_END_STATE, &codec::encode(&end));
                     // A failure only makes the next start compare more slots.
@@ -117,7 +131,7 @@ impl Synchronizer {
                 context.parameters().get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
             let request = remaining
                 .unwrap_or(build_request(oldest..context.sync.get_settled_end().max(oldest)));
-            remaining = self.reconcile_page(request, Thoroughness::OnePeer, &mut rng).await;
+            remaining = self.reconcile_page(request, Thoroughness::SWEEP, &mut rng).await;
             let interval = context.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
             sleep(interval.mul_f64(rng.random_range(0.5..1.5))).await;
         }
@@ -178,7 +192,8 @@ impl Synchronizer {
         thoroughness: Thoroughness,
         rng: &mut impl Rng,
     ) -> Result<Option<ListPosition>, RequestError> {
-        let remote_pages = self.list_peers(request, thoroughness, rng).await?;
+        let was_connected = self.is_connected_to_two_thirds();
+        let remote_pages = self.list_peers(request, thoroughness.weight, rng).await?;
         let catalog = self.context.catalog.clone();
         let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
         let local_page: Vec<ListPosition> =
@@ -201,6 +216,9 @@ impl Synchronizer {
                 .filter(|&(_, has_shard)| !has_shard)
                 .map(|(position, _)| position),
         );
+        if thoroughness.needs_two_thirds && !(was_connected && self.is_connected_to_two_thirds()) {
+            return Err(Reason::NotSynced.into());
+        }
         Ok(last)
     }
 
@@ -228,7 +246,7 @@ impl Synchronizer {
     async fn list_peers(
         &self,
         request: ListRequest,
-        thoroughness: Thoroughness,
+        mut missing_weight: usize,
         rng: &mut impl Rng,
     ) -> Result<Vec<Vec<ListPosition>>, Reason> {
         let query = |peer| async move {
@@ -240,7 +258,7 @@ impl Synchronizer {
             is_valid_page(&request, &response.entries).then_some(response)
         };
         let (mut peers, mut queries) = (self.sample_peers(rng), FuturesUnordered::new());
-        let (mut pages, mut missing_weight) = (Vec::new(), thoroughness as usize);
+        let mut pages = Vec::new();
         while missing_weight > 0 {
             let query_count = missing_weight.div_ceil(SYNCED_WEIGHT).saturating_sub(queries.len());
             queries.extend(peers.by_ref().take(query_count).map(query));
@@ -251,7 +269,7 @@ impl Synchronizer {
                     pages.push(entries);
                 }
                 Some(None) => {}
-                // R peers include a holder of everything that a quorum assured.
+                // After a restart of all nodes, none has synced.
                 None if pages.len() >= self.context.parameters().recovery_threshold() => break,
                 None => return Err(Reason::NotSynced),
             }

@@ -40,6 +40,13 @@ impl Synchronizer {
         )
     }
 
+    /// Two thirds, this validator included, have a holder of every certified package even if one
+    /// third lost their disks.
+    pub(super) fn is_connected_to_two_thirds(&self) -> bool {
+        let connected_count = self.context.endpoint.get_stats().connected_validators + 1;
+        connected_count >= self.context.parameters().quorum() - 1
+    }
+
     /// Sends `message`, if any, and decodes the one reply.
     pub(super) async fn query<T: Decode + Encode>(
         &self,

@@ -21,6 +21,8 @@ struct Progress {
     agreement: Option<(Duration, Instant)>,
     /// Set once per start. The disk may lack signatures of packages anchored earlier.
     first_signable_anchor: Option<Slot>,
+    /// Whether recent guarantees were fetched from R peers, or from a few that had synced them.
+    is_caught_up: bool,
     /// Anchor slots below this one were compared with peers after they stopped changing.
     settled_end: Slot,
     /// Anchor slots that were compared with peers at least once since the start.
@@ -46,7 +48,7 @@ impl SyncState {
     pub fn get_first_signable_anchor(&self) -> Result<Slot, Refusal> {
         let (anchor, is_caught_up) = {
             let progress = self.progress.borrow();
-            (progress.first_signable_anchor, progress.recent.is_some())
+            (progress.first_signable_anchor, progress.is_caught_up)
         };
         anchor
             .filter(|_| is_caught_up && self.get_agreed_time().is_some())
@@ -103,6 +105,10 @@ impl SyncState {
 
     pub(super) fn distrust_clock(&self) {
         self.progress.send_modify(|progress| progress.agreement = None);
+    }
+
+    pub(super) fn set_caught_up(&self) {
+        self.progress.send_modify(|progress| progress.is_caught_up = true);
     }
 
     pub(super) fn set_recent(&self, recent: Range<Slot>) {
