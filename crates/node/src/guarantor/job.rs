@@ -51,6 +51,8 @@ pub struct JobState {
     pub is_certified: bool,
     /// Streams that report this job's status to a builder.
     pub watcher_count: usize,
+    /// Whether the scatter has ended with a quorum, which may be unverified.
+    pub is_finished: bool,
     /// Why the pipeline ended early. A resubmission then gets a new job.
     pub failure: Option<Refusal>,
 }

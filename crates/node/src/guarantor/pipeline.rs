@@ -26,6 +26,7 @@ impl Guarantor {
             job.record_refusal(refusal);
             job.state.send_modify(|state| state.failure = Some(refusal));
         }
+        job.state.send_modify(|state| state.is_finished = state.failure.is_none());
         let timeline = job.get_timeline();
         match timeline.refusal {
             Some(refusal) => {

@@ -70,6 +70,12 @@ impl Guarantor {
                 refusal = job.wait_for(|state| state.failure.filter(|failure| failure.reason == Reason::NoQuorum)) => {
                     return Err(refusal);
                 }
+                // False assurances ended the scatter. A resubmission starts it again.
+                () = job.wait_for(|state| state.is_finished.then_some(())) => {
+                    let refusal = Reason::NoQuorum.retry_after(Duration::ZERO);
+                    job.state.send_modify(|state| state.failure = Some(refusal));
+                    return Err(refusal);
+                }
             }
             let mut selected = assurances.borrow().select(quorum);
             if selected.len() == quorum
