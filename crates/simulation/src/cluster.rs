@@ -1,0 +1,313 @@
+//! The simulated hosts, their network and the operations on them.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::{Client, ClientConfig, PackageBuilder, SignedPackage};
+use coreguard_network::{
+    Endpoint, EndpointConfig, PeerDetails, Role,
+    simulation::{Link, Network, get_address},
+};
+use coreguard_node::{Environment, Node, Settings, StartError};
+use coreguard_protocol::{
+    ChainView, CoreIndex, Group, Parameters, Record, RecordList, Roster, Schedule, SigningKey,
+    Slot, ValIndex, Validator, development,
+};
+use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_runtime::{Clock, TokioClock};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, sleep};
+
+use crate::{Host, HostIndex, Observer, TestPackage, disks::DATA_DIRECTORY, observer::Probe};
+
+const GENESIS_TIME: Duration = Duration::from_secs(1_800_000_000);
+const BUILDER_KEY_ID: u32 = 1_000_000;
+const FIRST_CLIENT_INDEX: HostIndex = 2_000;
+/// The time between the end of a process and the start of the next.
+const RESTART_DELAY: Duration = Duration::from_millis(10);
+const POLLS_PER_SLOT: u32 = 20;
+
+/// Returns the builder key that every core authorizes.
+pub fn get_builder_key() -> SigningKey {
+    development::get_seed(BUILDER_KEY_ID).derive_signing_key()
+}
+
+/// Returns what is needed to connect to host `index`.
+pub fn get_peer(index: HostIndex) -> PeerDetails {
+    Validator::new(&development::get_seed(index.into()), get_address(index)).to_peer()
+}
+
+/// What a [`Cluster`] starts from.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// Determines every random choice.
+    pub seed: u64,
+    /// The network's parameters.
+    pub parameters: Parameters,
+    /// The epochs that the first schedule record covers.
+    pub epoch_count: u32,
+    /// Every host's link.
+    pub link: Link,
+    /// Every host's settings.
+    pub settings: Settings,
+}
+
+impl ClusterConfig {
+    /// Returns JAM's slots, with short rotations and epochs, no tickets and a 20 ms round trip.
+    pub fn new(seed: u64, validator_count: ValIndex) -> Self {
+        let parameters = Parameters {
+            rotation_slots: 4,
+            epoch_slots: 12,
+            tickets_per_validator: 0,
+            ..Parameters::new(validator_count, GENESIS_TIME)
+        };
+        let link = Link { delay: Duration::from_millis(10), ..Link::default() };
+        Self { seed, parameters, epoch_count: 1_000, link, settings: Settings::default() }
+    }
+}
+
+/// Validators and clients on one simulated network.
+pub struct Cluster {
+    /// The V first validators, then their successors.
+    pub hosts: Vec<Host>,
+    /// Carries all traffic.
+    pub network: Network,
+    /// Every record that the authority has signed. Nodes and clients have their own copies.
+    pub schedule: Arc<Schedule>,
+    /// Checks every process.
+    pub observer: Arc<Observer>,
+    /// The source of a scenario's random choices.
+    pub rng: ChaCha8Rng,
+    /// The link of a new process or client.
+    pub link: Link,
+    clock: TokioClock,
+    next_client_index: HostIndex,
+}
+
+impl Cluster {
+    /// Starts all validators, and returns once they sign packages of the current slot.
+    pub async fn start(config: ClusterConfig) -> Self {
+        let ClusterConfig { seed, parameters, epoch_count, link, settings } = config;
+        let (validator_count, builder) = (parameters.validator_count, get_builder_key().public());
+        let authorizers = (0..parameters.core_count())
+            .map(|core| vec![BuilderAuthorizer { core, builder }.hash()]);
+        let roster = development::build_roster(
+            (0..validator_count).map(get_address),
+            authorizers.collect(),
+            Program::ALL.map(Program::code_hash).into(),
+        );
+        // The genesis time is part of the network ID, and thus of every hash.
+        let genesis_time_ms = parameters.genesis_time_ms + seed % (1 << 32);
+        let parameters = Parameters { genesis_time_ms, ..parameters };
+        let specification = development::build_network(parameters, roster, epoch_count);
+        let schedule = Arc::new(Schedule::new(specification.expect("the parameters are valid")));
+        let clock = TokioClock::new(Duration::from_millis(genesis_time_ms));
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let hosts = (0..validator_count)
+            .map(|index| Host::new(index, index, settings.clone(), clock, rng.random()));
+        let mut cluster = Self {
+            hosts: hosts.collect(),
+            network: Network::new(rng.random()),
+            observer: Arc::new(Observer::new(schedule.clone())),
+            next_client_index: FIRST_CLIENT_INDEX,
+            schedule,
+            rng,
+            link,
+            clock,
+        };
+        cluster.restart(0..validator_count).await;
+        assert!(cluster.wait_until_signing(100).await, "a new network does not start signing");
+        cluster
+    }
+
+    /// Returns the network's parameters.
+    pub fn parameters(&self) -> &Parameters {
+        self.schedule.parameters()
+    }
+
+    /// Returns host `index`.
+    pub fn get_host(&self, index: HostIndex) -> &Host {
+        &self.hosts[usize::from(index)]
+    }
+
+    /// Returns the indices of all hosts.
+    pub fn list_hosts(&self) -> std::ops::Range<HostIndex> {
+        0..self.hosts.len() as HostIndex
+    }
+
+    /// Returns the true slot.
+    pub fn get_slot(&self) -> Slot {
+        self.parameters().get_slot(self.clock.now())
+    }
+
+    /// Returns the current guarantors of `core`.
+    pub fn get_guarantors(&self, core: CoreIndex) -> Group {
+        let slot = self.get_slot();
+        (self.schedule.get_epoch_at(slot).and_then(|epoch| epoch.get_guarantors(core, slot)))
+            .expect("the core exists and the schedule covers the slot")
+    }
+
+    /// Returns a package of `core` that is anchored at the current slot.
+    pub fn sign(&self, core: CoreIndex, builder: PackageBuilder) -> SignedPackage {
+        let (work, key) = (builder.build().expect("the work is within limits"), get_builder_key());
+        work.sign(self.schedule.network(), core, self.get_slot(), &key)
+    }
+
+    /// As [`Self::sign`], for a valid package, which validators may then refine and sign.
+    pub fn prepare(&self, core: CoreIndex, builder: PackageBuilder) -> Arc<TestPackage> {
+        self.observer.register(self.sign(core, builder))
+    }
+
+    /// Returns a client that knows only `network.json`.
+    pub fn create_client(&mut self) -> Client {
+        self.next_client_index += 1;
+        let schedule = Arc::new(Schedule::new(self.schedule.network().clone()));
+        let socket = self.network.bind(self.next_client_index, self.link);
+        let config = ClientConfig {
+            clock: Arc::new(self.clock),
+            seed: self.rng.random::<[u8; 32]>().into(),
+            link_mbit: self.link.mbit as u32,
+            ..ClientConfig::new(schedule, socket)
+        };
+        Client::new(config).expect("the configuration is valid")
+    }
+
+    /// Returns the hosts of all clients so far.
+    pub fn list_clients(&self) -> std::ops::RangeInclusive<HostIndex> {
+        FIRST_CLIENT_INDEX + 1..=self.next_client_index
+    }
+
+    /// Starts a process on host `index`, after killing any earlier one.
+    pub async fn start_node(&mut self, index: HostIndex) -> Result<(), StartError> {
+        self.kill([index]);
+        sleep(RESTART_DELAY).await;
+        let host = &mut self.hosts[usize::from(index)];
+        host.start_count += 1;
+        let probe = Arc::new(Probe {
+            observer: self.observer.clone(),
+            host: index,
+            validator: host.validator,
+            key: host.get_key().public(),
+            process_number: host.start_count,
+            clock: host.clock.clone(),
+            behavior: host.behavior.clone(),
+        });
+        let environment = Environment {
+            socket: self.network.bind(index, self.link),
+            clock: host.clock.clone(),
+            file_system: Arc::new(host.disk.clone()),
+            refiner: probe.clone(),
+            interceptor: Some(probe),
+        };
+        let (network, settings) = (self.schedule.network().clone(), host.settings.clone());
+        let start =
+            Node::start(network, host.seed.clone(), DATA_DIRECTORY.into(), settings, environment);
+        host.node = Some(start.await?);
+        Ok(())
+    }
+
+    /// Calls [`Self::start_node`] for each of `hosts`, whose disks must work.
+    pub async fn restart(&mut self, hosts: impl IntoIterator<Item = HostIndex>) {
+        for index in hosts {
+            self.start_node(index).await.expect("a node starts on a working disk");
+        }
+    }
+
+    /// Ends the processes of `hosts` without notice to their peers. Unsynced writes survive.
+    pub fn kill(&mut self, hosts: impl IntoIterator<Item = HostIndex>) {
+        for index in hosts {
+            self.network.unbind(index);
+            self.hosts[usize::from(index)].node = None;
+        }
+    }
+
+    /// Kills host `index`, and returns a bare endpoint with its key and address.
+    pub fn impersonate(&mut self, index: HostIndex) -> Endpoint {
+        self.kill([index]);
+        let secret_key = self.get_host(index).get_key().to_secret_bytes();
+        let config = EndpointConfig::new(secret_key, self.schedule.network().id(), Role::Validator);
+        let endpoint = self.network.start_endpoint(index, config, self.link);
+        endpoint.set_validators(self.list_hosts().map(get_peer).collect());
+        endpoint
+    }
+
+    /// Cuts `hosts` off from all others and from existing clients, and ends earlier cuts.
+    pub fn isolate(&self, hosts: &[HostIndex]) {
+        let others = self.list_hosts().chain(self.list_clients());
+        self.network.set_cuts(
+            others.filter(|other| !hosts.contains(other)).flat_map(|other| {
+                hosts.iter().flat_map(move |&host| [(host, other), (other, host)])
+            }),
+        );
+    }
+
+    /// Signs a record of `epoch_count` epochs in which a new host holds index `validator`, and
+    /// returns that host. Nobody knows the record yet.
+    pub fn replace_validator(&mut self, validator: ValIndex, epoch_count: u32) -> HostIndex {
+        let index = self.list_hosts().end;
+        let settings = self.get_host(validator).settings.clone();
+        let host = Host::new(index, validator, settings, self.clock, self.rng.random());
+        let mut roster = Roster::clone(&self.schedule.get_last_record().roster);
+        roster.validators[usize::from(validator)] = Validator::new(&host.seed, get_address(index));
+        let record = Record {
+            first_epoch: self.schedule.end_epoch(),
+            epoch_count,
+            seed: self.rng.random(),
+            next_authority: None,
+            roster: Arc::new(roster),
+        };
+        let authority = development::get_authority_seed().derive_signing_key();
+        let signed = record.sign(&self.schedule.network().id(), &authority);
+        self.schedule.extend(RecordList(vec![signed])).expect("the record follows the last one");
+        self.hosts.push(host);
+        index
+    }
+
+    /// Offers the authority's records to the validators that are up, as the authority does.
+    pub async fn publish_schedule(&mut self) {
+        let client = self.create_client();
+        let records = self.schedule.get_records(0, usize::MAX);
+        client.schedule().extend(records).expect("the records are valid");
+        client.exchange_records().await.expect("the schedule has an epoch");
+    }
+
+    /// Waits for `slot_count` slot durations.
+    pub async fn wait_slots(&self, slot_count: Slot) {
+        sleep(self.parameters().slot_duration() * slot_count).await;
+    }
+
+    /// Waits until `slot` starts.
+    pub async fn wait_for_slot(&self, slot: Slot) {
+        sleep(self.parameters().get_slot_start(slot).saturating_sub(self.clock.now())).await;
+    }
+
+    /// Waits until the next rotation starts.
+    pub async fn wait_for_rotation(&self) {
+        self.wait_for_slot(self.parameters().get_rotation(self.get_slot()).end).await;
+    }
+
+    /// Polls `condition` for at most `max_slots`, and returns whether it became true.
+    #[must_use]
+    pub async fn wait_until(&self, max_slots: Slot, condition: impl Fn(&Self) -> bool) -> bool {
+        let slot_duration = self.parameters().slot_duration();
+        let deadline = Instant::now() + slot_duration * max_slots;
+        while !condition(self) {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            sleep(slot_duration / POLLS_PER_SLOT).await;
+        }
+        true
+    }
+
+    /// Waits until every running node signs packages of the current slot.
+    #[must_use]
+    pub async fn wait_until_signing(&self, max_slots: Slot) -> bool {
+        self.wait_until(max_slots, |cluster| {
+            cluster.hosts.iter().filter_map(Host::get_status).all(|status| {
+                status.sync.first_signable_anchor.is_some_and(|slot| slot <= cluster.get_slot())
+            })
+        })
+        .await
+    }
+}

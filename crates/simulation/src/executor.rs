@@ -1,0 +1,66 @@
+//! The single-threaded runtime, in virtual time.
+
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
+
+use coreguard_runtime::{Pool, enable_inline_execution_with_latency};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::runtime::Builder;
+
+use crate::{Cluster, ClusterConfig, Violation};
+
+thread_local! {
+    static LATENCY_RNG: RefCell<ChaCha8Rng> = RefCell::new(ChaCha8Rng::seed_from_u64(0));
+    static EXTRA_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// The result of one run.
+#[derive(Debug)]
+pub struct Outcome<T> {
+    /// What the scenario returned.
+    pub output: T,
+    /// Every broken promise, in order of detection.
+    pub violations: Vec<Violation>,
+    /// Covers the time, sender, recipient and content of every message that a validator sent.
+    pub digest: blake3::Hash,
+}
+
+/// Starts a cluster and runs `scenario` on it. From then on, the calling thread runs blocking jobs
+/// inline.
+///
+/// # Panics
+/// If the scenario or any task of a node or client panics.
+pub fn simulate<T>(
+    config: ClusterConfig,
+    scenario: impl AsyncFnOnce(&mut Cluster) -> T,
+) -> Outcome<T> {
+    LATENCY_RNG.set(ChaCha8Rng::seed_from_u64(config.seed));
+    enable_inline_execution_with_latency(draw_latency);
+    let mut builder = Builder::new_current_thread();
+    builder.enable_time().start_paused(true);
+    #[cfg(tokio_unstable)]
+    builder
+        .rng_seed(tokio::runtime::RngSeed::from_bytes(&config.seed.to_le_bytes()))
+        .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
+    builder.build().expect("a runtime without I/O needs no resources").block_on(async {
+        let mut cluster = Cluster::start(config).await;
+        let output = scenario(&mut cluster).await;
+        let (violations, digest) = cluster.observer.get_results();
+        Outcome { output, violations, digest }
+    })
+}
+
+/// Makes the blocking job that calls it take `duration` longer in virtual time.
+pub fn delay_current_job(duration: Duration) {
+    EXTRA_LATENCY.set(EXTRA_LATENCY.get() + duration);
+}
+
+/// Jobs take random times, so that different seeds interleave them differently.
+fn draw_latency(pool: Pool) -> Duration {
+    let max_ms = if pool == Pool::Short { 3 } else { 30 };
+    let latency_ms = LATENCY_RNG.with_borrow_mut(|rng| rng.random_range(0..=max_ms));
+    Duration::from_millis(latency_ms) + EXTRA_LATENCY.take()
+}

@@ -1,0 +1,101 @@
+//! A validator's machine: its key, disk and clock, which outlive its processes.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use coreguard_network::MessageContext;
+use coreguard_node::{Node, Settings, Status};
+use coreguard_protocol::{Seed, SigningKey, ValIndex, development};
+use coreguard_runtime::{Clock, TokioClock};
+use coreguard_store::MemoryFileSystem;
+use parking_lot::Mutex;
+
+/// A host's number on the network. Host `i` of the first V is validator `i`.
+pub type HostIndex = u16;
+
+/// Returns the message to send in place of an outgoing one, or `None` to stall its stream.
+pub type Rewrite = Box<dyn FnMut(&MessageContext, Bytes) -> Option<Bytes> + Send>;
+
+/// The faults of a host's processes.
+#[derive(Default)]
+pub struct Behavior {
+    /// Applies to each outgoing message, after the observer has checked it.
+    pub rewrite: Option<Rewrite>,
+    /// Runs inside each refine.
+    pub on_refine: Option<Arc<dyn Fn() + Send + Sync>>,
+    /// Whether refining a package that an earlier process refined gives another result.
+    pub alters_repeated_refines: bool,
+}
+
+/// A wall clock with an adjustable error.
+pub(crate) struct SkewedClock {
+    true_clock: TokioClock,
+    offset_ms: AtomicI64,
+}
+
+impl Clock for SkewedClock {
+    fn now(&self) -> Duration {
+        let time_ms = self.true_clock.now().as_millis() as u64;
+        Duration::from_millis(time_ms.saturating_add_signed(self.offset_ms.load(Ordering::Relaxed)))
+    }
+}
+
+/// One machine.
+pub struct Host {
+    /// The validator index that its key holds, or will hold.
+    pub validator: ValIndex,
+    /// Its secret.
+    pub seed: Seed,
+    /// The settings of its next process.
+    pub settings: Settings,
+    /// Its disk.
+    pub disk: MemoryFileSystem,
+    /// Its faults. A change applies at once.
+    pub behavior: Arc<Mutex<Behavior>>,
+    /// Its running process.
+    pub node: Option<Node>,
+    pub(crate) clock: Arc<SkewedClock>,
+    pub(crate) start_count: u32,
+}
+
+impl Host {
+    pub(crate) fn new(
+        index: HostIndex,
+        validator: ValIndex,
+        settings: Settings,
+        true_clock: TokioClock,
+        disk_seed: u64,
+    ) -> Self {
+        Self {
+            validator,
+            seed: development::get_seed(index.into()),
+            settings,
+            disk: MemoryFileSystem::new(disk_seed),
+            behavior: Arc::default(),
+            node: None,
+            clock: Arc::new(SkewedClock { true_clock, offset_ms: AtomicI64::new(0) }),
+            start_count: 0,
+        }
+    }
+
+    /// Returns its Ed25519 key.
+    pub fn get_key(&self) -> SigningKey {
+        self.seed.derive_signing_key()
+    }
+
+    /// Sets how far its clock is ahead of the true time.
+    pub fn set_clock_offset(&self, offset_ms: i64) {
+        self.clock.offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Returns the state of its process, if one runs.
+    pub fn get_status(&self) -> Option<Status> {
+        self.node.as_ref().map(Node::get_status)
+    }
+}

@@ -1,0 +1,220 @@
+//! Checks what validators send and refine against results that were computed without them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use coreguard_client::SignedPackage;
+use coreguard_network::{Interceptor, MessageContext};
+use coreguard_protocol::{
+    Assurance, ChainView, CodeHash, Public, ReportGuarantee, Schedule, ValIndex, WorkPackageHash,
+    WorkReportHash,
+    codec::{self, Encode},
+    messages::{GroupUpdate, ReportSignature, kind},
+};
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
+use coreguard_runtime::Clock;
+use parking_lot::Mutex;
+
+use crate::{Behavior, HostIndex, TestPackage, Violation};
+
+/// The record of one run.
+pub struct Observer {
+    schedule: Arc<Schedule>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    packages: BTreeMap<WorkPackageHash, Arc<TestPackage>>,
+    packages_by_report: BTreeMap<WorkReportHash, Arc<TestPackage>>,
+    /// The process number of each refine.
+    refines: BTreeMap<(HostIndex, WorkPackageHash), Vec<u32>>,
+    signatures: BTreeSet<(HostIndex, WorkPackageHash)>,
+    assurances: BTreeSet<(HostIndex, WorkPackageHash)>,
+    violations: Vec<Violation>,
+    messages: blake3::Hasher,
+}
+
+impl Observer {
+    pub(crate) fn new(schedule: Arc<Schedule>) -> Self {
+        Self { schedule, state: Mutex::default() }
+    }
+
+    /// Computes the results of `signed`. Only registered packages may be refined and signed.
+    pub fn register(&self, signed: SignedPackage) -> Arc<TestPackage> {
+        let (mut state, code) = (self.state.lock(), self.schedule.parameters().code());
+        let exporters = state.packages.values().map(Arc::as_ref);
+        let package = Arc::new(TestPackage::new(signed, code, exporters));
+        state.packages.insert(package.hash(), package.clone());
+        state.packages_by_report.insert(package.report.hash(), package.clone());
+        package
+    }
+
+    /// Records `violation`.
+    pub fn report(&self, violation: Violation) {
+        tracing::error!(%violation);
+        self.state.lock().violations.push(violation);
+    }
+
+    /// Returns how often `host` refined `package`.
+    pub fn count_refines(&self, host: HostIndex, package: &TestPackage) -> usize {
+        self.state.lock().refines.get(&(host, package.hash())).map_or(0, Vec::len)
+    }
+
+    /// Returns whether a signature of `package` has left `host`.
+    pub fn has_signed(&self, host: HostIndex, package: &TestPackage) -> bool {
+        self.state.lock().signatures.contains(&(host, package.hash()))
+    }
+
+    /// Returns the packages that `host` has assured since it last lost data.
+    pub fn list_assured(&self, host: HostIndex) -> Vec<Arc<TestPackage>> {
+        let state = self.state.lock();
+        let assured = state.assurances.iter().filter(|(assurer, _)| *assurer == host);
+        assured.filter_map(|(_, hash)| state.packages.get(hash).cloned()).collect()
+    }
+
+    /// Releases `host` from its assurances, because a fault destroyed data on its disk.
+    pub(crate) fn forget_assurances(&self, host: HostIndex) {
+        self.state.lock().assurances.retain(|(assurer, _)| *assurer != host);
+    }
+
+    pub(crate) fn get_results(&self) -> (Vec<Violation>, blake3::Hash) {
+        let state = self.state.lock();
+        (state.violations.clone(), state.messages.finalize())
+    }
+}
+
+/// The interceptor and refiner of one process.
+pub(crate) struct Probe {
+    pub observer: Arc<Observer>,
+    pub host: HostIndex,
+    pub validator: ValIndex,
+    pub key: Public,
+    pub process_number: u32,
+    pub clock: Arc<dyn Clock>,
+    pub behavior: Arc<Mutex<Behavior>>,
+}
+
+impl Probe {
+    fn inspect(&self, context: &MessageContext, message: &[u8]) -> Option<()> {
+        match (context.kind, context.is_initiator, context.message_index) {
+            (kind::SHARE_BUNDLE | kind::RELAY_BUNDLE, false, _) => {
+                self.check_signature(codec::decode::<ReportSignature>(message).ok()?.report_hash);
+            }
+            (kind::UPDATE_GROUP, true, 1..) => match codec::decode(message).ok()? {
+                GroupUpdate::Signed(signed) => self.check_signature(signed.report_hash),
+                GroupUpdate::Guaranteed(_) => {}
+                GroupUpdate::Assured(batch) => {
+                    batch.iter().find(|assurance| assurance.validator == self.validator)?;
+                    self.record_assurance(context.subject?.into());
+                }
+            },
+            // The guarantee may be the only message that carries the sender's signature.
+            (kind::PUSH_SHARD | kind::RELAY_SHARDS, true, 0) => {
+                let guarantee: ReportGuarantee = codec::decode(message).ok()?;
+                self.record_signature(guarantee.report.hash());
+            }
+            (kind::PUSH_SHARD, false, _) => self.record_assurance(context.subject?.into()),
+            (kind::PUSH_SHARDS, false, _) => {
+                for (report, _) in codec::decode::<Vec<(_, Assurance)>>(message).ok()? {
+                    self.record_assurance(self.find_package(report)?.hash());
+                }
+            }
+            (kind::GET_ASSURANCE, false, _) => {
+                self.record_assurance(self.find_package(context.subject?.into())?.hash());
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn find_package(&self, report: WorkReportHash) -> Option<Arc<TestPackage>> {
+        self.observer.state.lock().packages_by_report.get(&report).cloned()
+    }
+
+    fn record_assurance(&self, package: WorkPackageHash) {
+        self.observer.state.lock().assurances.insert((self.host, package));
+    }
+
+    /// A package has one correct report, so signing only correct ones implies signing only one.
+    fn record_signature(&self, report: WorkReportHash) -> Option<Arc<TestPackage>> {
+        let package = self.find_package(report);
+        match &package {
+            Some(package) => {
+                self.observer.state.lock().signatures.insert((self.host, package.hash()));
+            }
+            None => self.observer.report(Violation::WrongReport { host: self.host, report }),
+        }
+        package
+    }
+
+    fn check_signature(&self, report: WorkReportHash) {
+        let Some(package) = self.record_signature(report) else { return };
+        let (schedule, signed) = (&self.observer.schedule, &package.signed);
+        let window = schedule.parameters().get_signing_window(signed.anchor_slot);
+        let is_current = |slot| {
+            let index = schedule.get_epoch_at(slot).and_then(|epoch| {
+                let group = epoch.get_guarantors(signed.core, slot)?;
+                epoch.find_validator(&self.key).filter(|index| group.contains(index))
+            });
+            window.contains(&slot) && index.is_some()
+        };
+        let slot = schedule.parameters().get_slot(self.clock.now());
+        if !is_current(slot) && !is_current(slot.saturating_sub(1)) {
+            let package = package.hash();
+            self.observer.report(Violation::NotCurrent { host: self.host, package, slot });
+        }
+    }
+}
+
+impl Interceptor for Probe {
+    fn intercept(&self, context: &MessageContext, message: Bytes) -> Option<Bytes> {
+        let header = (self.clock.now().as_millis(), self.host, context.peer.0, context.kind);
+        self.observer.state.lock().messages.update(&header.encode()).update(&message);
+        self.inspect(context, &message);
+        match &mut self.behavior.lock().rewrite {
+            Some(rewrite) => rewrite(context, message),
+            None => Some(message),
+        }
+    }
+
+    fn should_intercept_parts(&self, _: &MessageContext) -> bool {
+        false
+    }
+}
+
+impl Refiner for Probe {
+    fn has_program(&self, code_hash: &CodeHash) -> bool {
+        BuiltinRefiner.has_program(code_hash)
+    }
+
+    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
+        let (host, package) = (self.host, input.package.hash());
+        let (is_committed, is_repeated) = {
+            let mut state = self.observer.state.lock();
+            let is_committed = state.packages.get(&package).is_some_and(|expected| {
+                expected.bundle.imports() == input.imports
+                    && expected.signed.extrinsics == input.extrinsics
+            });
+            let process_numbers = state.refines.entry((host, package)).or_default();
+            process_numbers.push(self.process_number);
+            (is_committed, process_numbers[0] != self.process_number)
+        };
+        if !is_committed {
+            self.observer.report(Violation::UncommittedInput { host, package });
+        }
+        let (on_refine, alters_repeated_refines) = {
+            let behavior = self.behavior.lock();
+            (behavior.on_refine.clone(), behavior.alters_repeated_refines)
+        };
+        if let Some(on_refine) = on_refine {
+            on_refine();
+        }
+        let mut output = BuiltinRefiner.refine(input)?;
+        output.gas_used += u64::from(is_repeated && alters_repeated_refines);
+        Ok(output)
+    }
+}

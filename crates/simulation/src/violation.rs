@@ -1,0 +1,27 @@
+//! What must never happen.
+
+use coreguard_protocol::{Slot, WorkPackageHash, WorkReportHash, hex::to_hex};
+
+use crate::HostIndex;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Violation {
+    #[error("P1: host {host} signed report {}, which is no package's correct report", to_hex(.report))]
+    WrongReport { host: HostIndex, report: WorkReportHash },
+    #[error("P1: host {host} released a signature for package {} in slot {slot}, when it was not current", to_hex(.package))]
+    NotCurrent { host: HostIndex, package: WorkPackageHash, slot: Slot },
+    #[error("P2: host {host} lacks a durable shard of package {}: {cause}", to_hex(.package))]
+    LostShard { host: HostIndex, package: WorkPackageHash, cause: String },
+    #[error("P2: package {} is not readable: {cause}", to_hex(.package))]
+    Unreadable { package: WorkPackageHash, cause: String },
+    #[error("P3: host {host} refined data that package {} does not commit to", to_hex(.package))]
+    UncommittedInput { host: HostIndex, package: WorkPackageHash },
+    #[error("P3: a read of package {} returned wrong bytes", to_hex(.0))]
+    WrongData(WorkPackageHash),
+    #[error("P5: the builder of package {} got a false status: {cause}", to_hex(.package))]
+    FalseStatus { package: WorkPackageHash, cause: String },
+    #[error("no progress: {0}")]
+    NoProgress(String),
+}

@@ -1,0 +1,44 @@
+//! The random scenario at fixed seeds, its determinism, and whether its checks can fail.
+
+use coreguard_simulation::{ClusterConfig, Violation, random::run_seed, simulate};
+use coreguard_store::MemoryFileSystem;
+
+use crate::support::*;
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "only `--cfg tokio_unstable` lets Tokio be seeded")]
+fn seed_determines_every_message() {
+    let digests = [0, 0, 1].map(|seed| run_seed(seed).digest);
+    assert_eq!(digests[0], digests[1]);
+    assert_ne!(digests[0], digests[2]);
+}
+
+#[test]
+fn fixed_seeds_break_no_promise() {
+    for seed in 0..6 {
+        let outcome = run_seed(seed);
+        assert_eq!(outcome.violations, [], "seed {seed}");
+        assert!(outcome.output["receipts"] >= 10, "seed {seed}: {:?}", outcome.output);
+    }
+}
+
+#[test]
+fn observer_detects_unexpected_refines_and_signatures_and_lost_shards() {
+    let outcome = simulate(ClusterConfig::new(1, 6), async |cluster| {
+        certify_series(cluster, 1).await;
+        cluster.hosts[0].disk = MemoryFileSystem::new(0);
+        cluster.check_assurances(0);
+        let work = build_work(cluster, 10);
+        let (client, unregistered) = (cluster.create_client(), cluster.sign(0, work));
+        submit_to(&client, cluster.get_guarantors(0)[0], &unregistered).await.unwrap();
+    });
+    use Violation::*;
+    let violations = &outcome.violations[..];
+    assert!(
+        matches!(
+            violations,
+            [LostShard { host: 0, .. }, UncommittedInput { .. }, .., WrongReport { .. }]
+        ),
+        "{violations:?}"
+    );
+}

@@ -1,0 +1,199 @@
+//! Helpers that the tests share.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{fmt::Debug, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitError, SubmitOptions};
+use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_protocol::{
+    Assurance, CoreIndex, Reason, Refusal, ReportGuarantee, ValSignature, VerifiedGuarantee,
+    VerifiedReceipt, WorkReport, codec, get_guarantee_message,
+    messages::{GuaranteeKey, ShareHeader, kind},
+};
+use coreguard_recovery::find_refusal;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_peer, simulate};
+use rand::Rng;
+use tokio::time::Instant;
+
+/// An unknown root takes the longest: peers are asked for a second.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
+
+/// Runs `scenario` on nine validators.
+pub fn run(scenario: impl AsyncFnOnce(&mut Cluster)) {
+    run_with(ClusterConfig::new(1, 9), scenario);
+}
+
+/// Runs `scenario` from the start of a rotation, and requires that no promise is broken.
+pub fn run_with(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluster)) {
+    let outcome = simulate(config, async |cluster| {
+        cluster.wait_for_rotation().await;
+        scenario(cluster).await;
+    });
+    assert_eq!(outcome.violations, []);
+}
+
+/// Returns work with an extrinsic of `len` random bytes and three exports.
+pub fn build_work(cluster: &mut Cluster, len: usize) -> PackageBuilder {
+    let mut extrinsic = vec![0; len];
+    cluster.rng.fill(&mut extrinsic[..]);
+    PackageBuilder::compute(1).extrinsic(extrinsic.into()).export_count(3)
+}
+
+pub fn prepare_small(cluster: &mut Cluster, core: CoreIndex) -> Arc<TestPackage> {
+    let work = build_work(cluster, 1_000);
+    cluster.prepare(core, work)
+}
+
+/// Submits `package` with failover, and checks its report.
+pub async fn certify(cluster: &mut Cluster, package: &TestPackage) -> VerifiedReceipt {
+    let client = cluster.create_client();
+    let receipt = client.submit(&package.signed, SubmitOptions::default()).await.unwrap();
+    assert_eq!(*receipt.guarantee().report(), package.report);
+    receipt
+}
+
+pub async fn certify_small(cluster: &mut Cluster, core: CoreIndex) -> Arc<TestPackage> {
+    let package = prepare_small(cluster, core);
+    certify(cluster, &package).await;
+    package
+}
+
+/// Certifies one package of core 0 in each of `slot_count` slots.
+pub async fn certify_series(cluster: &mut Cluster, slot_count: usize) -> Vec<Arc<TestPackage>> {
+    let mut packages = Vec::new();
+    for _ in 0..slot_count {
+        packages.push(certify_small(cluster, 0).await);
+        cluster.wait_slots(1).await;
+    }
+    packages
+}
+
+/// Submits `package` to one validator.
+pub async fn submit_to(
+    client: &Client,
+    validator: HostIndex,
+    package: &SignedPackage,
+) -> Result<VerifiedReceipt, Refusal> {
+    client.submit_to(validator, package, SubmitOptions::default()).await.map_err(|error| {
+        let SubmitError::Rejected(refusal) = error else { panic!("expected a refusal: {error}") };
+        refusal
+    })
+}
+
+/// Requires that `request` is promptly refused for `reason`.
+pub async fn expect_refusal<T: Debug>(
+    reason: Reason,
+    request: impl Future<Output = Result<T, Refusal>>,
+) -> Refusal {
+    let start = Instant::now();
+    let refusal = request.await.expect_err(&format!("expected {reason:?}"));
+    assert_eq!(refusal.reason, reason);
+    assert!(start.elapsed() <= MAX_REFUSAL_DELAY, "{reason:?} took {:?}", start.elapsed());
+    refusal
+}
+
+/// Sends `messages` on a new stream, and returns all replies.
+pub async fn exchange(
+    endpoint: &Endpoint,
+    host: HostIndex,
+    kind: u8,
+    messages: &[&[u8]],
+) -> Result<Vec<Bytes>, Refusal> {
+    let frames = messages.iter().flat_map(|message| {
+        (message.len() as u32).to_le_bytes().into_iter().chain(message.iter().copied())
+    });
+    exchange_unframed(endpoint, host, kind, frames.collect()).await
+}
+
+pub async fn exchange_unframed(
+    endpoint: &Endpoint,
+    host: HostIndex,
+    kind: u8,
+    bytes: Vec<u8>,
+) -> Result<Vec<Bytes>, Refusal> {
+    let stream = endpoint.open(&get_peer(host), kind, TrafficClass::Critical).await.unwrap();
+    let (mut sender, mut receiver) = stream.split();
+    // A refusal that stops the upload also resets the other direction.
+    let _ = sender.write_unframed(bytes.into()).await;
+    sender.finish();
+    let mut replies = Vec::new();
+    loop {
+        match receiver.receive_optional(usize::MAX).await {
+            Ok(Some(reply)) => replies.push(reply),
+            Ok(None) => return Ok(replies),
+            Err(error) => return Err(find_refusal(&error).unwrap_or_else(|| panic!("{error}"))),
+        }
+    }
+}
+
+/// Sends the bundle of `package` over CE 134, after the header that `edit_header` leaves.
+pub async fn share(
+    endpoint: &Endpoint,
+    host: HostIndex,
+    package: &TestPackage,
+    edit_header: impl FnOnce(&mut ShareHeader),
+) -> Result<Vec<Bytes>, Refusal> {
+    let mut header = ShareHeader {
+        core: package.signed.core,
+        shard_count: package.report.package_spec.erasure_shards,
+        mappings: package.bundle.mappings().clone(),
+    };
+    edit_header(&mut header);
+    let messages: [&[u8]; 2] = [&codec::encode(&header), package.bundle.encoded()];
+    exchange(endpoint, host, kind::SHARE_BUNDLE, &messages).await
+}
+
+/// Signs `report` with the keys of the first two current guarantors of its core.
+pub fn sign_guarantee(cluster: &Cluster, report: WorkReport) -> VerifiedGuarantee {
+    let message = get_guarantee_message(report.hash());
+    let signatures = cluster.get_guarantors(report.core_index).map(|val_index| ValSignature {
+        val_index,
+        signature: cluster.get_host(val_index).get_key().sign(&message),
+    });
+    let signatures = signatures[..2].to_vec().try_into().unwrap();
+    let guarantee = ReportGuarantee { report, slot: cluster.get_slot(), signatures };
+    VerifiedGuarantee::verify(&*cluster.schedule, guarantee).unwrap()
+}
+
+/// Requires that `reply` is one valid assurance of `guarantee` by `validator`.
+pub fn check_assurance(
+    cluster: &Cluster,
+    guarantee: &VerifiedGuarantee,
+    validator: HostIndex,
+    reply: &[Bytes],
+) {
+    let assurance: Assurance = codec::decode(&reply.concat()).unwrap();
+    let epoch = cluster.parameters().get_epoch_index(cluster.get_slot());
+    assert_eq!(assurance.validator, validator);
+    assert_eq!(Assurance::verify_all(&*cluster.schedule, guarantee, epoch, &[assurance]), [true]);
+}
+
+/// Returns the hosts that are not current guarantors of `core`.
+pub fn list_non_guarantors(cluster: &Cluster, core: CoreIndex) -> Vec<HostIndex> {
+    cluster.list_hosts().filter(|host| !cluster.get_guarantors(core).contains(host)).collect()
+}
+
+/// Requires that a new client rebuilds each of `packages` from shards.
+pub async fn check_readable(cluster: &mut Cluster, packages: &[Arc<TestPackage>]) {
+    let client = cluster.create_client();
+    for package in packages {
+        assert!(package.read_back(&client, Source::Shards).await.unwrap());
+    }
+}
+
+/// Requires that `host` has its shards of `packages` within `max_slots`.
+pub async fn wait_for_shards(
+    cluster: &Cluster,
+    host: HostIndex,
+    packages: &[Arc<TestPackage>],
+    max_slots: u32,
+) {
+    let is_complete = cluster.wait_until(max_slots, |cluster| cluster.has_shards(host, packages));
+    assert!(is_complete.await, "host {host} lacks shards after {max_slots} slots");
+}
+
+pub fn encode_key(package: &TestPackage) -> Bytes {
+    codec::encode(&GuaranteeKey::Package(package.hash()))
+}
