@@ -1,0 +1,69 @@
+//! Every message type decodes only its canonical encoding. The first byte selects the type.
+#![no_main]
+
+use coreguard_fuzz::{FIXTURE, define_target};
+use coreguard_protocol::{
+    Assurance, ChainView, RecordList, Refusal, ReportGuarantee, Schedule, ValIndex,
+    VerifiedGuarantee,
+    codec::{self, Decode, Encode},
+    messages::*,
+};
+
+fn decode<T: Decode + Encode>(data: &[u8]) -> Option<T> {
+    if let Ok(values) = codec::decode_sequence::<T>(data) {
+        assert_eq!(codec::encode_sequence(values), data);
+    }
+    codec::decode(data).ok().inspect(|value: &T| assert_eq!(value.encode(), data))
+}
+
+fn check(data: &[u8]) -> Option<()> {
+    let ((selector, data), schedule) = (data.split_first()?, &*FIXTURE.schedule);
+    match selector {
+        0 => {
+            let verified = VerifiedGuarantee::verify(schedule, decode(data)?).ok()?;
+            assert_eq!(*verified.report(), FIXTURE.package.report);
+        }
+        1 => {
+            let extended = Schedule::new(schedule.network().clone());
+            if extended.extend(decode::<RecordList>(data)?).is_ok_and(|count| count > 0) {
+                assert_eq!(extended.get_last_record(), schedule.get_last_record());
+            }
+        }
+        2 => {
+            let code = decode(data)?;
+            assert_eq!(Refusal::from_stream_code(code)?.to_stream_code(), code);
+        }
+        3 => _ = decode::<Status>(data),
+        4 => _ = decode::<GroupUpdate>(data),
+        5 => _ = decode::<GuaranteeLookup>(data),
+        6 => _ = decode::<ShareHeader>(data),
+        7 => _ = decode::<ReportSignature>(data),
+        8 => _ = decode::<Assurance>(data),
+        9 => _ = decode::<SegmentShardsRequest>(data),
+        10 => _ = decode::<SegmentsRequest>(data),
+        11 => _ = decode::<GuaranteeKey>(data),
+        12 => _ = decode::<NodeStatus>(data),
+        13 => _ = decode::<ListRequest>(data),
+        14 => _ = decode::<ListResponse>(data),
+        15 => _ = decode::<Delegation>(data),
+        16 => _ = decode::<Vec<Acknowledgement>>(data),
+        17 => _ = decode::<Vec<(ValIndex, ShardParts)>>(data),
+        18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
+        _ => _ = decode::<LotteryStatus>(data),
+    }
+    Some(())
+}
+
+fn build_seeds() -> Vec<Vec<u8>> {
+    let guarantee: &ReportGuarantee = FIXTURE.receipt.guarantee().guarantee();
+    vec![
+        (0_u8, guarantee).encode(),
+        (1_u8, FIXTURE.schedule.get_records(0, 1)).encode(),
+        (3_u8, Status::Available(FIXTURE.receipt.certificate().clone())).encode(),
+        (4_u8, GroupUpdate::Guaranteed(Box::new(guarantee.clone()))).encode(),
+        (5_u8, GuaranteeLookup::Found(vec![guarantee.clone()])).encode(),
+        [vec![15], vec![0; 886]].concat(),
+    ]
+}
+
+define_target!(check, build_seeds);

@@ -1,0 +1,120 @@
+//! A running validator survives any stream. The input is a role, a stream kind and raw bytes.
+#![no_main]
+
+use std::{
+    sync::{LazyLock, Mutex, mpsc},
+    thread,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use coreguard_fuzz::{FIXTURE, Fixture, build_config, define_target, encode_frames};
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    ChainView,
+    codec::Encode,
+    messages::{GroupUpdate, GuaranteeKey, ListRequest, ShardParts, ShareHeader, kind},
+};
+use coreguard_simulation::{get_peer, simulate};
+use tokio::time::timeout;
+
+/// Sends inputs to the thread of a cluster, which acknowledges each.
+static CLUSTER: LazyLock<Mutex<(mpsc::Sender<Bytes>, mpsc::Receiver<()>)>> = LazyLock::new(|| {
+    let ((input_sender, inputs), (acknowledge, acknowledgements)) =
+        (mpsc::channel(), mpsc::channel());
+    thread::spawn(move || serve(inputs, acknowledge));
+    Mutex::new((input_sender, acknowledgements))
+});
+
+fn serve(inputs: mpsc::Receiver<Bytes>, acknowledge: mpsc::Sender<()>) {
+    simulate(build_config(), async |cluster| {
+        let core = Fixture::create(cluster).await.package.signed.core;
+        let [target, co_guarantor, _] = cluster.get_guarantors(core);
+        let endpoints =
+            [cluster.create_client().endpoint().clone(), cluster.impersonate(co_guarantor)];
+        let peer = get_peer(target);
+        for input in inputs {
+            let endpoint = &endpoints[usize::from(input[0] & 1)];
+            let stream = endpoint.open(&peer, input[1], TrafficClass::Critical).await;
+            let (mut sender, mut receiver) = stream.expect("the validator is up").split();
+            let exchange = async {
+                sender.write_unframed(input.slice(2..)).await?;
+                sender.finish();
+                while receiver.receive_optional(usize::MAX).await?.is_some() {}
+                Ok::<_, coreguard_network::Error>(())
+            };
+            // Any reply or refusal is acceptable.
+            let _ = timeout(Duration::from_millis(100), exchange).await;
+            acknowledge.send(()).unwrap();
+        }
+    });
+}
+
+fn check(data: &[u8]) {
+    if data.len() >= 2 {
+        let (inputs, acknowledgements) = &*CLUSTER.lock().unwrap();
+        inputs.send(Bytes::copy_from_slice(data)).unwrap();
+        acknowledgements.recv().unwrap();
+    }
+}
+
+fn build_seeds() -> Vec<Vec<u8>> {
+    let Fixture { schedule, package, receipt } = &*FIXTURE;
+    let (guarantee, core) = (receipt.guarantee(), package.signed.core);
+    let submission = [&core.encode()[..], &package.signed.encoded].concat();
+    let header = ShareHeader { core, shard_count: 6, mappings: package.bundle.mappings().clone() };
+    let assured = GroupUpdate::Assured(receipt.certificate().assurances.clone());
+    let list = ListRequest { first_slot: 0, end_slot: 9, core: Some(core), after: None };
+    let group = schedule.get_epoch(0).unwrap().get_guarantors(core, guarantee.slot()).unwrap();
+    let shard_index = schedule.parameters().get_shard_index(core, group[0]);
+    let shard = package.shards.get_shard(shard_index).unwrap();
+    let shard_parts = ShardParts::from(shard.clone());
+    let shard_request = (guarantee.erasure_root(), shard_index).encode();
+    let segment_shards_request = [shard_request.clone(), vec![0_u16, 2].encode()].concat();
+    let (package_hash, report_hash) = (package.hash().encode(), guarantee.report_hash().encode());
+    let requests: [(&[u8], &[&[u8]]); 18] = [
+        (&[kind::RELAY_SHARDS], &[&guarantee.encode(), &vec![(group[0], &shard_parts)].encode()]),
+        (&[kind::PUSH_SHARDS], &[&(guarantee.guarantee(), &shard_parts).encode()]),
+        (&[kind::SUBMIT_PACKAGE, kind::SUBMIT_AND_WATCH], &[&submission, b"extrinsic"]),
+        (
+            &[kind::SUBMIT_BUNDLE],
+            &[&(core, &header.mappings).encode(), &package.signed.encoded, b"extrinsic"],
+        ),
+        (&[kind::SHARE_BUNDLE, kind::RELAY_BUNDLE], &[&header.encode(), package.bundle.encoded()]),
+        (&[kind::WATCH_PACKAGE], &[&package_hash]),
+        (&[kind::UPDATE_GROUP], &[&package_hash, &assured.encode()]),
+        (&[kind::ANNOUNCE_GUARANTEE], &[&guarantee.encode()]),
+        (
+            &[kind::PUSH_SHARD],
+            &[
+                &guarantee.encode(),
+                &shard.bundle_shard,
+                &shard.segment_shards,
+                &shard.justification,
+            ],
+        ),
+        (&[kind::GET_REPORT, kind::GET_ASSURANCE], &[&report_hash]),
+        (&[kind::GET_SHARD, kind::GET_BUNDLE_SHARD], &[&shard_request]),
+        (
+            &[
+                kind::GET_SEGMENT_SHARDS,
+                kind::GET_JUSTIFIED_SEGMENT_SHARDS,
+                kind::GET_HELD_SEGMENT_SHARDS,
+            ],
+            &[&segment_shards_request],
+        ),
+        (&[kind::GET_BUNDLE], &[&guarantee.erasure_root().encode()]),
+        (&[kind::GET_SEGMENTS], &[&(guarantee.segments_root(), vec![1_u16]).encode()]),
+        (&[kind::FIND_GUARANTEES], &[&GuaranteeKey::Package(package.hash()).encode()]),
+        (&[kind::LIST_GUARANTEES], &[&list.encode()]),
+        (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
+        (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),
+    ];
+    (requests.iter())
+        .flat_map(|(kinds, messages)| {
+            kinds.iter().map(|&kind| [vec![1, kind], encode_frames(messages)].concat())
+        })
+        .collect()
+}
+
+define_target!(check, build_seeds);
