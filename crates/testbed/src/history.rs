@@ -61,7 +61,7 @@ pub struct ResourceSample {
     pub rss_bytes: u64,
     /// CPU time of all validator processes so far, including ended ones.
     pub cpu_seconds: f64,
-    /// Bytes that they have written to disk so far.
+    /// Bytes that they have written to files so far, their histories and logs included.
     pub written_bytes: u64,
 }
 

@@ -38,7 +38,8 @@ fn read_usage(pid: Pid) -> Option<Usage> {
     Some(Usage {
         rss_bytes: get_field(24)? * rustix::param::page_size() as u64,
         cpu_ticks: get_field(14)? + get_field(15)?,
-        written_bytes: read("io").and_then(|io| read_field(&io, "write_bytes:")).unwrap_or(0),
+        // `write_bytes` counts a whole folio for each small record. Datagrams are not in `wchar`.
+        written_bytes: read("io").and_then(|io| read_field(&io, "wchar:")).unwrap_or(0),
     })
 }
 
@@ -66,7 +67,8 @@ pub(super) struct Samples {
 
 /// Returns each slot start and each end of an expectation's range, in ascending order.
 pub(super) fn list_sample_slots(scenario: &Scenario) -> Vec<f64> {
-    let range_ends = scenario.expect.iter().map(|expectation| expectation.slots.end);
+    let range_ends =
+        scenario.expect.iter().map(|expectation| expectation.slots.end.min(scenario.slots));
     let mut slots: Vec<f64> =
         (0..=scenario.slots as u32).map(f64::from).chain(range_ends).collect();
     slots.sort_by(f64::total_cmp);
@@ -81,8 +83,9 @@ pub(super) fn take_samples(
     meters: &[(NodeId, Meter)],
     run_slot: f64,
 ) -> (ResourceSample, Vec<DiskSample>) {
-    let needs_disks = (scenario.expect.iter())
-        .any(|bounds| bounds.disk_ratio_max.is_some() && bounds.slots.end == run_slot);
+    let needs_disks = (scenario.expect.iter()).any(|bounds| {
+        bounds.disk_ratio_max.is_some() && bounds.slots.end.min(scenario.slots) == run_slot
+    });
     let (mut total, mut running_count, mut disks) = (Usage::default(), 0, Vec::new());
     for &(node, meter) in meters {
         total += meter.ended;

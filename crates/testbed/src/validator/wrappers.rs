@@ -1,9 +1,9 @@
 //! The faults of a node's clock, refiner and disk.
 
-use std::{io, path::Path, sync::Arc, thread, time::Duration};
+use std::{hint::black_box, io, path::Path, sync::Arc, thread, time::Duration};
 
 use coreguard_protocol::{CodeHash, ValIndex};
-use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, Program, RefineFailure, Refiner};
 use coreguard_runtime::{Clock, SystemClock};
 use coreguard_store::{File, FileLock, FileSystem};
 use rustix::{
@@ -12,7 +12,7 @@ use rustix::{
 };
 
 use super::{Sabotage, fault_state::FaultState, recorder::Recorder};
-use crate::{history::ValidatorEvent, scenario::FaultKind};
+use crate::{history::ValidatorEvent, scenario::FaultKind, workload::Content};
 
 /// Applies `clock_skew`.
 pub(super) struct FaultyClock(pub Arc<FaultState>);
@@ -36,6 +36,9 @@ pub(super) struct FaultyRefiner {
     pub sabotage: Option<Sabotage>,
 }
 
+/// Takes about 10 microseconds.
+const PADDING_ROUND_COUNT: u64 = 10_000;
+
 /// Returns the thread's CPU time. Multiplying wall time would multiply the wait for a CPU too.
 fn get_thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
@@ -49,6 +52,12 @@ impl Refiner for FaultyRefiner {
     fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
         let (start, package_hash) = (get_thread_time(), input.package.hash());
         let mut output = BuiltinRefiner.refine(input)?;
+        // Bounds subtract the planned time, so a CPU that is now faster than when it was calibrated
+        // must not finish early.
+        let planned_time = Content::parse_refine_time(&input.item.payload).unwrap_or_default();
+        while get_thread_time() - start < planned_time {
+            black_box(Program::run_rounds(black_box(1), PADDING_ROUND_COUNT));
+        }
         if let Some(multiplier) = self.faults.get_value(FaultKind::SlowRefine) {
             // Spinning would slow the validators that share this CPU too.
             thread::sleep((get_thread_time() - start).mul_f64(multiplier - 1.0));

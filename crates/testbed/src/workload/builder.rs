@@ -112,6 +112,7 @@ impl Builder {
             id: planned.id,
             seed: rng.random(),
             round_count: context.calibration.count_rounds(planned.refine_ms),
+            refine_us: (planned.refine_ms * 1e3).ceil() as u32,
             input_len: 0,
             imports: context.catalog.lock().pick_imports(&request, &mut rng),
             export_count: planned.export_count,

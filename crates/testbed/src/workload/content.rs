@@ -1,18 +1,24 @@
 //! The bytes of a package, which the builder and the checker both derive from the seed.
 
-use std::{hint::black_box, time::Instant};
+use std::{
+    hint::black_box,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use coreguard_client::{PackageBuilder, SignedPackage, Work};
-use coreguard_protocol::{ImportSpec, SigningKey, WorkPackage, codec};
+use coreguard_protocol::{
+    ImportSpec, SigningKey, WorkPackage,
+    codec::{self, Decode, Encode},
+};
 use coreguard_refine::{BuilderAuthorizer, Program};
 use jam_std_common::{hash_raw, max_import_footprint_in_bundle};
 use jam_types::ExtrinsicSpec;
 
 use super::imports::Import;
 
-/// The round count and the package ID.
-const PAYLOAD_LEN: usize = 12;
+/// The round count, the refine time in microseconds and the package ID.
+const PAYLOAD_LEN: usize = 16;
 /// The authorizer's configuration and token count as input.
 const AUTHORIZATION_LEN: usize = 34 + 64;
 /// Large inputs are split as `PackageBuilder::publish` splits a file.
@@ -28,10 +34,10 @@ pub struct Calibration {
 }
 
 impl Calibration {
-    /// Times the program. The fastest sample counts, so that refine never takes less than planned.
+    /// Times the program. The fastest sample counts, because interference only slows a sample.
     pub fn measure() -> Self {
         const ROUND_COUNT: u64 = 2_000_000;
-        let rates = (0..40).map(|_| {
+        let rates = (0..200).map(|_| {
             let start = Instant::now();
             black_box(Program::run_rounds(black_box(1), black_box(ROUND_COUNT)));
             ROUND_COUNT as f64 / (start.elapsed().as_secs_f64() * 1e3)
@@ -58,6 +64,8 @@ pub struct Content {
     /// Derives the extrinsics.
     pub seed: [u8; 32],
     pub round_count: u64,
+    /// The CPU time that `round_count` stands for. The program only absorbs it.
+    pub refine_us: u32,
     /// The length of payload and extrinsics, from [`clip_input_len`].
     pub input_len: usize,
     pub imports: Vec<Import>,
@@ -75,7 +83,13 @@ pub fn clip_input_len(input_len: usize, import_count: usize) -> usize {
 impl Content {
     /// Returns the payload. It is unique, so its hash in a report identifies the package.
     pub fn get_payload(&self) -> Vec<u8> {
-        [&self.round_count.to_le_bytes()[..], &self.id.to_le_bytes()].concat()
+        (self.round_count, self.refine_us, self.id).encode()
+    }
+
+    /// Returns the CPU time that the package with `payload` is planned to take.
+    pub fn parse_refine_time(mut payload: &[u8]) -> Option<Duration> {
+        let (_round_count, refine_us) = <(u64, u32)>::decode(&mut payload).ok()?;
+        Some(Duration::from_micros(refine_us.into()))
     }
 
     /// Returns the number of imported segments.

@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{
     Mappings, Network, Package, PackageError, Reason, ReportGuarantee, RootIdentifier, SigningKey,
@@ -28,7 +28,15 @@ fn create_scenario() -> Scenario {
 }
 
 fn create_content(id: u32, input_len: usize, export_count: usize) -> Content {
-    Content { id, seed: [7; 32], round_count: 1, input_len, imports: Vec::new(), export_count }
+    Content {
+        id,
+        seed: [7; 32],
+        round_count: 1,
+        refine_us: 1_500,
+        input_len,
+        imports: Vec::new(),
+        export_count,
+    }
 }
 
 /// Returns an unsigned guarantee, which is all that the catalog reads.
@@ -190,4 +198,10 @@ fn corrupt_extrinsic_fails_its_hash() {
     let result =
         VerifiedBundle::verify(Package::decode(&signed.encoded).unwrap(), Mappings::new(), encoded);
     assert_eq!(result.unwrap_err().reason, Reason::BadExtrinsic);
+}
+
+#[test]
+fn payload_carries_the_refine_time() {
+    let payload = create_content(9, 100, 0).get_payload();
+    assert_eq!(Content::parse_refine_time(&payload), Some(Duration::from_micros(1_500)));
 }

@@ -1,6 +1,6 @@
 //! The record of what a builder sent and was told about one package.
 
-use std::{fs, mem, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, fs, mem, path::PathBuf, sync::Arc};
 
 use coreguard_client::{EventHandler, EventKind, SignedPackage, SubmitError, SubmitEvent};
 use coreguard_coding::count_proof_pages;
@@ -76,12 +76,13 @@ pub(super) struct Trace {
 struct State {
     record: PackageRecord,
     sent_packages: Vec<SignedPackage>,
-    last_progress: Option<(ValIndex, Stage)>,
+    last_stages: BTreeMap<ValIndex, Stage>,
 }
 
 impl Trace {
     pub fn new(context: Arc<Context>, record: PackageRecord) -> Self {
-        let state = Mutex::new(State { record, sent_packages: Vec::new(), last_progress: None });
+        let state =
+            Mutex::new(State { record, sent_packages: Vec::new(), last_stages: BTreeMap::new() });
         Self { context, state, uploaded: Default::default(), finished: Default::default() }
     }
 
@@ -112,8 +113,7 @@ impl Trace {
         }
         match &kind {
             EventKind::Progress(progress) => {
-                let current = (validator, progress.stage);
-                if state.last_progress.replace(current) == Some(current) {
+                if state.last_stages.insert(validator, progress.stage) == Some(progress.stage) {
                     return;
                 }
                 if progress.stage > Stage::Receiving {
