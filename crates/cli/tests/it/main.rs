@@ -5,3 +5,4 @@ mod devnet;
 mod harness;
 mod offline;
 mod operator;
+mod tickets;

@@ -180,3 +180,34 @@ pub(crate) fn count_proxied_tickets(
     }
     Some(counts)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::cluster::Deployment;
+
+    #[test]
+    fn proxies_pick_takes_those_with_the_most_tickets_of_that_epoch() {
+        let scenario = "name = 'test'\nseed = 1\nslots = 20\n\
+             faults = [{ kind = 'crash', slots = [13, 14], pick = 'proxies', count = 3 }]\n\
+             tickets = { per_validator = 2, submit_slot = 1 }\n\
+             [cluster]\nvalidators = 24\nslot_ms = 1000\nrotation_slots = 4\nepoch_slots = 12\n\
+             retention_slots = 100";
+        let scenario = Scenario::parse(scenario).unwrap();
+        let layout =
+            Layout::new(&scenario, &Deployment::default(), Path::new("unused"), 1 << 50).unwrap();
+        let [_, PlannedLottery { lottery, tickets, .. }] = &plan_lotteries(&scenario, &layout)[..]
+        else {
+            panic!("the run spans two epochs");
+        };
+        let count_tickets = |index| {
+            tickets.iter().filter(|ticket| lottery.get_proxies(ticket.id)[0] == index).count()
+        };
+        let mut expected_counts: Vec<_> = (0..24).map(count_tickets).collect();
+        expected_counts.sort_unstable_by(|left, right| right.cmp(left));
+        let picked = layout.plan.injections.iter().map(|injection| count_tickets(injection.index));
+        assert_eq!(picked.collect::<Vec<_>>(), expected_counts[..3]);
+    }
+}

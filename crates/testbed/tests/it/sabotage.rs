@@ -39,6 +39,10 @@ async fn run_sabotaged(sabotage: Option<Sabotage>, faults: &str) -> (Summary, Re
          [[rollups]]\nname = 'chain'\ncount = 2\nbytes = 1000\nimports = 1\nexports = 1\n\
          import_ref = 'package'"
     );
+    run_text(sabotage, &scenario).await
+}
+
+async fn run_text(sabotage: Option<Sabotage>, scenario: &str) -> (Summary, Report) {
     let directory = tempfile::tempdir().unwrap();
     let executable = Some(env!("CARGO_BIN_EXE_coreguard-testbed").into());
     let options = RunOptions {
@@ -46,7 +50,7 @@ async fn run_sabotaged(sabotage: Option<Sabotage>, faults: &str) -> (Summary, Re
         directory: directory.path().into(),
         ..RunOptions::default()
     };
-    let summary = run_scenario(&scenario, &options).await.unwrap();
+    let summary = run_scenario(scenario, &options).await.unwrap();
     (summary.clone(), Report::new(vec![summary]).unwrap())
 }
 
@@ -93,4 +97,18 @@ fn client_reports_no_success_for_a_guarantee_with_one_signature() {
         assert_eq!((package.guarantee_ms, package.receipt_ms), (None, None));
     }
     assert_violation(report, 1, SIGNERS_ERROR);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proxies_that_omit_a_validator_violate_invariant_4() {
+    let scenario = "name = 'sabotage'\nseed = 3\nslots = 6\n\
+         [cluster]\nvalidators = 6\nslot_ms = 1500\nrotation_slots = 10\nepoch_slots = 12\n\
+         retention_slots = 100\n\
+         [tickets]\nper_validator = 1\nsubmit_slot = 1\n\
+         invalid_share = 1\nduplicate_share = 1\nlate_share = 1";
+    let ((_, sabotaged), (_, control)) =
+        tokio::join!(run_text(Some(Sabotage::CensorsTickets), scenario), run_text(None, scenario));
+    assert_violation(&sabotaged, 4, "reachable validators [0] lack it");
+    assert!(get_invariant(&control, 4).is_passed, "{control}");
+    assert_eq!(control.counters["tickets.invalid.badticket"], 6, "{control}");
 }
