@@ -86,6 +86,7 @@ impl Services {
             kind::ANNOUNCE_GUARANTEE => synchronizer.handle_announcement(request).boxed(),
             kind::GET_SHARD => reads.serve_shard(request).boxed(),
             kind::SUBMIT_TICKET => tickets.handle_submission(request).boxed(),
+            kind::FETCH_TICKETS => tickets.serve_tickets(request).boxed(),
             kind::DELEGATE_TICKET => tickets.handle_delegation(request).boxed(),
             kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
                 tickets.handle_forward(request).boxed()

@@ -84,7 +84,7 @@ pub enum Reason {
     WrongProxy = 43,
     #[error("the deadline for tickets of this epoch has passed")]
     LateTicket = 44,
-    #[error("the peer has sent too many invalid tickets")]
+    #[error("the peer has sent too many invalid tickets or requests for tickets")]
     TooManyBadTickets = 45,
     #[error("the network has no lottery: tickets_per_validator is 0")]
     NoLottery = 46,

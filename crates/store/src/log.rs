@@ -92,6 +92,10 @@ impl Logs {
         Ok((log, items))
     }
 
+    pub fn read(&self, name: &str) -> Result<Vec<Bytes>, Error> {
+        Log::read(&self.directory, self.salt, &join_name(LOGS, name)?)
+    }
+
     pub fn remove(&self, name: &str) -> Result<(), Error> {
         let mut open_files = self.open_files.lock();
         self.directory.remove(&join_name(LOGS, name)?)?;

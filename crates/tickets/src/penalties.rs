@@ -36,8 +36,8 @@ impl Penalties {
         }
     }
 
-    /// Records that a proof from `peer` was invalid.
-    pub fn record_failure(&mut self, peer: ValIndex, now: Duration) {
+    /// Records an invalid proof from `peer`, or a request that costs as much.
+    pub fn charge(&mut self, peer: ValIndex, now: Duration) {
         let expiry = self.expiry_times.entry(peer).or_default();
         *expiry = now.max(*expiry) + self.cost;
     }

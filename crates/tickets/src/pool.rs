@@ -63,6 +63,7 @@ pub struct Recovered {
 
 /// The durable set of one epoch's tickets. Proofs stay on disk, and only IDs are in memory.
 pub struct TicketPool {
+    log_name: String,
     /// Held for the whole of a commit, so that each ticket is new in one commit only.
     log: Mutex<Log>,
     attempts: Mutex<BTreeMap<TicketId, u8>>,
@@ -71,7 +72,8 @@ pub struct TicketPool {
 impl TicketPool {
     /// Opens the pool of `epoch`, which is empty if `store` has none.
     pub fn open(store: &Store, epoch: EpochIndex) -> Result<(Self, Recovered), Error> {
-        let (log, items) = store.open_log(&format!("{LOG_PREFIX}{epoch}"))?;
+        let log_name = format!("{LOG_PREFIX}{epoch}");
+        let (log, items) = store.open_log(&log_name)?;
         let (mut attempts, mut recovered) = (BTreeMap::new(), Recovered::default());
         for record in items.iter().filter_map(|item| codec::decode(item).ok()) {
             match record {
@@ -84,7 +86,7 @@ impl TicketPool {
                 }
             }
         }
-        Ok((Self { log: Mutex::new(log), attempts: Mutex::new(attempts) }, recovered))
+        Ok((Self { log_name, log: Mutex::new(log), attempts: Mutex::new(attempts) }, recovered))
     }
 
     /// Removes the pools of all epochs before `first_kept_epoch`.
@@ -117,6 +119,15 @@ impl TicketPool {
     /// Returns whether ticket `id` is durably in the pool.
     pub fn contains(&self, id: TicketId) -> bool {
         self.attempts.lock().contains_key(&id)
+    }
+
+    /// Reads the tickets, with their proofs, from `store`.
+    pub fn read_tickets(&self, store: &Store) -> Result<Vec<TicketEnvelope>, Error> {
+        let decode = |item: &[u8]| match codec::decode(item) {
+            Ok(Record::Received(ticket)) => Some(ticket),
+            _ => None,
+        };
+        Ok(store.read_log(&self.log_name)?.iter().filter_map(|item| decode(item)).collect())
     }
 
     /// Returns the tickets in ascending order of ID.

@@ -6,7 +6,9 @@
 //! | `sender` | Makes this validator's tickets and supervises their proxies |
 //! | `proxy` | Accepts tickets from senders and forwards them on schedule |
 //! | `recipient` | Pools forwarded tickets and acknowledges them |
+//! | `catch_up` | Fetches the tickets that a restart or a lost disk left out |
 
+mod catch_up;
 mod proxy;
 mod recipient;
 mod sender;
@@ -18,7 +20,8 @@ use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     EpochIndex, Reason, ValIndex,
     messages::{
-        Delegation, LotteryStatus, MAX_DELEGATION_LEN, MAX_SMALL_MESSAGE_LEN, TicketMessage, kind,
+        Delegation, LotteryStatus, MAX_DELEGATION_LEN, MAX_SMALL_MESSAGE_LEN, PoolRequest,
+        TicketId, TicketMessage, kind,
     },
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -51,12 +54,8 @@ impl Tickets {
         &self,
         epoch: Option<EpochIndex>,
     ) -> Result<LotteryStatus, RequestError> {
-        let current_epoch = self.get_current_epoch();
-        let epoch = epoch.unwrap_or(current_epoch.saturating_add(1));
-        if epoch == 0 || !(current_epoch..=current_epoch.saturating_add(1)).contains(&epoch) {
-            return Err(Reason::WrongTicketEpoch.into());
-        }
-        Ok(self.get_session(epoch).await?.get_status())
+        let epoch = epoch.unwrap_or(self.get_current_epoch().saturating_add(1));
+        Ok(self.get_retained_session(epoch).await?.get_status())
     }
 
     /// Takes responsibility for the delivery of a ticket that this validator's key made.
@@ -105,6 +104,19 @@ impl Tickets {
         request.reply(&status).await
     }
 
+    /// Serves CE 223.
+    pub async fn serve_tickets(&self, request: &mut Request) -> Result<(), RequestError> {
+        request.sender.set_class(TrafficClass::Background);
+        let parameters = self.context.parameters();
+        let ticket_count =
+            usize::from(parameters.validator_count) * usize::from(parameters.tickets_per_validator);
+        let max_len = MAX_SMALL_MESSAGE_LEN + ticket_count * size_of::<TicketId>();
+        let message: PoolRequest = request.receive_last(max_len).await?;
+        let session = self.get_retained_session(message.epoch).await?;
+        let peer = session.find_member(request)?;
+        request.reply(&session.read_missing_tickets(peer, message).await?).await
+    }
+
     /// Returns the open lottery for `epoch`, and the peer's index among its members.
     async fn admit(
         &self,
@@ -113,8 +125,16 @@ impl Tickets {
     ) -> Result<(Arc<Session>, ValIndex), RequestError> {
         request.sender.set_class(TrafficClass::Background);
         let session = self.get_open_session(epoch).await?;
-        let peer = session.lottery.members().find_validator(&request.peer.0);
-        Ok((session, peer.ok_or(Reason::Forbidden)?))
+        let peer = session.find_member(request)?;
+        Ok((session, peer))
+    }
+
+    async fn get_retained_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
+        let current_epoch = self.get_current_epoch();
+        if !(current_epoch.max(1)..=current_epoch.saturating_add(1)).contains(&epoch) {
+            return Err(Reason::WrongTicketEpoch.into());
+        }
+        self.get_session(epoch).await
     }
 
     async fn get_open_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {

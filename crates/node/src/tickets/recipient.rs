@@ -35,7 +35,16 @@ impl Session {
         if self.pool.contains(id) {
             return Err(Reason::DuplicateTicket.into());
         }
-        let ticket = Box::new(self.verify(proxy, ticket).await?);
+        self.deposit(proxy, ticket).await
+    }
+
+    /// Verifies a ticket from member `peer`, and returns once it is durable.
+    pub async fn deposit(
+        &self,
+        peer: ValIndex,
+        ticket: TicketEnvelope,
+    ) -> Result<(), RequestError> {
+        let ticket = Box::new(self.verify(peer, ticket).await?);
         let (reply, durability) = oneshot::channel();
         self.deposits.try_send(Deposit { ticket, reply }).map_err(|_| Reason::Overloaded)?;
         durability.await.map_err(|_| Reason::LocalFailure)?

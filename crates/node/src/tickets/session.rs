@@ -21,7 +21,10 @@ use super::{
     proxy::Duty,
     recipient::{self, Deposit},
 };
-use crate::{context::Context, request::RequestError};
+use crate::{
+    context::Context,
+    request::{Request, RequestError},
+};
 
 /// Proofs that may wait for verification: about a second of CPU time.
 const MAX_QUEUED_PROOFS: usize = 256;
@@ -76,6 +79,9 @@ impl Session {
             this.start_supervision(ticket);
         }
         this.context.spawn(this.clone().prepare());
+        if this.now() > this.lottery.timing().window_start {
+            this.context.spawn(this.clone().catch_up());
+        }
         Ok(this)
     }
 
@@ -90,6 +96,11 @@ impl Session {
 
     pub async fn sleep_until(&self, time: Duration) {
         sleep(time.saturating_sub(self.now())).await;
+    }
+
+    /// Returns the index of the initiator of `request` among the lottery's members.
+    pub fn find_member(&self, request: &Request) -> Result<ValIndex, Reason> {
+        self.lottery.members().find_validator(&request.peer.0).ok_or(Reason::Forbidden)
     }
 
     pub fn is_local(&self, peer: &PeerDetails) -> bool {
@@ -138,9 +149,17 @@ impl Session {
         let mut penalties = self.penalties.lock().await;
         penalties.check(peer, self.now())?;
         run_blocking(Pool::Background, check).await.ok_or_else(|| {
-            penalties.record_failure(peer, self.now());
+            penalties.charge(peer, self.now());
             Reason::BadTicket.into()
         })
+    }
+
+    /// Counts an expensive request of member `peer` like an invalid proof.
+    pub async fn charge_penalty(&self, peer: ValIndex) -> Result<(), RequestError> {
+        let mut penalties = self.penalties.lock().await;
+        penalties.check(peer, self.now())?;
+        penalties.charge(peer, self.now());
+        Ok(())
     }
 
     /// Makes `entry` durable now.

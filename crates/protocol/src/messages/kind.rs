@@ -68,3 +68,5 @@ pub const DELEGATE_TICKET: u8 = 220;
 pub const FORWARD_ACKNOWLEDGED_TICKET: u8 = 221;
 /// `-> Option<Epoch Index>`, `<- LotteryStatus`. The default is the epoch after the current one.
 pub const GET_LOTTERY_STATUS: u8 = 222;
+/// `-> PoolRequest`, `<- len++[Ticket]` that the initiator lacks, between validators.
+pub const FETCH_TICKETS: u8 = 223;

@@ -16,6 +16,12 @@ pub const MAX_DELEGATION_LEN: usize = 3 << 10;
 /// A bound on the encoded acknowledgements of all validators.
 pub const MAX_ACKNOWLEDGEMENTS_LEN: usize = 67 << 10;
 
+/// The most tickets in the reply to one [`PoolRequest`].
+pub const MAX_FETCHED_TICKETS: usize = 4_096;
+
+/// A bound on that reply.
+pub const MAX_FETCHED_TICKETS_LEN: usize = MAX_FETCHED_TICKETS * 786;
+
 /// A bound on an encoded [`LotteryStatus`], at 255 tickets for each of 1,023 validators.
 pub const MAX_LOTTERY_STATUS_LEN: usize = 9 << 20;
 
@@ -48,6 +54,15 @@ pub struct Acknowledgement {
     pub validator: ValIndex,
     /// Covers the network ID, the ticket's epoch and the ticket ID.
     pub signature: Signature,
+}
+
+/// Asks a validator for the rest of its pool.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PoolRequest {
+    /// The epoch in which the tickets are used.
+    pub epoch: EpochIndex,
+    /// The tickets that the reply leaves out.
+    pub held: BTreeSet<TicketId>,
 }
 
 /// What became of a ticket, as its sender knows it.

@@ -161,6 +161,11 @@ impl Store {
         self.logs.open(name)
     }
 
+    /// Returns the intact items of the log `name`, which may be open. They are not necessarily durable.
+    pub fn read_log(&self, name: &str) -> Result<Vec<Bytes>, Error> {
+        self.logs.read(name)
+    }
+
     /// Removes the log `name` if it exists.
     pub fn remove_log(&self, name: &str) -> Result<(), Error> {
         self.logs.remove(name)

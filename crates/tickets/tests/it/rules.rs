@@ -83,7 +83,7 @@ fn invalid_proofs_are_limited_per_peer() {
     for second in 0..timing.window().as_secs() {
         let now = timing.window_start + Duration::from_secs(second);
         while penalties.check(1, now).is_ok() {
-            penalties.record_failure(1, now);
+            penalties.charge(1, now);
             verified_count += 1;
         }
         assert_eq!(penalties.check(2, now), Ok(()));

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     messages::{Acknowledgement, TicketFailure, TicketId, TicketOutcome, kind},
 };
 use coreguard_runtime::Clock;
-use coreguard_store::{Fault, FaultKind};
+use coreguard_store::{Fault, FaultKind, MemoryFileSystem};
 use parking_lot::Mutex;
 
 use super::cluster::{Cluster, VALIDATOR_COUNT, get_builder_key, prove_ticket};
@@ -151,6 +151,19 @@ async fn validator_that_returns_for_the_last_tenth_is_served() {
     cluster.advance_to(90).await;
     cluster.start_node(bystander).await;
     assert_delivered(&cluster, id, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_that_loses_its_disk_fetches_what_it_had_acknowledged() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    assert_delivered(&cluster, id, &[]).await;
+    cluster.crash_node(bystander);
+    cluster.disks[usize::from(bystander)] = MemoryFileSystem::new(0);
+    cluster.start_node(bystander).await;
+    assert_eq!(cluster.get_status(bystander, 1).await.pool, []);
+    cluster.advance_to(115).await;
+    assert_eq!(cluster.get_status(bystander, 1).await.pool[0].id, id);
 }
 
 #[tokio::test(start_paused = true)]
