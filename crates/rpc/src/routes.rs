@@ -19,11 +19,22 @@ use crate::{backend::Backend, origin::check_origin};
 /// Outlasts the slowest call, and ends an upload that has stalled.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
+const JAVASCRIPT: &str = "text/javascript";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
 /// The dashboard's files: path, content type and contents.
-const ASSETS: &[(&str, &str, &str)] = &[];
+const ASSETS: &[(&str, &str, &str)] = &[
+    ("/", "text/html", include_str!("../dashboard/index.html")),
+    ("/style.css", "text/css", include_str!("../dashboard/style.css")),
+    ("/icon.svg", "image/svg+xml", include_str!("../dashboard/icon.svg")),
+    ("/api.js", JAVASCRIPT, include_str!("../dashboard/api.js")),
+    ("/details.js", JAVASCRIPT, include_str!("../dashboard/details.js")),
+    ("/elements.js", JAVASCRIPT, include_str!("../dashboard/elements.js")),
+    ("/grid.js", JAVASCRIPT, include_str!("../dashboard/grid.js")),
+    ("/main.js", JAVASCRIPT, include_str!("../dashboard/main.js")),
+    ("/panels.js", JAVASCRIPT, include_str!("../dashboard/panels.js")),
+];
 
 pub struct Router {
     pub backend: Arc<Backend>,

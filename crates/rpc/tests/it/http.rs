@@ -99,3 +99,20 @@ async fn only_a_configured_address_in_use_is_an_error() {
     let settings = RpcSettings { listen_address: Some(default_address), ..Default::default() };
     assert!(matches!(start_server(&test, settings), Err(StartError::Bind { .. })));
 }
+
+#[tokio::test]
+async fn alert_rules_name_only_exported_metrics() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let (_, metrics) = send_get(&test.servers[0], "/metrics").await;
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+    let rules = std::fs::read_to_string(path).unwrap();
+    let names: Vec<_> = (rules.lines().filter(|line| line.contains("expr:")))
+        .flat_map(|line| line.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_'))
+        .filter(|word| word.starts_with("coreguard_"))
+        .collect();
+    assert!(!names.is_empty());
+    // A family has no line until its first label value occurs.
+    for name in names.into_iter().filter(|&name| name != "coreguard_package_failures_total") {
+        assert!(metrics.contains(&format!("\n{name} ")), "{name} is not exported");
+    }
+}

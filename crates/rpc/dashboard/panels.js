@@ -1,0 +1,226 @@
+// The header, the tiles and the small panels.
+
+/** @import { Dashboard, OwnTicket, Position, Tone } from "./api.js" */
+import {
+  createConnectionLabel,
+  createElement,
+  createLabel,
+  createNote,
+  createTable,
+  createTrack,
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatHash,
+  STAGE_LABELS,
+  STATE_LABELS,
+  setContent,
+} from "./elements.js";
+
+const MAX_PROBLEM_COUNT = 12;
+const LOW_DISK_RATIO = 0.1;
+
+/**
+ * Returns the cells that have a package, newest first.
+ * @param {Dashboard} dashboard
+ */
+export function listCells({ slots }) {
+  return slots.flatMap(({ slot, cells }) =>
+    cells.flatMap((cell, core) => (cell ? [{ slot, core, state: cell[0], ms: cell[1] }] : [])),
+  );
+}
+
+/**
+ * @param {Dashboard} dashboard
+ * @param {Position} selection
+ */
+export function renderPanels(dashboard, selection) {
+  const { parameters, slot, validator_index, network_id } = dashboard;
+  const name = validator_index === null ? "Not in the schedule" : `Validator ${validator_index}`;
+  document.title = `${name} · coreguard`;
+  setContent("identity", `${name} · network ${formatHash(network_id).slice(0, 10)}`);
+  setContent(
+    "clock",
+    `Slot ${slot}`,
+    createNote(
+      ` · epoch ${Math.floor(slot / parameters.epoch_slots)} · ${formatDuration(parameters.slot_ms)} per slot`,
+    ),
+  );
+  setContent(
+    "legend",
+    ...Object.entries(STATE_LABELS).map(([tone, text]) =>
+      createLabel(/** @type {Tone} */ (tone), text, "li"),
+    ),
+  );
+  setContent("tiles", ...createTiles(dashboard));
+  setContent("problems", ...createProblems(dashboard, selection));
+  setContent("stages", createStages(dashboard));
+  setContent("peers", createPeers(dashboard));
+  setContent("tickets", ...createTickets(dashboard));
+}
+
+/**
+ * @param {string} title
+ * @param {Tone} tone
+ * @param {string} value
+ * @param {string} note
+ */
+function createTile(title, tone, value, note) {
+  return createElement(
+    "div",
+    { class: "tile" },
+    createNote(title),
+    createLabel(tone, value, "strong"),
+    createElement("small", { class: "muted" }, note),
+  );
+}
+
+/** @param {Dashboard} dashboard */
+function createTiles(dashboard) {
+  const { parameters, quorum, disk, unsynced_slot_count, readiness_error } = dashboard;
+  const liveCount = dashboard.connected_count + 1;
+  const cells = listCells(dashboard);
+  const onTimeCount = cells.filter(({ state }) => state === "stored" || state === "guaranteed").length;
+  const repairCount = dashboard.missing_shard_count + dashboard.damaged_record_count;
+  const remainingSlots = Math.max(0, dashboard.schedule_end_slot - dashboard.slot);
+  /** @type {(isFailed: boolean, isDegraded: boolean) => Tone} */
+  const chooseTone = (isFailed, isDegraded) => (isFailed ? "failed" : isDegraded ? "late" : "stored");
+  return [
+    createTile(
+      "State",
+      chooseTone(readiness_error !== null, unsynced_slot_count > 0),
+      readiness_error ? "Not ready" : "Ready",
+      unsynced_slot_count > 0 ? `${formatCount(unsynced_slot_count)} slots to backfill` : "History is synced",
+    ),
+    createTile(
+      "Validators connected",
+      chooseTone(liveCount < quorum, liveCount < parameters.validator_count),
+      `${formatCount(liveCount)} / ${formatCount(parameters.validator_count)}`,
+      `Quorum ${quorum} · ${dashboard.unreachable_count} unreachable`,
+    ),
+    createTile(
+      "On time",
+      cells.length === 0 ? "empty" : chooseTone(false, onTimeCount < cells.length),
+      cells.length === 0 ? "–" : `${Math.floor((1000 * onTimeCount) / cells.length) / 10}%`,
+      `${formatCount(onTimeCount)} of ${formatCount(cells.length)} used cells`,
+    ),
+    createTile(
+      "Store",
+      chooseTone(false, repairCount > 0),
+      formatBytes(dashboard.store_bytes),
+      `${formatCount(dashboard.missing_shard_count)} missing · ${formatCount(dashboard.damaged_record_count)} damaged`,
+    ),
+    disk
+      ? createTile(
+          "Free disk",
+          chooseTone(disk.available_bytes < LOW_DISK_RATIO * disk.total_bytes, false),
+          formatBytes(disk.available_bytes),
+          `of ${formatBytes(disk.total_bytes)}`,
+        )
+      : createTile("Free disk", "failed", "–", "Cannot read data_directory"),
+    createTile(
+      "Schedule ends in",
+      chooseTone(remainingSlots === 0, remainingSlots < parameters.epoch_slots),
+      formatDuration(remainingSlots * parameters.slot_ms),
+      `at slot ${dashboard.schedule_end_slot}`,
+    ),
+  ];
+}
+
+/**
+ * @param {Dashboard} dashboard
+ * @param {Position} selection
+ */
+function createProblems(dashboard, selection) {
+  const problems = listCells(dashboard).filter(({ state }) => state !== "stored");
+  if (problems.length === 0) return [createNote(`None in the last ${dashboard.slots.length} slots.`)];
+  const buttons = problems.slice(0, MAX_PROBLEM_COUNT).map(({ slot, core, state, ms }) => {
+    const isSelected = slot === selection.slot && core === selection.core;
+    const attributes = { "data-slot": `${slot}`, "data-core": `${core}`, "aria-pressed": `${isSelected}` };
+    return createElement(
+      "button",
+      attributes,
+      createLabel(state, `Core ${core}, slot ${slot}`),
+      createNote(
+        state === "late"
+          ? `Late by ${formatDuration(ms - dashboard.parameters.slot_ms)}`
+          : STATE_LABELS[state],
+      ),
+    );
+  });
+  const hiddenCount = problems.length - buttons.length;
+  return hiddenCount > 0
+    ? [...buttons, createNote(`${formatCount(hiddenCount)} more are in the grid.`)]
+    : buttons;
+}
+
+/** @param {Dashboard} dashboard */
+function createStages({ stages, slots }) {
+  if (stages.length === 0)
+    return createNote(`This validator guaranteed nothing in the last ${slots.length} slots.`);
+  const axisEnd = Math.max(...stages.map(({ max_ms }) => max_ms));
+  const rows = stages.map(({ milestone, median_ms, max_ms }) => [
+    STAGE_LABELS[milestone],
+    createTrack("guaranteed", axisEnd, { end: max_ms, kind: "range" }, { end: median_ms }),
+    formatDuration(median_ms),
+    formatDuration(max_ms),
+  ]);
+  return createTable(["Stage", "", "Median", "Max"], rows);
+}
+
+/** @param {Dashboard} dashboard */
+function createPeers({ slowest_peers }) {
+  const rows = slowest_peers.map((peer) => [
+    createElement("span", { title: peer.address }, `${peer.index}`),
+    createConnectionLabel(peer),
+    formatDuration(peer.round_trip_ms),
+    formatDuration(peer.reply_delay_ms),
+  ]);
+  return createTable(["Validator", "Connection", "Round trip", "Fetch delay"], rows);
+}
+
+/** @type {Record<OwnTicket["outcome"], Tone>} */
+const TICKET_TONES = { pending: "guaranteed", delivered: "stored", failed: "failed" };
+
+/** @param {Dashboard} dashboard */
+function createTickets({ lottery, parameters, time_ms }) {
+  const { validator_count, tickets_per_validator } = parameters;
+  if (!lottery)
+    return [
+      createNote(
+        tickets_per_validator === 0 ? "The network has no lottery." : "The next epoch’s lottery is not open.",
+      ),
+    ];
+  const { epoch, pooled_count, window_start_ms, window_end_ms, own_tickets } = lottery;
+  const phase =
+    time_ms < window_start_ms
+      ? `starts in ${formatDuration(window_start_ms - time_ms)}`
+      : time_ms < window_end_ms
+        ? `ends in ${formatDuration(window_end_ms - time_ms)}`
+        : "has ended";
+  /** @type {(tone: Tone, count: number, total: number) => (Node | string)[]} */
+  const createProgress = (tone, count, total) => [
+    createTrack(tone, total, { end: count }),
+    `${formatCount(count)} / ${formatCount(total)}`,
+  ];
+  const ownRows = own_tickets.map(({ attempt, outcome, acknowledged_count }) => [
+    `Attempt ${attempt}: ${outcome}`,
+    ...createProgress(TICKET_TONES[outcome], acknowledged_count, validator_count),
+  ]);
+  return [
+    createElement("p", {}, `For epoch ${epoch}. Forwarding ${phase}.`),
+    createTable(
+      ["Pool", "", "Tickets"],
+      [
+        [
+          "All validators",
+          ...createProgress("stored", pooled_count, validator_count * tickets_per_validator),
+        ],
+      ],
+    ),
+    ...(ownRows.length > 0 ? [createTable(["Own tickets", "", "Acknowledged"], ownRows)] : []),
+    ...own_tickets.flatMap(({ attempt, message }) =>
+      message ? [createLabel("failed", `Attempt ${attempt}: ${message}.`)] : [],
+    ),
+  ];
+}
