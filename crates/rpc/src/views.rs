@@ -1,11 +1,11 @@
 //! The JSON forms of the protocol's types. As in JIP-2, hashes and byte strings are Base64.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
     CoreIndex, EpochIndex, Parameters, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee,
-    VerifiedReceipt, WorkPackageHash, WorkReportHash,
+    VerifiedReceipt, WorkPackageHash, WorkReportHash, codec,
     hex::parse_hex,
     messages::{LotteryStatus, OwnTicket, TicketBody, TicketOutcome},
 };
@@ -141,14 +141,14 @@ pub struct TicketView {
 
 impl From<&TicketBody> for TicketView {
     fn from(body: &TicketBody) -> Self {
-        Self { id: coreguard_protocol::codec::encode(&body.id).into(), attempt: body.attempt }
+        Self { id: codec::encode(&body.id).into(), attempt: body.attempt }
     }
 }
 
+/// Tickets are anonymous and the port has no authentication, so this omits the ticket's ID.
 #[derive(Clone, Serialize)]
 pub struct OwnTicketView {
-    #[serde(flatten)]
-    ticket: TicketView,
+    attempt: u8,
     acknowledged_count: u16,
     #[serde(flatten)]
     outcome: OutcomeView,
@@ -158,20 +158,20 @@ pub struct OwnTicketView {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum OutcomeView {
     Pending,
-    Delivered { missing: BTreeSet<ValIndex> },
+    Delivered,
     Failed { message: String },
 }
 
 impl From<&OwnTicket> for OwnTicketView {
     fn from(OwnTicket { body, acknowledged_count, outcome }: &OwnTicket) -> Self {
-        let outcome = match outcome.clone() {
+        let outcome = match outcome {
             None => OutcomeView::Pending,
-            Some(TicketOutcome::Delivered { missing }) => OutcomeView::Delivered { missing },
+            Some(TicketOutcome::Delivered { .. }) => OutcomeView::Delivered,
             Some(TicketOutcome::Failed(failure)) => {
                 OutcomeView::Failed { message: failure.to_string() }
             }
         };
-        Self { ticket: body.into(), acknowledged_count: *acknowledged_count, outcome }
+        Self { attempt: body.attempt, acknowledged_count: *acknowledged_count, outcome }
     }
 }
 

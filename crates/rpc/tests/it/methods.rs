@@ -149,4 +149,6 @@ async fn pooled_ticket_is_announced_and_listed() {
     let event = receive_match(&mut events, |item| item["event"] == "pooled").await;
     let lottery = call_method(&client, "tickets", rpc_params![&event["epoch"]]).await;
     assert!(lottery["pool"].as_array().unwrap().contains(&event["ticket"]));
+    let event = receive_match(&mut events, |item| item["event"] == "decided").await;
+    assert_eq!((&event["ticket"]["attempt"], event["ticket"].get("id")), (&json!(0), None));
 }
