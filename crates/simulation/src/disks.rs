@@ -45,7 +45,7 @@ impl Cluster {
                 file.write_at(&[!byte[0]], offset).and_then(|()| file.sync()).expect("it works");
             }
         }
-        self.observer.forget_assurances(index);
+        self.observer.suspend_assurance(index, package);
     }
 
     /// Returns whether the disk of host `index` has its correct shard of each of `packages`.

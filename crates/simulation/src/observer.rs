@@ -33,7 +33,8 @@ struct State {
     /// The process number of each refine.
     refines: BTreeMap<(HostIndex, WorkPackageHash), Vec<u32>>,
     signatures: BTreeSet<(HostIndex, WorkPackageHash)>,
-    assurances: BTreeSet<(HostIndex, WorkPackageHash)>,
+    /// False while a fault that damaged the shard releases the host from its assurance.
+    assurances: BTreeMap<(HostIndex, WorkPackageHash), bool>,
     violations: Vec<Violation>,
     messages: blake3::Hasher,
 }
@@ -72,13 +73,19 @@ impl Observer {
     /// Returns the packages that `host` has assured since it last lost data.
     pub fn list_assured(&self, host: HostIndex) -> Vec<Arc<TestPackage>> {
         let state = self.state.lock();
-        let assured = state.assurances.iter().filter(|(assurer, _)| *assurer == host);
-        assured.filter_map(|(_, hash)| state.packages.get(hash).cloned()).collect()
+        let assured =
+            state.assurances.iter().filter(|&(key, &is_binding)| key.0 == host && is_binding);
+        assured.filter_map(|((_, hash), _)| state.packages.get(hash).cloned()).collect()
     }
 
-    /// Releases `host` from its assurances, because a fault destroyed data on its disk.
+    /// Releases `host` from its assurances, because a fault replaced its disk.
     pub(crate) fn forget_assurances(&self, host: HostIndex) {
-        self.state.lock().assurances.retain(|(assurer, _)| *assurer != host);
+        self.state.lock().assurances.retain(|(assurer, _), _| *assurer != host);
+    }
+
+    /// Releases `host` from its assurance of `package`, until it signs a new one.
+    pub(crate) fn suspend_assurance(&self, host: HostIndex, package: &TestPackage) {
+        self.state.lock().assurances.insert((host, package.hash()), false);
     }
 
     pub(crate) fn get_results(&self) -> (Vec<Violation>, blake3::Hash) {
@@ -109,7 +116,9 @@ impl Probe {
                 GroupUpdate::Guaranteed(_) => {}
                 GroupUpdate::Assured(batch) => {
                     batch.iter().find(|assurance| assurance.validator == self.validator)?;
-                    self.record_assurance(context.subject?.into());
+                    // A retried update repeats an old assurance.
+                    let key = (self.host, context.subject?.into());
+                    self.observer.state.lock().assurances.entry(key).or_insert(true);
                 }
             },
             // The guarantee may be the only message that carries the sender's signature.
@@ -136,7 +145,7 @@ impl Probe {
     }
 
     fn record_assurance(&self, package: WorkPackageHash) {
-        self.observer.state.lock().assurances.insert((self.host, package));
+        self.observer.state.lock().assurances.insert((self.host, package), true);
     }
 
     /// A package has one correct report, so signing only correct ones implies signing only one.

@@ -70,9 +70,13 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(cluster: &mut Cluster) -> Self {
-        let hosts = cluster.list_hosts().choose_multiple(&mut cluster.rng, cluster.hosts.len() / 3);
-        let unreliable =
-            hosts.into_iter().map(|host| (host, cluster.get_host(host).disk.snapshot()));
+        let validator_count = cluster.parameters().validator_count;
+        let validators = (0..validator_count)
+            .choose_multiple(&mut cluster.rng, usize::from(validator_count / 3));
+        let hosts = cluster
+            .list_hosts()
+            .filter(|&host| validators.contains(&cluster.get_host(host).validator));
+        let unreliable = hosts.map(|host| (host, cluster.get_host(host).disk.snapshot()));
         Self {
             counters: Counters::new(),
             active: BTreeMap::new(),
@@ -100,12 +104,8 @@ impl FaultInjector {
             sleep(Duration::from_millis(cluster.rng.random_range(0..200))).await;
             let &(fault, name, is_destructive) =
                 FAULTS.choose(&mut cluster.rng).expect("there are faults");
-            let max_count = match fault {
-                // If R wrong clocks agree, they confirm each other.
-                Fault::ClockJump => 1,
-                _ if cluster.rng.random_ratio(1, 8) => cluster.hosts.len(),
-                _ => cluster.hosts.len() / 3,
-            };
+            let max_count =
+                cluster.hosts.len() / if cluster.rng.random_ratio(1, 8) { 1 } else { 3 };
             let count = cluster.rng.random_range(1..=max_count);
             let candidates = cluster.list_hosts().filter(|host| {
                 !self.active.contains_key(host)

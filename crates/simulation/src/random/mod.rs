@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
-use coreguard_protocol::Slot;
+use coreguard_protocol::{ChainView, EpochIndex, Slot};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,6 +15,8 @@ use self::{faults::FaultInjector, workload::Workload};
 use crate::{Cluster, ClusterConfig, Outcome, Violation, simulate};
 
 const ROUND_COUNT: usize = 8;
+/// A first record that ends by this epoch is followed by one that replaces a validator.
+const MAX_REPLACEMENT_EPOCH: EpochIndex = 3;
 /// A node whose clock was wrong retries twice per slot, and lost peers are redialed with a backoff.
 const MAX_RESYNC_SLOTS: Slot = 16;
 /// Covers a package's signing window and scatter, the settled pass and two sweeps.
@@ -26,6 +28,12 @@ pub type Counters = BTreeMap<&'static str, u64>;
 /// Runs the scenario that `seed` determines.
 pub fn run_seed(seed: u64) -> Outcome<Counters> {
     simulate(draw_config(seed), async |cluster| {
+        if cluster.schedule.end_epoch() <= MAX_REPLACEMENT_EPOCH {
+            let validator = cluster.rng.random_range(cluster.list_hosts());
+            let successor = cluster.replace_validator(validator, 1_000);
+            cluster.publish_schedule().await;
+            cluster.restart([successor]).await;
+        }
         let mut workload = Workload::new(cluster);
         let mut injector = FaultInjector::new(cluster);
         for _ in 0..ROUND_COUNT {
@@ -54,6 +62,9 @@ fn draw_config(seed: u64) -> ClusterConfig {
     // With the shorter retention, packages expire during the run.
     parameters.retention_slots = *[30, 10_000].choose(&mut rng).expect("there are choices");
     if rng.random_ratio(1, 3) {
+        config.epoch_count = rng.random_range(1..=MAX_REPLACEMENT_EPOCH);
+    }
+    if rng.random_ratio(1, 3) {
         config.settings.shard_relay = ShardRelay::Always;
     }
     config.link = Link { delay: Duration::from_millis(rng.random_range(0..=60)), ..config.link };
@@ -69,7 +80,11 @@ async fn check_recovery(cluster: &mut Cluster, workload: &mut Workload) {
     workload.finish(cluster).await;
     let list_missing_shards = |cluster: &Cluster| -> Vec<Violation> {
         let packages = workload.list_retained(cluster, 0);
-        cluster.list_hosts().flat_map(|host| cluster.find_missing_shards(host, &packages)).collect()
+        let epoch = cluster.schedule.get_epoch_at(cluster.get_slot()).expect("a record covers it");
+        let is_current =
+            |&host: &_| epoch.find_validator(&cluster.get_host(host).get_key().public()).is_some();
+        let hosts = cluster.list_hosts().filter(is_current);
+        hosts.flat_map(|host| cluster.find_missing_shards(host, &packages)).collect()
     };
     let end_slot = cluster.get_slot() + MAX_REPAIR_SLOTS;
     while cluster.get_slot() < end_slot && !list_missing_shards(cluster).is_empty() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coreguard_client::{
-    Client, EventKind, PackageBuilder, Source, SubmitError, SubmitEvent, SubmitOptions,
+    Client, Error, EventKind, PackageBuilder, Source, SubmitError, SubmitEvent, SubmitOptions,
 };
 use coreguard_protocol::{
     ChainView, CoreIndex, Reason, Receipt, RootIdentifier, SegmentTreeRoot, Slot, VerifiedReceipt,
@@ -95,7 +95,7 @@ impl Workload {
         self.certified.iter().filter(is_retained).cloned().collect()
     }
 
-    /// Reads a few packages. They may be unavailable unless `must_succeed`, but never wrong.
+    /// Reads a few packages. They may be unavailable unless `must_succeed`, but never wrong or unknown.
     pub async fn read_sample(&mut self, cluster: &mut Cluster, must_succeed: bool) {
         let retained = self.list_retained(cluster, RETENTION_MARGIN_SLOTS);
         let sample = retained.into_iter().choose_multiple(&mut cluster.rng, SAMPLE_SIZE);
@@ -127,7 +127,7 @@ impl Workload {
                 match result {
                     Ok(true) => {}
                     Ok(false) => observer.report(Violation::WrongData(package.hash())),
-                    Err(error) if must_succeed => {
+                    Err(error) if must_succeed || matches!(error, Error::NotFound(_)) => {
                         let (package, cause) = (package.hash(), error.to_string());
                         observer.report(Violation::Unreadable { package, cause });
                     }
