@@ -14,7 +14,7 @@ use futures::{TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
-use super::session::Session;
+use super::{recipient::ignore_duplicate, session::Session};
 use crate::request::{MESSAGE_TIMEOUT, RequestError};
 
 /// One peer's pool may be incomplete too.
@@ -70,9 +70,9 @@ impl Session {
             let request = PoolRequest { epoch: self.lottery.epoch(), held };
             let query = self.query(&peer, kind::FETCH_TICKETS, &request, MAX_FETCHED_TICKETS_LEN);
             let tickets: Vec<TicketEnvelope> = timeout(MESSAGE_TIMEOUT, query).await??;
-            let add = async |ticket| match self.pool.contains(self.lottery.identify(&ticket)?) {
-                true => Ok(()),
-                false => self.deposit(member, ticket).await,
+            let add = async |ticket| {
+                let id = self.lottery.identify(&ticket)?;
+                ignore_duplicate(self.deposit(member, id, ticket).await)
             };
             let results = stream::iter(tickets.into_iter().map(Ok));
             results.try_for_each_concurrent(MAX_PENDING_TICKETS, add).await?;

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{Reason, Signature, ValIndex, messages::TicketEnvelope};
+use coreguard_protocol::{
+    Reason, Signature, ValIndex,
+    messages::{TicketEnvelope, TicketId},
+};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Lottery, TicketPool, VerifiedTicket};
 use tokio::{
@@ -32,18 +35,24 @@ impl Session {
         if !self.lottery.get_proxies(id).contains(&proxy) {
             return Err(Reason::WrongProxy.into());
         }
-        if self.pool.contains(id) {
-            return Err(Reason::DuplicateTicket.into());
-        }
-        self.deposit(proxy, ticket).await
+        self.deposit(proxy, id, ticket).await
     }
 
-    /// Verifies a ticket from member `peer`, and returns once it is durable.
+    /// Verifies ticket `id` from member `peer`, and returns once it is durable.
     pub async fn deposit(
         &self,
         peer: ValIndex,
+        id: TicketId,
         ticket: TicketEnvelope,
     ) -> Result<(), RequestError> {
+        if self.pool.contains(id) {
+            return Err(Reason::DuplicateTicket.into());
+        }
+        // Verifying the retries of a ticket that is still queued would make a backlog grow.
+        if !self.pending_tickets.lock().insert(id) {
+            return Err(Reason::Overloaded.into());
+        }
+        scopeguard::defer! { self.pending_tickets.lock().remove(&id); }
         let ticket = Box::new(self.verify(peer, ticket).await?);
         let (reply, durability) = oneshot::channel();
         self.deposits.try_send(Deposit { ticket, reply }).map_err(|_| Reason::Overloaded)?;
@@ -57,13 +66,18 @@ impl Session {
         ticket: TicketEnvelope,
     ) -> Result<Signature, RequestError> {
         let id = ticket.id();
-        match self.receive(proxy, ticket).await {
-            Err(RequestError(refusal)) if refusal.reason == Reason::DuplicateTicket => {}
-            result => result?,
-        }
+        ignore_duplicate(self.receive(proxy, ticket).await)?;
         // A syncing validator stores tickets, but signs nothing.
         self.context.sync.get_first_signable_anchor()?;
         Ok(self.lottery.sign_acknowledgement(id, &self.context.key))
+    }
+}
+
+/// Treats a ticket that was pooled before as one that is pooled now.
+pub fn ignore_duplicate(result: Result<(), RequestError>) -> Result<(), RequestError> {
+    match result {
+        Err(RequestError(refusal)) if refusal.reason == Reason::DuplicateTicket => Ok(()),
+        result => result,
     }
 }
 

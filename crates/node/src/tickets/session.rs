@@ -1,6 +1,10 @@
 //! The state of one lottery on this validator.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -36,6 +40,8 @@ pub struct Session {
     pub member_index: Option<ValIndex>,
     pub pool: Arc<TicketPool>,
     pub deposits: mpsc::Sender<Deposit>,
+    /// Received tickets that await their verification or their commit.
+    pub pending_tickets: Mutex<BTreeSet<TicketId>>,
     pub duties: Mutex<BTreeMap<TicketId, Arc<Duty>>>,
     pub own_tickets: Mutex<BTreeMap<TicketId, OwnTicket>>,
     /// Built on first use, and shared between lotteries with the same ring.
@@ -63,6 +69,7 @@ impl Session {
         let this = Arc::new(Self {
             member_index: lottery.members().find_validator(&context.key.public()),
             deposits: recipient::start_committer(&context, &lottery, pool.clone()),
+            pending_tickets: Mutex::default(),
             duties: Mutex::default(),
             own_tickets: Mutex::new(decided.collect()),
             verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),

@@ -1,5 +1,7 @@
 //! The part of a validator process that submits its tickets and records what its node announces.
 
+use std::time::Duration;
+
 use coreguard_node::{Event, Node};
 use coreguard_protocol::{
     ChainView, EpochIndex, Reason,
@@ -60,6 +62,10 @@ pub(crate) async fn submit_tickets(
             return;
         }
         sleep(get_time_until(timebase.get_time(run_slot))).await;
+        // A node makes no ticket before it has the schedule record of its epoch.
+        while node.schedule().end_epoch() <= message.epoch {
+            sleep(Duration::from_millis(timebase.slot_ms.into()) / 10).await;
+        }
         let result = match is_valid {
             true => node.submit_ticket(message).await,
             false => node.send_ticket_to_proxy(message).await,

@@ -110,6 +110,23 @@ async fn recipient_takes_plain_forwards_from_proxies_only() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retry_of_a_queued_ticket_is_not_verified_again() {
+    let cluster = Cluster::start().await;
+    let messages = [0, 1].map(|attempt| prove_ticket(&cluster.lottery, 0, attempt));
+    let forward = async |message: &TicketMessage| {
+        let proxy = cluster.lottery.get_proxies(message.ticket.id())[0];
+        let peer = Peer::new(&cluster, proxy);
+        let send = || peer.send(0, kind::FORWARD_TICKET, message);
+        let mut results = <[_; 2]>::from(tokio::join!(send(), send()));
+        results.sort();
+        results
+    };
+    // The second ticket then waits for the next commit.
+    assert!(forward(&messages[0]).await[0].is_ok());
+    assert_eq!(forward(&messages[1]).await, [Ok(Vec::new()), Err(Reason::Overloaded)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn peer_with_invalid_proofs_is_limited_and_others_are_not() {
     let cluster = Cluster::start().await;
     let message = prove_ticket(&cluster.lottery, 0, 0);
