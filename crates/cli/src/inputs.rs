@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use coreguard_client::Client;
+use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
     Network, Parameters, Seed, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, hex::parse_hex,
     messages::GuaranteeKey,
@@ -32,7 +32,18 @@ impl NetworkArg {
         &self,
         task: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<T> {
-        let client = Client::connect(self.load()?)?;
+        self.run_with_link_rate(None, task).await
+    }
+
+    /// As [`run_with_client`](Self::run_with_client); `link_mbit` overrides the default link rate.
+    pub async fn run_with_link_rate<T>(
+        &self,
+        link_mbit: Option<u32>,
+        task: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let mut config = ClientConfig::bind(self.load()?)?;
+        config.link_mbit = link_mbit.unwrap_or(config.link_mbit);
+        let client = Client::new(config)?;
         let result = task(&client).await;
         client.close().await;
         result

@@ -31,6 +31,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// This many validators are asked for records at once, and this many answers without a new record
 /// end the search. With a third of the validators down, all are down once in 729 times.
 const SCHEDULE_SAMPLE_SIZE: usize = 6;
+/// At the default rate, a new client would pace a 12 MB upload to a devnet over about 200 ms
+/// (`journal/rpc.md`).
+const LOOPBACK_MBIT: u32 = 10_000;
 
 /// What a [`Client`] takes from its environment.
 pub struct ClientConfig {
@@ -62,7 +65,10 @@ impl ClientConfig {
         let ip =
             if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         let socket = bind_socket(SocketAddr::new(ip, 0)).map_err(Error::Socket)?;
-        Ok(Self::new(Arc::new(Schedule::new(network)), socket))
+        let is_local =
+            validators.iter().all(|entry| SocketAddr::from(entry.address).ip().is_loopback());
+        let defaults = Self::new(Arc::new(Schedule::new(network)), socket);
+        Ok(if is_local { Self { link_mbit: LOOPBACK_MBIT, ..defaults } } else { defaults })
     }
 }
 

@@ -48,6 +48,9 @@ pub struct Args {
     /// When to give up
     #[arg(long, value_name = "SECONDS", default_value_t = SubmitOptions::default().timeout.as_secs())]
     timeout_secs: u64,
+    /// This host's link rate, at which sending starts [default: 500, or 10000 on loopback]
+    #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
+    link_mbit: Option<u32>,
 }
 
 #[derive(Clone)]
@@ -68,7 +71,7 @@ pub async fn run(args: Args) -> Result<Report> {
     let timeout = Duration::from_secs(args.timeout_secs);
     let options = SubmitOptions { timeout, on_event: Some(Arc::new(print_event)) };
     (args.network)
-        .run_with_client(async |client| {
+        .run_with_link_rate(args.link_mbit, async |client| {
             let receipt = client.submit_work(&work, &key, args.core, &args.fallback_cores, options).await?;
             let elapsed_ms = start_time.elapsed().as_millis() as u64;
             write_output(&args.receipt, &receipt.to_receipt().to_bytes()).with_context(|| {

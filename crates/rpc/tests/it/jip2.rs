@@ -47,19 +47,20 @@ async fn reference_client_calls_every_served_method() {
 
     for (package, file) in packages.iter().zip(&files) {
         let guarantee = wait_for_guarantee(&test, package).await;
-        let expected = [&file[9 * SEGMENT_LEN..10 * SEGMENT_LEN], &file[..SEGMENT_LEN]];
+        let expected = [9, 0, 9].map(|index| &file[index * SEGMENT_LEN..][..SEGMENT_LEN]);
         for server in &test.servers {
             let client = connect_http(server);
             let report = client.work_report(guarantee.report_hash()).await.unwrap();
             assert_eq!(report.0, codec::encode(guarantee.report()));
             let by_root =
-                client.fetch_segments(guarantee.segments_root(), vec![9, 0]).await.unwrap();
+                client.fetch_segments(guarantee.segments_root(), vec![9, 0, 9]).await.unwrap();
             let by_hash =
-                client.fetch_work_package_segments(package.hash(), vec![9, 0]).await.unwrap();
+                client.fetch_work_package_segments(package.hash(), vec![9, 0, 9]).await.unwrap();
             for segments in [by_root, by_hash] {
                 assert!(segments.iter().map(|segment| &segment[..]).eq(expected));
             }
         }
+        assert!(client.fetch_segments(guarantee.segments_root(), vec![]).await.unwrap().is_empty());
         let error = client.fetch_segments(guarantee.segments_root(), vec![11]).await.unwrap_err();
         assert!(matches!(error.into(), NodeError::SegmentUnavailable));
     }
