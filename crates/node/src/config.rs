@@ -70,6 +70,9 @@ pub struct Settings {
     pub mtu: Option<u16>,
     /// The download rate in Mbit/s that backfill and repair may use.
     pub repair_mbit: NonZeroU32,
+    /// The shard requests per slot that backfill and repair may send. The default, 49,152 divided
+    /// by the number of validators, is safe even if a third of them repair at once.
+    pub repair_requests_per_slot: Option<NonZeroU32>,
     /// Memory in MiB for the bundles and shards of packages being guaranteed.
     pub package_memory_mib: NonZeroU32,
     /// Memory in MiB for the bundles and exports of packages that this validator signed.
@@ -93,6 +96,7 @@ impl Default for Settings {
             link_mbit: const { NonZeroU32::new(500).expect("500 is not zero") },
             mtu: None,
             repair_mbit: const { NonZeroU32::new(100).expect("100 is not zero") },
+            repair_requests_per_slot: None,
             package_memory_mib: const { NonZeroU32::new(1_024).expect("1,024 is not zero") },
             cache_mib: 256,
             shard_relay: ShardRelay::Auto,

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use coreguard_coding::get_segment_proof_len;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Hash, Mappings, Package, Reason, SEGMENT_LEN, VerifiedGuarantee, codec, messages::GuaranteeKey,
+    Hash, Mappings, Package, Reason, Refusal, SEGMENT_LEN, VerifiedGuarantee, codec,
+    messages::GuaranteeKey,
 };
 use coreguard_recovery::{FetchOptions, SegmentSelection, Source};
 use coreguard_runtime::{Pool, run_blocking};
@@ -80,7 +81,7 @@ impl ResolvedImports {
         let segments =
             context.recovery.fetch_segments(&self.selections, options).await.map_err(|error| {
                 tracing::warn!(%error, "cannot fetch a package's imports");
-                Reason::ImportsUnavailable
+                Refusal::from(error).reason
             })?;
         let concatenate = move || {
             let imports =

@@ -1,6 +1,6 @@
 //! One package in one term: the state that its streams and its pipeline share.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{
     CoreIndex, Package, Reason, Refusal, SignedMessage, Slot, ValIndex, VerifiedBundle,
@@ -163,6 +163,10 @@ impl Job {
         result
     }
 
+    pub fn get_age(&self) -> Duration {
+        self.admission_instant.elapsed()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.state.borrow().failure.is_some()
     }
@@ -187,7 +191,7 @@ impl Job {
     pub fn record(&self, milestone: Milestone) {
         let milestones = &mut self.timeline.lock().milestones;
         if milestones.iter().all(|&(reached, _)| reached != milestone) {
-            milestones.push((milestone, self.admission_instant.elapsed()));
+            milestones.push((milestone, self.get_age()));
         }
     }
 

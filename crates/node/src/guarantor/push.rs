@@ -1,6 +1,6 @@
 //! Delivers shards of one job to their assurers: one directly (CE 204), or a row's through its relay (CE 212).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Shard};
@@ -10,8 +10,18 @@ use coreguard_protocol::{
     messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShardParts, kind},
 };
 
+use coreguard_recovery::exchange;
+use tokio::time::{sleep, timeout};
+
 use super::{Guarantor, assurances::Provenance, job::Job};
-use crate::{relay::Rows, request::RequestError};
+use crate::{
+    relay::Rows,
+    request::{MESSAGE_TIMEOUT, RequestError},
+};
+
+const LIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// With a third of the validators down, all of these are dead in one of 729 cases.
+const PROBED_RELAY_COUNT: usize = 6;
 
 /// What every push of one job needs.
 pub struct Pusher<'a> {
@@ -67,19 +77,59 @@ impl<'a> Pusher<'a> {
         rank: usize,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let context = &self.guarantor.context;
-        let holders = self.get_holders()?;
-        let relay: PeerDetails = (Rows::new(context.parameters())
-            .list_relays(validators[0], holders.index()))
-        .map(|index| holders.get_validator(index).to_peer())
-        .filter(|peer| !context.endpoint.get_peer_state(&peer.id).is_unreachable)
-        .nth(rank)
-        .ok_or(Reason::Timeout)?;
+        let (context, holders) = (&self.guarantor.context, self.get_holders()?);
+        let is_unreachable =
+            |peer: &PeerDetails| context.endpoint.get_peer_state(&peer.id).is_unreachable;
+        let list_relays = || -> Vec<PeerDetails> {
+            (Rows::new(context.parameters()).list_relays(validators[0], holders.index()))
+                .map(|index| holders.get_validator(index).to_peer())
+                .filter(|peer| !is_unreachable(peer))
+                .collect()
+        };
+        loop {
+            let relays = list_relays();
+            let position = rank.checked_rem(relays.len()).ok_or(Reason::Timeout)?;
+            let relay_is_lost = async {
+                while !is_unreachable(&relays[position]) {
+                    sleep(LIVENESS_POLL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = self.send_to_relay(&relays[position], validators, class) => return result,
+                () = relay_is_lost => {}
+            }
+            // A dead peer is noticed only by sending to it. Its successors may be dead too, and
+            // finding that out one after another would take the slot.
+            for successor in relays.into_iter().skip(position + 1).take(PROBED_RELAY_COUNT) {
+                let endpoint = context.endpoint.clone();
+                context.spawn(async move {
+                    let probe = exchange(
+                        &endpoint,
+                        &successor,
+                        kind::GET_NODE_STATUS,
+                        class,
+                        None,
+                        MAX_SMALL_MESSAGE_LEN,
+                    );
+                    let _ = timeout(MESSAGE_TIMEOUT, probe).await;
+                });
+            }
+        }
+    }
+
+    async fn send_to_relay(
+        &self,
+        relay: &PeerDetails,
+        validators: &[ValIndex],
+        class: TrafficClass,
+    ) -> Result<(), RequestError> {
         let shards: Vec<(ValIndex, ShardParts)> = validators
             .iter()
             .map(|&validator| (validator, self.get_shard(validator).into()))
             .collect();
-        let mut stream = context.endpoint.open(&relay, kind::RELAY_SHARDS, class).await?;
+        let mut stream =
+            self.guarantor.context.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
         stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {

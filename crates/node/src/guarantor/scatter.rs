@@ -27,7 +27,7 @@ use crate::{
 /// After this, a validator that missed its shard finds the guarantee itself and pulls the shard.
 const SLOTS_AFTER_QUORUM: Slot = 2;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
 
 struct View<'a> {
     assurances: &'a AssuranceSet,

@@ -1,10 +1,14 @@
 //! Which shard to push when: a state machine without I/O.
 //!
 //! Each guarantor pushes its own third at once. Two thirds are one assurance short of the quorum,
-//! so a guarantor whose third should be done by now takes over just enough of the others' to reach
-//! it. After the quorum there is no hurry, and it takes over whatever is still unassured.
+//! so a guarantor whose third is done takes over just enough of the others' to reach it. After the
+//! quorum there is no hurry, and it takes over whatever is still unassured.
+//!
+//! A slow network must not cause more traffic, or overload would sustain itself. So a takeover is
+//! timed by how long the own third took, retries back off, and a relayed shard is never retried
+//! directly.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Group, Parameters, ValIndex};
 use tokio::time::Instant;
@@ -19,25 +23,25 @@ pub struct ScatterPlan {
     slot_duration: Duration,
     /// The time that a co-guarantor's assurances need to reach this guarantor.
     forward_delay: Duration,
-    /// Present if first attempts go through relays.
-    rows: Option<Rows>,
+    is_relayed: bool,
     start: Instant,
     /// This guarantor's third, then the part of each other third that it takes over first, then the rest.
     targets: Vec<Target>,
     /// Each validator's position in `targets`.
     positions: Vec<usize>,
-    /// When half of the own third had assured, which measures how long a healthy third takes.
+    /// When half of the own third had answered, which measures how long a healthy third takes.
     median_instant: Option<Instant>,
     quorum_instant: Option<Instant>,
 }
 
+/// What one push covers: a row if shards are relayed, otherwise one validator.
 struct Target {
-    validator: ValIndex,
+    validators: Range<ValIndex>,
     owner: ValIndex,
     duty: Duty,
     is_in_flight: bool,
     attempt_count: u32,
-    not_before: Instant,
+    last_completion: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,15 +78,23 @@ impl ScatterPlan {
         start: Instant,
     ) -> Self {
         // A group keeps its thirds for a whole epoch, so its pushes use connections that are warm.
-        let others = (0..parameters.validator_count).filter(|index| !group.contains(index));
-        let mut ranks: Vec<(ValIndex, usize)> = others.zip(0..).collect();
+        // Without relays, each guarantor's own shard is the first of its third.
+        let (first_units, mut units): (Vec<_>, Vec<_>) = match rows {
+            Some(rows) => (Vec::new(), rows.list().zip(0..).collect()),
+            None => {
+                let others = (0..parameters.validator_count).filter(|index| !group.contains(index));
+                let to_unit = |index| index..index + 1;
+                (
+                    group.map(to_unit).into_iter().zip(0..).collect(),
+                    others.map(to_unit).zip(0..).collect(),
+                )
+            }
+        };
         // Cores start at different validators, so that simultaneous scatters spread their load.
-        let offset = ranks.len() * usize::from(core) / usize::from(parameters.core_count());
-        ranks.rotate_left(offset);
-        let mut targets: Vec<Target> = (group.into_iter().zip(0..).chain(ranks))
-            .map(|(validator, rank)| {
-                // A relay takes a whole row from one guarantor.
-                let rank = rows.map_or(rank, |rows| rows.get_row(validator).into());
+        let offset = units.len() * usize::from(core) / usize::from(parameters.core_count());
+        units.rotate_left(offset);
+        let mut targets: Vec<Target> = (first_units.into_iter().chain(units))
+            .map(|(validators, rank): (_, usize)| {
                 let (owner, first_backup) = (group[rank % 3], group[(rank + 1 + rank / 3 % 2) % 3]);
                 let duty = match own_index {
                     index if index == owner => Duty::Own,
@@ -90,12 +102,12 @@ impl ScatterPlan {
                     _ => Duty::SecondBackup,
                 };
                 Target {
-                    validator,
+                    validators,
                     owner,
                     duty,
                     is_in_flight: false,
                     attempt_count: 0,
-                    not_before: start,
+                    last_completion: start,
                 }
             })
             .collect();
@@ -105,16 +117,18 @@ impl ScatterPlan {
             .chunk_by_mut(|left, right| left.duty == right.duty)
             .skip(1)
             .for_each(<[Target]>::reverse);
-        let mut positions: Vec<usize> = (0..targets.len()).collect();
-        positions.sort_unstable_by_key(|&position| targets[position].validator);
+        let mut positions = vec![0; parameters.validator_count.into()];
+        for (position, target) in targets.iter().enumerate() {
+            target.validators.clone().for_each(|index| positions[usize::from(index)] = position);
+        }
         Self {
-            positions,
             quorum: parameters.quorum(),
             slot_duration: parameters.slot_duration(),
             forward_delay,
-            rows,
+            is_relayed: rows.is_some(),
             start,
             targets,
+            positions,
             median_instant: None,
             quorum_instant: None,
         }
@@ -127,62 +141,68 @@ impl ScatterPlan {
     /// Returns the pushes to start now, most urgent first.
     pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Vec<Push> {
         self.observe(now, view);
-        let mut ready: Vec<usize> = (0..self.targets.len())
-            .filter(|&position| {
-                let target = &self.targets[position];
-                !target.is_in_flight
-                    && target.not_before <= now
-                    && !view.is_assured(target.validator)
-            })
-            .collect();
-        if let Some(quorum_instant) = self.quorum_instant {
-            let grace = self.slot_duration / 6 + (quorum_instant - self.start);
-            ready.retain(|&position| {
-                now >= quorum_instant + grace * self.targets[position].duty as u32
-            });
-        } else {
-            let own_count =
-                ready.partition_point(|&position| self.targets[position].duty == Duty::Own);
-            ready[own_count..].sort_by_key(|&position| {
-                let target = &self.targets[position];
-                (target.attempt_count, view.has_signed(target.owner))
-            });
-            ready.truncate(own_count + self.get_takeover_count(now, view));
-        }
         let mut pushes: Vec<Push> = Vec::new();
-        let mut positions_by_row = BTreeMap::new();
-        for position in ready {
-            let target = &mut self.targets[position];
-            target.is_in_flight = true;
-            let row = self
-                .rows
-                .filter(|_| target.attempt_count == 0)
-                .map(|rows| rows.get_row(target.validator));
-            let position = row
-                .map_or(pushes.len(), |row| *positions_by_row.entry(row).or_insert(pushes.len()));
-            if position == pushes.len() {
-                // An owner that has signed and is late may be waiting for a faulty first relay.
-                let is_relay_suspect = target.duty != Duty::Own && view.has_signed(target.owner);
-                pushes.push(Push {
-                    validators: Vec::new(),
-                    relay_rank: row.map(|_| is_relay_suspect.into()),
-                });
+        let mut takeover_count = self.get_takeover_count(now, view);
+        let mut ready: Vec<&Target> =
+            self.targets.iter().filter(|target| self.is_ready(target, now, view)).collect();
+        ready.sort_by_key(|target| {
+            (target.duty != Duty::Own, target.attempt_count, view.has_signed(target.owner))
+        });
+        for target in ready {
+            let validators: Vec<ValIndex> =
+                target.validators.clone().filter(|&index| !view.is_assured(index)).collect();
+            if target.duty != Duty::Own {
+                if takeover_count == 0 {
+                    break;
+                }
+                takeover_count = takeover_count.saturating_sub(validators.len());
             }
-            pushes[position].validators.push(target.validator);
+            // An owner that has signed and is late may be waiting for a faulty relay.
+            let is_relay_suspect = target.duty != Duty::Own && view.has_signed(target.owner);
+            let relay_rank = self
+                .is_relayed
+                .then(|| target.attempt_count as usize + usize::from(is_relay_suspect));
+            pushes.push(Push { validators, relay_rank });
         }
-        pushes.iter_mut().for_each(|push| push.validators.sort_unstable());
+        pushes.iter().for_each(|push| self.get_target(push).is_in_flight = true);
         pushes
     }
 
-    /// Notes that `push` ended. A shard that stays unassured is pushed again later, directly.
+    /// Notes that `push` ended. Shards that stay unassured are pushed again later.
     pub fn handle_completion(&mut self, now: Instant, push: &Push) {
-        for &validator in &push.validators {
-            let target = &mut self.targets[self.positions[usize::from(validator)]];
-            let backoff = self.slot_duration / 24 * (1 << target.attempt_count.min(4));
-            target.not_before = if push.relay_rank.is_some() { now } else { now + backoff };
-            target.is_in_flight = false;
-            target.attempt_count += 1;
+        let target = self.get_target(push);
+        target.is_in_flight = false;
+        target.attempt_count += 1;
+        target.last_completion = now;
+    }
+
+    fn get_target(&mut self, push: &Push) -> &mut Target {
+        &mut self.targets[self.positions[usize::from(push.validators[0])]]
+    }
+
+    fn is_ready(&self, target: &Target, now: Instant, view: &impl ScatterView) -> bool {
+        let assured_count = target.count_assured(view);
+        if target.is_in_flight || assured_count == target.validators.len() {
+            return false;
         }
+        let is_responsible = target.duty == Duty::Own || !view.has_signed(target.owner);
+        // The rest of a row that its relay has served is probably down.
+        let is_served = assured_count > 0;
+        let not_before = match self.quorum_instant {
+            // Those validators will pull their shards when they are back.
+            Some(_) if is_served => return false,
+            Some(instant) => {
+                instant + (self.slot_duration / 6 + (instant - self.start)) * target.duty as u32
+            }
+            None if is_served && target.duty != Duty::Own => self.start + self.slot_duration / 2,
+            None => self.start,
+        };
+        let backoff = match (target.attempt_count, self.is_relayed) {
+            (0, _) => Duration::ZERO,
+            (count, true) => self.slot_duration / 8 * (1 << count.min(5)),
+            (count, false) => self.slot_duration / 48 * (1 << count.min(5)),
+        };
+        now >= not_before.max(target.last_completion + backoff * if is_responsible { 1 } else { 4 })
     }
 
     fn observe(&mut self, now: Instant, view: &impl ScatterView) {
@@ -192,30 +212,36 @@ impl ScatterPlan {
             self.quorum_instant.get_or_insert(now);
         }
         let own_third = self.targets.iter().take_while(|target| target.duty == Duty::Own);
-        let (assured_count, pending_count) =
-            own_third.fold((0, 0), |(assured, pending), target| {
-                let is_assured = view.is_assured(target.validator);
-                let is_pending = !is_assured && target.attempt_count == 0;
-                (assured + usize::from(is_assured), pending + usize::from(is_pending))
-            });
-        if assured_count > pending_count || pending_count == 0 {
+        let (answered, silent): (Vec<_>, Vec<_>) =
+            own_third.partition(|target| target.count_assured(view) > 0);
+        let pending_count = silent.iter().filter(|target| target.attempt_count == 0).count();
+        if answered.len() >= pending_count {
             self.median_instant.get_or_insert(now);
         }
     }
 
-    /// Returns how many more shards of other thirds may be in flight before the quorum.
+    /// Returns how many more shards of other thirds may be in flight.
     fn get_takeover_count(&self, now: Instant, view: &impl ScatterView) -> usize {
-        let max_median = self.slot_duration / 6;
-        let median =
-            self.median_instant.map_or(max_median, |instant| max_median.min(instant - self.start));
-        let round_duration = median + self.forward_delay;
+        let deficit = self.quorum.saturating_sub(view.get_assured_count());
+        if deficit == 0 {
+            return usize::MAX;
+        }
+        let Some(median_instant) = self.median_instant else { return 0 };
+        let round_duration = median_instant - self.start + self.forward_delay;
         let Some(overdue) = (now - self.start).checked_sub(2 * round_duration) else { return 0 };
         let round = overdue.div_duration_f32(round_duration) as u32;
-        // The other healthy guarantor covers the other half of the deficit.
-        let count = (self.quorum - view.get_assured_count()).div_ceil(2) + 1;
         let in_flight =
             self.targets.iter().filter(|target| target.duty != Duty::Own && target.is_in_flight);
-        (count << round.min(MAX_TAKEOVER_ROUND)).saturating_sub(in_flight.count())
+        let in_flight_count =
+            in_flight.map(|target| target.validators.len() - target.count_assured(view)).sum();
+        // The other healthy guarantor covers the other half of the deficit.
+        ((deficit.div_ceil(2) + 1) << round.min(MAX_TAKEOVER_ROUND)).saturating_sub(in_flight_count)
+    }
+}
+
+impl Target {
+    fn count_assured(&self, view: &impl ScatterView) -> usize {
+        self.validators.clone().filter(|&validator| view.is_assured(validator)).count()
     }
 }
 

@@ -130,7 +130,8 @@ async fn report_progress_during<T>(
         tokio::select! {
             biased;
             output = &mut work => return Ok(output),
-            () = sleep(PROGRESS_INTERVAL) => sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?,
+            // A backlog of old jobs must not multiply the number of messages.
+            () = sleep(PROGRESS_INTERVAL.max(job.get_age() / 8)) => sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?,
         }
     }
 }

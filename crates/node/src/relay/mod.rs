@@ -3,7 +3,7 @@
 //! A small shard costs far less than its message, wake-up and fsync. With 340 packages per slot, a
 //! relay that forwards every 150 ms turns 340 of those per assurer into 40. It is not trusted:
 //! assurers verify shards, guarantors verify assurances, and whatever a relay fails to deliver is
-//! pushed directly. `journal/shard-relay.md` has the measurements.
+//! sent through another. `journal/shard-relay.md` has the measurements.
 
 mod rows;
 
@@ -96,14 +96,11 @@ impl Relay {
         let message = request.receive_bytes(MAX_BATCH_LEN).await?;
         request.receive_end().await?;
         let shards: Vec<(ValIndex, ShardParts)> = codec::decode(&message)?;
-        let (rows, holders) =
-            (Rows::new(context.parameters()), context.get_assuring_epoch(&guarantee)?);
-        let own_row = rows.get_row(context.get_own_index().ok_or(Reason::NotAssigned)?);
-        let is_member = |validator| {
-            validator < context.parameters().validator_count && rows.get_row(validator) == own_row
-        };
+        let holders = context.get_assuring_epoch(&guarantee)?;
+        let row = Rows::new(context.parameters())
+            .get_members(context.get_own_index().ok_or(Reason::NotAssigned)?);
         if !shards.is_sorted_by(|left, right| left.0 < right.0)
-            || !shards.iter().all(|&(validator, _)| is_member(validator))
+            || !shards.iter().all(|(validator, _)| row.contains(validator))
         {
             return Err(Reason::Forbidden.into());
         }
@@ -152,7 +149,7 @@ impl Relay {
                     let batch = take_batch(&mut queue);
                     let (relay, holder) = (self.clone(), holder.clone());
                     self.context.spawn(async move {
-                        // The guarantor pushes directly whatever stays unassured.
+                        // The guarantor sends again whatever stays unassured.
                         let _ = timeout(FORWARD_TIMEOUT, relay.forward(&holder, batch)).await;
                     });
                 }

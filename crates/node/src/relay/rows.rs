@@ -1,5 +1,7 @@
 //! The rows of JAMNP-S's validator grid, and who relays for each.
 
+use std::ops::Range;
+
 use coreguard_protocol::{EpochIndex, Parameters, ValIndex};
 
 #[derive(Clone, Copy, Debug)]
@@ -14,8 +16,17 @@ impl Rows {
         Self { validator_count, row_len: validator_count.isqrt() }
     }
 
-    pub fn get_row(self, validator: ValIndex) -> ValIndex {
-        validator / self.row_len
+    /// Lists the members of each row.
+    pub fn list(self) -> impl Iterator<Item = Range<ValIndex>> {
+        (0..self.validator_count)
+            .step_by(self.row_len.into())
+            .map(move |first| self.get_members(first))
+    }
+
+    /// Returns the row that contains `member`.
+    pub fn get_members(self, member: ValIndex) -> Range<ValIndex> {
+        let start = member - member % self.row_len;
+        start..self.validator_count.min(start + self.row_len)
     }
 
     /// Lists the row of `member` in the order in which guarantors try its members as the relay.
@@ -26,8 +37,7 @@ impl Rows {
         member: ValIndex,
         epoch: EpochIndex,
     ) -> impl Iterator<Item = ValIndex> {
-        let start = self.get_row(member) * self.row_len;
-        let members = start..self.validator_count.min(start + self.row_len);
+        let members = self.get_members(member);
         let member_count = members.len();
         members.cycle().skip(epoch as usize % member_count).take(member_count)
     }

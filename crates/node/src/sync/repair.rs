@@ -4,7 +4,7 @@
 //! package is tried that way first. Reconstruction costs R shards, so it comes last, and starts
 //! with the packages that have the fewest holders.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, num::NonZero, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -29,8 +29,9 @@ use crate::{
 /// Shards past this are dropped from the queue, and found again by the sweep.
 const MAX_QUEUE_LEN: usize = 65_536;
 const CONCURRENT_REPAIR_COUNT: usize = 4;
-/// A request costs about as much CPU time as this many bytes do.
-const REQUEST_COST_BYTES: usize = 64 << 10;
+/// The default for all validators together. When a third of 1,023 repair at once, their requests
+/// then stay below the number that live packages cause.
+const NETWORK_REQUESTS_PER_SLOT: u32 = 49_152;
 const HOLDER_SAMPLE_SIZE: usize = 8;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -126,11 +127,16 @@ impl Synchronizer {
         let Some(guarantee) = self.find_missing(position).await? else { return Ok(None) };
         let parameters = self.context.parameters();
         let shard_count = if method == Method::Copy { 1 } else { parameters.recovery_threshold() };
-        let cost_bytes = shard_count
-            * (get_shard_lens(parameters, guarantee.report()).iter().sum::<usize>()
-                + REQUEST_COST_BYTES);
+        let (settings, validator_count) =
+            (&self.context.settings, u32::from(parameters.validator_count));
+        let shard_len: usize = get_shard_lens(parameters, guarantee.report()).iter().sum();
+        let transfer_time =
+            Duration::from_micros(8 * shard_len as u64) / settings.repair_mbit.get();
+        let requests_per_slot = settings
+            .repair_requests_per_slot
+            .map_or(NETWORK_REQUESTS_PER_SLOT / validator_count, NonZero::get);
         let cost =
-            Duration::from_micros(8 * cost_bytes as u64) / self.context.settings.repair_mbit.get();
+            transfer_time.max(parameters.slot_duration() / requests_per_slot) * shard_count as u32;
         let start = {
             let mut next_start = next_start.lock();
             let start = Instant::now().max(*next_start);
