@@ -13,8 +13,17 @@ const SLOWEST_PACKAGE_COUNT: usize = 5;
 pub fn check_expectations(run: &MergedRun) -> Vec<Check> {
     let mut checks = Vec::new();
     for expectation in &run.scenario.expect {
-        for class in run.scenario.select_classes(&expectation.classes) {
-            checks.extend(check_class(run, expectation, class));
+        let by_class: Vec<Vec<Check>> =
+            (run.scenario.select_classes(&expectation.classes).into_iter())
+                .map(|class| check_class(run, expectation, class))
+                .collect();
+        // The seed may put every rollup of a small class on a dead core. A bound fails for lack of
+        // items only if none of its classes has any.
+        let has_items =
+            |position: usize| by_class.iter().any(|bounds| bounds[position].tally.item_count > 0);
+        for (position, check) in by_class.iter().flat_map(|bounds| bounds.iter().enumerate()) {
+            let is_excused = check.tally.item_count == 0 && has_items(position);
+            checks.push(Check { is_passed: check.is_passed || is_excused, ..check.clone() });
         }
         let slots = expectation.slots;
         checks.extend(expectation.rss_mb_max.map(|max| check_memory(run, slots, max)));

@@ -30,7 +30,7 @@ pub(crate) use validators::open_history;
 pub struct Check {
     /// An invariant's name starts with `invariant N`, and a bound's with its key.
     pub name: String,
-    /// A check that saw no items does not pass.
+    /// A check that saw no items, in any of its classes, does not pass.
     pub is_passed: bool,
     /// The items checked, and those that failed by themselves.
     #[serde(flatten)]
