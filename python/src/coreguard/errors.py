@@ -1,0 +1,71 @@
+"""The exceptions of this package, and the reasons for which a validator refuses a request."""
+
+from enum import IntEnum
+
+
+class Reason(IntEnum):
+    """The low byte of a refusal's error code."""
+
+    CANCELLED = 0
+    MALFORMED = 1
+    OVERSIZE = 2
+    UNSUPPORTED = 3
+    FORBIDDEN = 4
+    WRONG_NETWORK = 5
+    UNAUTHORIZED = 6
+    WRONG_CORE = 7
+    NOT_ASSIGNED = 8
+    STALE_ANCHOR = 9
+    FUTURE_ANCHOR = 10
+    UNKNOWN_CODE = 11
+    BAD_EXTRINSIC = 12
+    UNKNOWN_ROOT = 13
+    INDEX_OUT_OF_RANGE = 14
+    EXPIRED = 15
+    BAD_MAPPINGS = 16
+    BAD_IMPORT_PROOF = 17
+    IMPORTS_UNAVAILABLE = 18
+    DISPUTED = 19
+    CONFLICTING_REPORT = 20
+    ANCHORED_BEFORE_START = 21
+    SYNCING = 22
+    UNKNOWN_EPOCH = 23
+    RATE_LIMITED = 24
+    OVERLOADED = 25
+    LOCAL_FAILURE = 26
+    NO_COSIGNER = 27
+    NO_QUORUM = 28
+    BAD_GUARANTEE = 29
+    BAD_SHARD = 30
+    NOT_FOUND = 31
+    NOT_SYNCED = 32
+    TIMEOUT = 33
+
+
+_PERMANENT_REASONS = frozenset({1, 2, 5, 6, 7, 9, 11, 12, 14, 15, 17, 19})
+
+
+class CoreguardError(Exception):
+    """The base class of every exception that a file or a validator can cause."""
+
+
+class InvalidDataError(CoreguardError):
+    """Bytes do not decode, or a signature or proof in them does not verify."""
+
+
+class UnavailableError(CoreguardError):
+    """No verified answer arrived. After a submission, the outcome is unknown."""
+
+
+class RefusedError(CoreguardError):
+    """A validator refused a request. `reason` is a plain `int` if this version lacks it."""
+
+    def __init__(self, reason: int, retry_ms: int) -> None:
+        self.reason = Reason(reason) if reason <= max(Reason) else reason
+        self.retry_ms = retry_ms
+        super().__init__(f"refused with {self.reason!r}, retry_ms={retry_ms}")
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether every honest validator would repeat the refusal."""
+        return self.reason in _PERMANENT_REASONS

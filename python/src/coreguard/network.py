@@ -1,0 +1,268 @@
+"""A network's parameters, and the signed schedule that says who validates in each epoch."""
+
+import json
+import struct
+import time
+from collections.abc import Iterable
+from dataclasses import astuple, dataclass
+from ipaddress import IPv6Address
+from os import PathLike
+from pathlib import Path
+from typing import Any, Self
+
+from .codec import Reader, encode_int, encode_list, encode_option
+from .crypto import compute_hash, is_valid_signature, parse_hash
+from .errors import InvalidDataError
+
+
+@dataclass(frozen=True)
+class Parameters:
+    """The constants of a network, in the order of their encoding."""
+
+    validator_count: int
+    genesis_time_ms: int
+    slot_ms: int
+    rotation_slots: int
+    epoch_slots: int
+    retention_slots: int
+    tickets_per_validator: int
+    is_development: bool
+
+    def __post_init__(self) -> None:
+        durations = (self.slot_ms, self.rotation_slots, self.epoch_slots)
+        if self.validator_count not in range(6, 1024, 3) or min(durations) < 1:
+            raise ValueError(f"unsupported {self}")
+
+    def encode(self) -> bytes:
+        return struct.pack("<HQIIIIB?", *astuple(self))
+
+    @property
+    def core_count(self) -> int:
+        return self.validator_count // 3
+
+    @property
+    def quorum(self) -> int:
+        return 2 * self.core_count + 1
+
+    @property
+    def recovery_threshold(self) -> int:
+        return max(count for count in range(1, self.core_count + 2) if 2052 % count == 0)
+
+    def get_current_slot(self) -> int:
+        return max(0, time.time_ns() // 1_000_000 - self.genesis_time_ms) // self.slot_ms
+
+    def get_epoch(self, slot: int) -> int:
+        return slot // self.epoch_slots
+
+    def get_signing_window(self, anchor_slot: int) -> range:
+        return range(anchor_slot, anchor_slot + max(8, self.rotation_slots + 2))
+
+    def get_retention_end_slot(self, anchor_slot: int) -> int:
+        return self.get_signing_window(anchor_slot).stop + self.retention_slots
+
+    def get_shard_index(self, core: int, validator_index: int) -> int:
+        return (core * self.recovery_threshold + validator_index) % self.validator_count
+
+
+@dataclass(frozen=True)
+class Validator:
+    """A validator's keys and address. An IPv4 `address` is mapped to IPv6."""
+
+    ed25519: bytes
+    bandersnatch: bytes
+    address: IPv6Address
+    port: int
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        keys = reader.read_hash(), reader.read_hash()
+        return cls(*keys, IPv6Address(reader.read_bytes(16)), reader.read_int(2))
+
+    @classmethod
+    def from_json(cls, fields: dict[str, str]) -> Self:
+        host, _, port = fields["address"].rpartition(":")
+        address = IPv6Address(host[1:-1] if host.startswith("[") else f"::ffff:{host}")
+        keys = parse_hash(fields["ed25519"]), parse_hash(fields["bandersnatch"])
+        return cls(*keys, address, int(port))
+
+    def encode(self) -> bytes:
+        return self.ed25519 + self.bandersnatch + self.address.packed + encode_int(self.port, 2)
+
+    def __str__(self) -> str:
+        return f"{self.address.ipv4_mapped or f'[{self.address}]'}:{self.port}"
+
+
+@dataclass(frozen=True)
+class Roster:
+    """The validators, the authorizer hashes of each core, and the permitted programs."""
+
+    validators: tuple[Validator, ...]
+    authorizers: tuple[tuple[bytes, ...], ...]
+    code_hashes: tuple[bytes, ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        validators = reader.read_list(Validator.read)
+        return cls(validators, reader.read_list(Reader.read_hashes), reader.read_hashes())
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> Self:
+        return cls(
+            tuple(map(Validator.from_json, fields["validators"])),
+            tuple(tuple(map(parse_hash, hashes)) for hashes in fields["authorizers"]),
+            tuple(map(parse_hash, fields["code_hashes"])),
+        )
+
+    def encode(self) -> bytes:
+        return (
+            encode_list(map(Validator.encode, self.validators))
+            + encode_list(map(encode_list, self.authorizers))
+            + encode_list(self.code_hashes)
+        )
+
+
+@dataclass(frozen=True)
+class Record:
+    """The roster and seed of consecutive epochs. The first record's `signature` is empty."""
+
+    first_epoch: int
+    epoch_count: int
+    seed: bytes
+    next_authority: bytes | None
+    roster: Roster
+    signature: bytes = b""
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> Self:
+        next_authority = fields["next_authority"] and parse_hash(fields["next_authority"])
+        seed, roster = parse_hash(fields["seed"]), Roster.from_json(fields["roster"])
+        return cls(fields["first_epoch"], fields["epoch_count"], seed, next_authority, roster)
+
+    @property
+    def epochs(self) -> range:
+        return range(self.first_epoch, self.first_epoch + self.epoch_count)
+
+    def encode_header(self) -> bytes:
+        """Encodes the fields before the roster."""
+        epochs = encode_int(self.first_epoch, 4) + encode_int(self.epoch_count, 4)
+        return epochs + self.seed + encode_option(self.next_authority)
+
+    def encode(self) -> bytes:
+        return self.encode_header() + self.roster.encode()
+
+
+def encode_records(records: Iterable[Record]) -> bytes:
+    """Encodes a `RecordList`."""
+    entries, previous_roster = [], None
+    for record in records:
+        roster = None if record.roster == previous_roster else record.roster.encode()
+        entries.append(record.encode_header() + encode_option(roster) + record.signature)
+        previous_roster = record.roster
+    return encode_list(entries)
+
+
+def read_records(reader: Reader) -> tuple[Record, ...]:
+    """Decodes a `RecordList`."""
+    records: list[Record] = []
+    for _ in range(reader.read_compact()):
+        first_epoch, epoch_count, seed = reader.read_int(4), reader.read_int(4), reader.read_hash()
+        next_authority = reader.read_option(Reader.read_hash)
+        previous_roster = records[-1].roster if records else None
+        encoded_roster = reader.read_option(Roster.read)
+        roster = encoded_roster or previous_roster
+        if roster is None or encoded_roster == previous_roster:
+            raise InvalidDataError(f"record of epoch {first_epoch} omits or repeats its roster")
+        signature = reader.read_bytes(64)
+        records.append(Record(first_epoch, epoch_count, seed, next_authority, roster, signature))
+    return tuple(records)
+
+
+@dataclass(frozen=True)
+class Network:
+    """A network's identity and its verified records, ascending and possibly with gaps."""
+
+    id: bytes
+    parameters: Parameters
+    authority: bytes
+    """The key that signs the record after `records`."""
+    records: tuple[Record, ...]
+
+    @classmethod
+    def load(cls, path: str | PathLike[str]) -> Self:
+        """Reads a `network.json`."""
+        try:
+            fields = json.loads(Path(path).read_text())
+            if fields["version"] != 1:
+                raise ValueError(f"version is {fields['version']}, expected 1")
+            parameters = Parameters(**fields["parameters"])
+            authority = parse_hash(fields["authority"])
+            record = Record.from_json(fields["first_record"])
+            network_id = compute_hash(b"\1" + parameters.encode() + authority + record.encode())
+        except (AttributeError, KeyError, TypeError, ValueError, struct.error) as error:
+            raise InvalidDataError(f"{path} is not a network file: {error!r}") from error
+        _check_validator_count(record, parameters)
+        return cls(network_id, parameters, record.next_authority or authority, (record,))
+
+    @property
+    def end_epoch(self) -> int:
+        """The epoch after the last record."""
+        return self.records[-1].epochs.stop
+
+    def append_records(self, records: Iterable[Record]) -> "Network":
+        """Returns a copy with `records` appended, each verified against its authority."""
+        network = self
+        for record in records:
+            if record.first_epoch < network.end_epoch or not record.epochs:
+                raise InvalidDataError(
+                    f"record of epochs {record.epochs} does not follow epoch {network.end_epoch}"
+                )
+            message = b"coreguard_schedule" + self.id + compute_hash(record.encode())
+            if not is_valid_signature(network.authority, message, record.signature):
+                raise InvalidDataError(f"record of epoch {record.first_epoch} has a bad signature")
+            _check_validator_count(record, self.parameters)
+            authority = record.next_authority or network.authority
+            network = Network(self.id, self.parameters, authority, (*network.records, record))
+        return network
+
+    def find_record(self, epoch: int) -> Record | None:
+        return next((record for record in reversed(self.records) if epoch in record.epochs), None)
+
+    def get_record(self, epoch: int) -> Record:
+        record = self.find_record(epoch)
+        if record is None:
+            raise InvalidDataError(f"no schedule record covers epoch {epoch}")
+        return record
+
+    def get_guarantors(self, core: int, slot: int) -> dict[int, Validator]:
+        """Returns the three validators that are assigned to `core` in `slot`, by index."""
+        parameters = self.parameters
+        epoch, epoch_slot = divmod(slot, parameters.epoch_slots)
+        record = self.get_record(epoch)
+        entropy = compute_hash(record.seed + encode_int(epoch, 4))
+        cores = shuffle_items([index // 3 for index in range(parameters.validator_count)], entropy)
+        rotation = epoch_slot // parameters.rotation_slots
+        return {
+            index: validator
+            for index, validator in enumerate(record.roster.validators)
+            if (cores[index] + rotation) % parameters.core_count == core
+        }
+
+
+def shuffle_items(items: Iterable[int], entropy: bytes) -> list[int]:
+    """The Gray Paper's Fisher-Yates shuffle."""
+    remaining, shuffled = list(items), []
+    for step in range(len(remaining)):
+        words = struct.unpack("<8I", compute_hash(entropy + encode_int(step // 8, 4)))
+        index = words[step % 8] % len(remaining)
+        shuffled.append(remaining[index])
+        remaining[index] = remaining[-1]
+        remaining.pop()
+    return shuffled
+
+
+def _check_validator_count(record: Record, parameters: Parameters) -> None:
+    if len(record.roster.validators) != parameters.validator_count:
+        raise InvalidDataError(
+            f"record of epoch {record.first_epoch} has {len(record.roster.validators)} "
+            f"validators, expected {parameters.validator_count}"
+        )

@@ -1,0 +1,132 @@
+"""Runs the `coreguard` binary, and mock validators that send prepared replies."""
+
+import asyncio
+import json
+import os
+import random
+import subprocess
+from contextlib import asynccontextmanager, contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from aioquic.asyncio import serve
+from aioquic.quic.configuration import QuicConfiguration
+
+from coreguard import Network, build_package, load_key
+from coreguard.codec import encode_int
+from coreguard.transport import Connection, build_certificate, get_alpn
+
+BINARY = os.environ.get("COREGUARD_BINARY", Path(__file__).parents[2] / "target/debug/coreguard")
+
+
+def build_command(*arguments, **options):
+    flags = (f"--{name.replace('_', '-')}={value}" for name, value in options.items())
+    return [BINARY, *arguments, *flags]
+
+
+def run_cli(*arguments, **options):
+    """Returns the JSON result of a command that must succeed."""
+    command = build_command(*arguments, "--json", **options)
+    return json.loads(subprocess.check_output(command, timeout=60))
+
+
+@contextmanager
+def start_cli(*arguments, **options):
+    """Runs a command until the block ends."""
+    command = build_command(*arguments, **options)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def generate_data(size, seed=0):
+    return random.Random(f"{size}/{seed}").randbytes(size)
+
+
+class Deployment:
+    """The files of a running network, in the layout of `coreguard devnet`."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.network_path, self.key_path = directory / "network.json", directory / "builder.key"
+        self.network, self.key = Network.load(self.network_path), load_key(self.key_path)
+
+    def build_package(self, core, data, **options):
+        return build_package(self.network, self.key, core, data, **options)
+
+    def get_validator(self, index):
+        return self.network.records[0].roster.validators[index]
+
+    def get_guarantor_indices(self, core):
+        return list(self.network.get_guarantors(core, self.network.parameters.get_current_slot()))
+
+    def submit_with_cli(self, core, data):
+        """Returns the CLI's result and the contents of its receipt file."""
+        file, receipt = self.directory / "cli.bin", self.directory / "cli.receipt"
+        file.write_bytes(data)
+        paths = {"network": self.network_path, "key": self.key_path, "receipt": receipt}
+        return run_cli("submit", core=core, file=file, **paths), receipt.read_bytes()
+
+    def verify_with_cli(self, receipt, data):
+        file, path = self.directory / "python.bin", self.directory / "python.receipt"
+        file.write_bytes(data)
+        path.write_bytes(receipt.encode())
+        return run_cli("verify", path, network=self.network_path, file=file)
+
+    @asynccontextmanager
+    async def connect(self, index):
+        connection = await Connection.dial(self.network.id, self.get_validator(index))
+        try:
+            yield connection
+        finally:
+            connection.disconnect()
+
+    async def send_request(self, index, kind, messages, reply_count):
+        async with self.connect(index) as connection:
+            return await connection.send_request(kind, messages, reply_count, 1 << 24)
+
+    @asynccontextmanager
+    async def mock_validators(self, indices, replies_by_kind):
+        """Yields a network in which mocks have the addresses of `indices`, and the kinds received.
+
+        A mock answers with `replies_by_kind[kind]`, and is silent on other streams.
+        """
+        received_kinds, servers, tasks, writers = [], [], [], []
+
+        async def send_replies(reader, writer):
+            writers.append(writer)
+            [kind] = await reader.readexactly(1)
+            received_kinds.append(kind)
+            if kind in replies_by_kind:
+                for reply in replies_by_kind[kind]:
+                    writer.write(encode_int(len(reply), 4) + reply)
+                writer.write_eof()
+
+        def accept_stream(reader, writer):
+            tasks.append(asyncio.create_task(send_replies(reader, writer)))
+
+        [record] = self.network.records
+        validators = list(record.roster.validators)
+        for index in indices:
+            key = load_key(self.directory / f"validator-{index}/validator.key")
+            configuration = QuicConfiguration(
+                is_client=False,
+                alpn_protocols=[get_alpn(self.network.id)],
+                certificate=build_certificate(key),
+                private_key=key,
+            )
+            servers.append(
+                await serve(
+                    "127.0.0.1", 0, configuration=configuration, stream_handler=accept_stream
+                )
+            )
+            _, port = servers[-1]._transport.get_extra_info("sockname")
+            validators[index] = replace(validators[index], port=port)
+        record = replace(record, roster=replace(record.roster, validators=tuple(validators)))
+        try:
+            yield replace(self.network, records=(record,)), received_kinds
+        finally:
+            for resource in [*writers, *servers]:
+                resource.close()

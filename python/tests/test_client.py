@@ -1,0 +1,143 @@
+"""Submission, reads and failover, against the devnet and mock validators."""
+
+from dataclasses import replace
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from harness import generate_data, run_cli
+
+from coreguard import (
+    MAX_FILE_SIZE,
+    SEGMENT_SIZE,
+    Client,
+    InvalidDataError,
+    Reason,
+    RefusedError,
+    UnavailableError,
+    build_package,
+)
+from coreguard.codec import encode_int
+from coreguard.transport import Connection
+
+
+@pytest.mark.parametrize("size", [0, 1, 2 * SEGMENT_SIZE, 65 * SEGMENT_SIZE, MAX_FILE_SIZE])
+async def test_file_round_trip(devnet, client, size):
+    data, guarantees = generate_data(size), []
+    package = devnet.build_package(size % 2 * 2, data)
+    receipt = await client.submit_package(package, on_guarantee=guarantees.append)
+    assert guarantees[-1] == receipt.guarantee
+    assert devnet.verify_with_cli(receipt, data)["package_hash"] == f"0x{package.hash.hex()}"
+    assert await client.fetch_file(receipt.guarantee) == data
+    assert await client.fetch_file(receipt.guarantee, from_shards=True) == data
+
+
+async def test_fetches_file_that_cli_submitted(devnet, client):
+    data = generate_data(50_000)
+    result, _ = devnet.submit_with_cli(0, data)
+    guarantee = await client.find_guarantee(bytes.fromhex(result["package_hash"][2:]))
+    assert await client.fetch_file(guarantee) == data
+
+
+async def test_cli_audits_package_with_imports(devnet, client, receipt):
+    imports = [(receipt.report.segments_root, index) for index in (130, 3)]
+    package = devnet.build_package(2, b"importer", imports=imports)
+    report = (await client.submit_package(package)).report
+    result = run_cli("audit", network=devnet.network_path, package=f"0x{package.hash.hex()}")
+    assert result["report_hash"] == f"0x{report.hash.hex()}"
+
+
+async def test_proofs_from_shards_equal_proofs_from_signers(client, receipt):
+    indices = [130, 0, 64, 63, 0]
+    segments = await client.fetch_segments(receipt.guarantee, indices)
+    assert [segment.index for segment in segments] == indices
+    assert await client.fetch_segments(receipt.guarantee, indices, from_shards=True) == segments
+
+
+async def test_reads_despite_wrong_segments_and_shards(devnet, receipt, published_data):
+    # The signers and the holders of shards 0 and 1 send zeros in replies of the right shape.
+    faulty_indices = {index for index, _ in receipt.guarantee.signatures} | {5, 6}
+    shards = bytes(2 * SEGMENT_SIZE // 4)
+    replies = {148: [bytes(SEGMENT_SIZE), b"\x08" + bytes(8 * 32)], 139: [shards]}
+    replies[140] = [shards, bytes(33), bytes(33)]
+    async with (
+        devnet.mock_validators(faulty_indices, replies) as (network, received_kinds),
+        Client(network) as client,
+    ):
+        [segment] = await client.fetch_segments(receipt.guarantee, [0])
+    assert segment.data == published_data[:SEGMENT_SIZE]
+    assert set(received_kinds) == {148, 139, 140}
+
+
+async def test_rebuilds_file_from_parity_shards(devnet, receipt, published_data):
+    # On core 1, validators 5 to 8 hold the four uncoded shards.
+    async with (
+        devnet.mock_validators([5, 6, 7, 8], {139: []}) as (network, _),
+        Client(network) as client,
+    ):
+        assert await client.fetch_file(receipt.guarantee, from_shards=True) == published_data
+
+
+@pytest.mark.parametrize("fault", ["silence", "refusal", "other_package", "garbage"])
+async def test_submission_fails_over(devnet, receipt, fault):
+    replies = {
+        "silence": {},
+        "refusal": {200: [bytes([3, Reason.UNAUTHORIZED]) + encode_int(0, 4)]},
+        "other_package": {
+            200: [b"\1" + receipt.guarantee.encode(), b"\2" + receipt.certificate.encode()]
+        },
+        "garbage": {200: [b"\1\2\3"]},
+    }[fault]
+    package = devnet.build_package(1, fault.encode())
+    async with (
+        devnet.mock_validators(devnet.get_guarantor_indices(1)[:1], replies) as (network, kinds),
+        Client(network) as client,
+    ):
+        report = (await client.submit_package(package)).report
+    assert report.package_hash == package.hash
+    assert kinds[0] == 200
+
+
+@pytest.mark.parametrize("forged_status", ["guarantee", "certificate"])
+async def test_forged_status_is_not_reported(devnet, published_package, receipt, forged_status):
+    guarantee, certificate, guarantees = receipt.guarantee, receipt.certificate, []
+    if forged_status == "guarantee":
+        guarantee = replace(guarantee, signatures=guarantee.signatures[:1])
+    else:
+        certificate = replace(certificate, assurances=certificate.assurances[:6])
+    replies = {200: [b"\1" + guarantee.encode(), b"\2" + certificate.encode()]}
+    async with (
+        devnet.mock_validators(devnet.get_guarantor_indices(1), replies) as (network, _),
+        Client(network) as client,
+    ):
+        with pytest.raises(UnavailableError, match="signatures, expected at least"):
+            await client.submit_package(
+                published_package, timeout_secs=1.5, on_guarantee=guarantees.append
+            )
+    assert bool(guarantees) == (forged_status == "certificate")
+
+
+async def test_permanent_refusal_is_raised(devnet, client):
+    package = build_package(devnet.network, Ed25519PrivateKey.from_private_bytes(bytes(32)), 0, b"")
+    with pytest.raises(RefusedError) as raised:
+        await client.submit_package(package)
+    assert raised.value.reason == Reason.UNAUTHORIZED
+
+
+async def test_unknown_package_is_unavailable(client):
+    with pytest.raises(UnavailableError, match="is unknown"):
+        await client.find_guarantee(bytes(32))
+
+
+async def test_peer_with_another_key_is_rejected(devnet):
+    validator = replace(devnet.get_validator(0), ed25519=devnet.get_validator(1).ed25519)
+    with pytest.raises(InvalidDataError, match="does not hold key"):
+        await Connection.dial(devnet.network.id, validator)
+
+
+async def test_invalid_arguments_are_rejected(devnet, client, receipt):
+    with pytest.raises(ValueError, match="the maximum is"):
+        devnet.build_package(0, bytes(MAX_FILE_SIZE + 1))
+    with pytest.raises(ValueError, match="core is 3"):
+        devnet.build_package(3, b"")
+    with pytest.raises(ValueError, match="outside 131 exports"):
+        await client.fetch_segments(receipt.guarantee, [131])

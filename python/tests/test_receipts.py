@@ -1,0 +1,110 @@
+"""Receipt files: exchange with the CLI, forgeries, and a schedule with a change of authority."""
+
+import asyncio
+import socket
+from contextlib import ExitStack
+from dataclasses import replace
+
+import pytest
+from harness import Deployment, generate_data, run_cli, start_cli
+
+from coreguard import Client, InvalidDataError, verify_receipt
+from coreguard.crypto import compute_hash
+
+
+def test_verifies_receipt_of_cli(devnet):
+    data = generate_data(9_000)
+    result, contents = devnet.submit_with_cli(2, data)
+    receipt = verify_receipt(devnet.network, contents)
+    assert f"0x{receipt.report.hash.hex()}" == result["report_hash"]
+    assert receipt.encode() == contents
+    receipt.report.verify_file(data)
+    for other_data in (data + b"\0", data[::-1]):
+        with pytest.raises(InvalidDataError, match="published other data"):
+            receipt.report.verify_file(other_data)
+
+
+def test_every_changed_byte_is_rejected(devnet, receipt):
+    # The guarantee's slot is unsigned, and any slot of its rotation is valid.
+    slot_offset = receipt.encode().index(receipt.report.encoding) + len(receipt.report.encoding)
+    for offset in set(range(len(receipt.encode()) - 32)) - {slot_offset}:
+        body = bytearray(receipt.encode()[:-32])
+        body[offset] ^= 0x80
+        with pytest.raises(InvalidDataError):
+            verify_receipt(devnet.network, bytes(body) + compute_hash(body))
+
+
+def test_truncated_receipt_is_rejected(devnet, receipt):
+    with pytest.raises(InvalidDataError, match="checksum"):
+        verify_receipt(devnet.network, receipt.encode()[:-1])
+
+
+def test_repeated_assurance_is_rejected(devnet, receipt):
+    certificate = replace(receipt.certificate, assurances=receipt.certificate.assurances[:1] * 7)
+    with pytest.raises(InvalidDataError, match="not ascending"):
+        verify_receipt(devnet.network, replace(receipt, certificate=certificate).encode())
+
+
+def write_desired_state(directory, validator_count):
+    """Generates the builder's and validators' keys and configurations, and returns the TOML."""
+    builder = run_cli("keygen", output=directory / "builder.key")["ed25519"]
+    text = f'[[rollups]]\nbuilder = "{builder}"\ncores = [0, 1]\n'
+    with ExitStack() as sockets:
+        for index in range(validator_count):
+            udp_socket = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            udp_socket.bind(("127.0.0.1", 0))
+            node_directory = directory / f"validator-{index}"
+            node_directory.mkdir()
+            (node_directory / "config.toml").write_text(
+                'network_file = "../network.json"\nkey_file = "validator.key"\n'
+                'data_directory = "data"\n'
+            )
+            keys = run_cli("keygen", output=node_directory / "validator.key")
+            text += f'[[validators]]\naddress = "127.0.0.1:{udp_socket.getsockname()[1]}"\n'
+            text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
+    (directory / "desired-state.toml").write_text(text)
+    return text
+
+
+async def test_receipts_after_change_of_authority(tmp_path):
+    desired_state = write_desired_state(tmp_path, 6)
+    old_key, new_key = tmp_path / "old.key", tmp_path / "new.key"
+    run_cli("keygen", output=old_key)
+    next_authority = run_cli("keygen", output=new_key)["ed25519"]
+    network_path, state_path = tmp_path / "network.json", tmp_path / "desired-state.toml"
+    options = {"desired_state": state_path, "horizon_epochs": 2}
+    parameters = {
+        "slot_ms": 1000,
+        "rotation_slots": 1,
+        "epoch_slots": 2,
+        "tickets_per_validator": 0,
+    }
+    run_cli("network", "create", key=old_key, output=network_path, **parameters, **options)
+    deployment = Deployment(tmp_path)
+    network, data = deployment.network, generate_data(5_000)
+
+    with ExitStack() as processes:
+        for index in range(6):
+            config_path = tmp_path / f"validator-{index}/config.toml"
+            processes.enter_context(start_cli("node", config=config_path))
+        state_path.write_text(f'next_authority = "{next_authority}"\n{desired_state}')
+        run_cli("network", "authority", "--once", key=old_key, network=network_path, **options)
+        options["horizon_epochs"] = 100
+        run_cli("network", "authority", "--once", key=new_key, network=network_path, **options)
+
+        async with Client(network) as client:
+            await client._fetch_schedule(50)
+            [handover] = [record for record in client.network.records if record.next_authority]
+        while network.parameters.get_current_slot() < handover.epochs.stop * 2:
+            await asyncio.sleep(0.1)
+        async with Client(network) as client:
+            receipt = await client.submit_package(deployment.build_package(0, data))
+        _, cli_contents = deployment.submit_with_cli(1, data)
+
+    assert deployment.verify_with_cli(receipt, data)["report_hash"][2:] == receipt.report.hash.hex()
+    cli_receipt = verify_receipt(network, cli_contents)
+    assert cli_receipt.encode() == cli_contents
+    assert cli_receipt.records == receipt.records
+    assert cli_receipt.records[0] == handover
+    with pytest.raises(InvalidDataError, match=r"record of epoch \d+ has a bad signature"):
+        verify_receipt(network, replace(receipt, records=receipt.records[1:]).encode())
