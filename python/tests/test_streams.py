@@ -123,7 +123,7 @@ async def test_read_refusals(devnet, receipt):
     [(index, shard_index), *_] = get_holders(devnet, receipt)
     shard = receipt.report.erasure_root + encode_int(shard_index, 2)
     cases = [
-        (Reason.FORBIDDEN, 128, bytes(37)),
+        (Reason.UNSUPPORTED, 128, bytes(37)),
         (Reason.FORBIDDEN, 137, shard),
         (Reason.NOT_FOUND, 136, bytes(32)),
         (Reason.MALFORMED, 136, bytes(31)),
