@@ -15,7 +15,9 @@ use rand_chacha::ChaCha8Rng;
 use tokio::{sync::broadcast, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use crate::{Event, Settings, cache::PackageCache, catalog::Catalog, sync::SyncState};
+use crate::{
+    Event, Settings, cache::PackageCache, catalog::Catalog, load::LoadMonitor, sync::SyncState,
+};
 
 pub struct Context {
     pub chain: Arc<dyn ChainView>,
@@ -29,6 +31,7 @@ pub struct Context {
     pub catalog: Catalog,
     pub cache: Arc<PackageCache>,
     pub sync: SyncState,
+    pub load: LoadMonitor,
     pub events: broadcast::Sender<Event>,
     pub tasks: TaskTracker,
     pub shutdown: CancellationToken,

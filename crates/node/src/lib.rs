@@ -23,6 +23,7 @@ mod dispatch;
 mod environment;
 mod events;
 mod guarantor;
+mod load;
 mod node;
 mod reads;
 mod relay;

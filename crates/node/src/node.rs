@@ -123,6 +123,7 @@ impl Node {
             chain: schedule,
             sync: SyncState::new(clock.clone(), saved.settled_end),
             events: broadcast::Sender::new(EVENT_CAPACITY),
+            load: Default::default(),
             tasks: Default::default(),
             shutdown: Default::default(),
             seed,
@@ -134,6 +135,10 @@ impl Node {
             recovery,
             catalog,
             cache,
+        });
+        context.spawn({
+            let context = context.clone();
+            async move { context.load.run().await }
         });
         let assurer = Assurer::start(context.clone());
         let services = Arc::new(Services {

@@ -120,6 +120,13 @@ impl Guarantor {
             return Ok(job.clone());
         }
         let is_lead = origin == Origin::Builder;
+        let parameters = self.context.parameters();
+        if is_lead
+            && self.context.load.is_overloaded()
+            && jobs.values().any(|job| job.is_in_progress(parameters))
+        {
+            return Err(Reason::Overloaded.retry_after(parameters.slot_duration() / 4));
+        }
         self.rate_limiter
             .lock()
             .admit(core, now, !is_lead)

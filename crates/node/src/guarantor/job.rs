@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Package, Reason, Refusal, SignedMessage, Slot, ValIndex, VerifiedBundle,
+    CoreIndex, Package, Parameters, Reason, Refusal, SignedMessage, Slot, ValIndex, VerifiedBundle,
     VerifiedGuarantee, get_guarantee_message,
     messages::{Progress, ReportSignature, Stage},
 };
@@ -165,6 +165,13 @@ impl Job {
 
     pub fn get_age(&self) -> Duration {
         self.admission_instant.elapsed()
+    }
+
+    /// Returns whether the job has a source or a bundle, and no quorum yet.
+    pub fn is_in_progress(&self, parameters: &Parameters) -> bool {
+        let state = self.state.borrow();
+        (state.is_started || state.source_count > 0)
+            && self.assurances.borrow().len() < parameters.quorum()
     }
 
     pub fn has_failed(&self) -> bool {

@@ -90,8 +90,9 @@ impl<'a> Pusher<'a> {
             let relays = list_relays();
             let position = rank.checked_rem(relays.len()).ok_or(Reason::Timeout)?;
             let relay_is_lost = async {
-                while !is_unreachable(&relays[position]) {
-                    sleep(LIVENESS_POLL_INTERVAL).await;
+                // Under overload, live peers look unreachable too.
+                while !is_unreachable(&relays[position]) || context.load.is_overloaded() {
+                    sleep(context.load.stretch(LIVENESS_POLL_INTERVAL)).await;
                 }
             };
             tokio::select! {

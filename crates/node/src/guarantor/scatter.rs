@@ -32,6 +32,7 @@ const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
 struct View<'a> {
     assurances: &'a AssuranceSet,
     state: &'a JobState,
+    is_overloaded: bool,
 }
 
 impl ScatterView for View<'_> {
@@ -46,6 +47,10 @@ impl ScatterView for View<'_> {
     fn has_signed(&self, guarantor: ValIndex) -> bool {
         self.state.signatures.contains_key(&guarantor)
     }
+
+    fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
 }
 
 impl Guarantor {
@@ -56,7 +61,7 @@ impl Guarantor {
         shards: Arc<EncodedPackage>,
     ) -> Result<(), RequestError> {
         let (parameters, start) = (self.context.parameters(), Instant::now());
-        let slot_duration = parameters.slot_duration();
+        let (slot_duration, load) = (parameters.slot_duration(), &self.context.load);
         let poll_interval = self.get_forward_interval().max(MIN_POLL_INTERVAL);
         let relay_interval = get_relay_interval(&self.context, &guarantee);
         let rows = relay_interval.map(|_| Rows::new(parameters));
@@ -85,7 +90,17 @@ impl Guarantor {
                 // While a builder waits, an assurance may yet fail verification and need a push.
                 let is_complete = assurances.len() == usize::from(parameters.validator_count)
                     && (state.is_certified || state.watcher_count == 0);
-                (plan.poll(now, &View { assurances: &assurances, state: &state }), is_complete)
+                (
+                    plan.poll(
+                        now,
+                        &View {
+                            assurances: &assurances,
+                            state: &state,
+                            is_overloaded: load.is_overloaded(),
+                        },
+                    ),
+                    is_complete,
+                )
             };
             let (class, interval) = match plan.quorum_instant() {
                 Some(instant)
@@ -115,7 +130,7 @@ impl Guarantor {
                     };
                     // The plan sees the outcome in the job's assurances.
                     let _ = Abortable::new(
-                        timeout(slot_duration.max(MIN_PUSH_TIMEOUT), delivery),
+                        timeout(load.stretch(slot_duration.max(MIN_PUSH_TIMEOUT)), delivery),
                         registration,
                     )
                     .await;
@@ -123,7 +138,7 @@ impl Guarantor {
                 });
             }
 
-            let mut next_poll = std::pin::pin!(sleep(interval));
+            let mut next_poll = std::pin::pin!(sleep(load.stretch(interval)));
             loop {
                 tokio::select! {
                     biased;

@@ -65,6 +65,7 @@ pub trait ScatterView {
     fn is_assured(&self, validator: ValIndex) -> bool;
     /// Returns whether `guarantor` has signed, and is thus expected to push its own third.
     fn has_signed(&self, guarantor: ValIndex) -> bool;
+    fn is_overloaded(&self) -> bool;
 }
 
 impl ScatterPlan {
@@ -186,6 +187,13 @@ impl ScatterPlan {
             return false;
         }
         let is_responsible = target.duty == Duty::Own || !view.has_signed(target.owner);
+        // Under overload, a late push is far likelier to be queued than to be lost.
+        if view.is_overloaded()
+            && (target.attempt_count > 0 || !is_responsible)
+            && now < target.last_completion + 2 * self.slot_duration
+        {
+            return false;
+        }
         // The rest of a row that its relay has served is probably down.
         let is_served = assured_count > 0;
         let not_before = match self.quorum_instant {
@@ -199,7 +207,7 @@ impl ScatterPlan {
         };
         let backoff = match (target.attempt_count, self.is_relayed) {
             (0, _) => Duration::ZERO,
-            (count, true) => self.slot_duration / 8 * (1 << count.min(5)),
+            (count, true) => self.slot_duration / 8 * (1 << count.min(4)),
             (count, false) => self.slot_duration / 48 * (1 << count.min(5)),
         };
         now >= not_before.max(target.last_completion + backoff * if is_responsible { 1 } else { 4 })
@@ -259,6 +267,7 @@ mod tests {
     struct Model {
         assured: BTreeSet<ValIndex>,
         signers: Vec<ValIndex>,
+        is_overloaded: bool,
     }
 
     impl ScatterView for Model {
@@ -272,6 +281,10 @@ mod tests {
 
         fn has_signed(&self, guarantor: ValIndex) -> bool {
             self.signers.contains(&guarantor)
+        }
+
+        fn is_overloaded(&self) -> bool {
+            self.is_overloaded
         }
     }
 
@@ -310,6 +323,17 @@ mod tests {
             }
         }
         (plans[0].quorum_instant().unwrap() - start, pushes.len(), model.assured.len())
+    }
+
+    #[test]
+    fn overload_postpones_retries_and_takeovers() {
+        let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
+        let mut plan = ScatterPlan::new(&parameters, 7, GROUP, GROUP[0], None, TICK, start);
+        let mut model = Model { signers: GROUP.to_vec(), is_overloaded: true, ..Model::default() };
+        plan.poll(start, &model).iter().for_each(|push| plan.handle_completion(start, push));
+        assert!(plan.poll(start + parameters.slot_duration(), &model).is_empty());
+        model.is_overloaded = false;
+        assert!(plan.poll(start + parameters.slot_duration(), &model).len() >= 341);
     }
 
     #[test]

@@ -129,7 +129,7 @@ impl Relay {
         request: &mut Request,
         mut assurances: mpsc::Receiver<Assurance>,
     ) -> Result<(), RequestError> {
-        let linger = self.context.parameters().slot_duration() / ROUNDS_PER_SLOT / 2;
+        let linger = self.get_round_interval() / 2;
         while let Some(first) = assurances.recv().await {
             let (mut batch, deadline) = (vec![first], Instant::now() + linger);
             while let Ok(Some(assurance)) = timeout_at(deadline, assurances.recv()).await {
@@ -141,6 +141,10 @@ impl Relay {
         Ok(())
     }
 
+    fn get_round_interval(&self) -> Duration {
+        self.context.load.stretch(self.context.parameters().slot_duration() / ROUNDS_PER_SLOT)
+    }
+
     async fn run_rounds(self: Arc<Self>) {
         loop {
             self.shard_queued.notified().await;
@@ -150,11 +154,15 @@ impl Relay {
                     let (relay, holder) = (self.clone(), holder.clone());
                     self.context.spawn(async move {
                         // The guarantor sends again whatever stays unassured.
-                        let _ = timeout(FORWARD_TIMEOUT, relay.forward(&holder, batch)).await;
+                        let _ = timeout(
+                            relay.context.load.stretch(FORWARD_TIMEOUT),
+                            relay.forward(&holder, batch),
+                        )
+                        .await;
                     });
                 }
             }
-            sleep(self.context.parameters().slot_duration() / ROUNDS_PER_SLOT).await;
+            sleep(self.get_round_interval()).await;
         }
     }
 

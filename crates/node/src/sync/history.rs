@@ -34,6 +34,7 @@ const SETTLE_INTERVAL_SLOTS: Slot = 4;
 const SAVE_INTERVAL_SLOTS: Slot = 32;
 /// One page per interval sweeps a full 28-day window in about 19 days.
 const SWEEP_INTERVAL_SLOTS: Slot = 8;
+const MAX_DEFERRAL_SLOTS: Slot = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A listing from a peer that has synced the range counts as this many from peers that have not.
 const SYNCED_WEIGHT: usize = 3;
@@ -167,6 +168,13 @@ impl Synchronizer {
     ) -> Option<ListRequest> {
         if request.first_slot >= request.end_slot {
             return None;
+        }
+        // A node signs nothing until its first pass has ended, so that one is not deferred.
+        if self.context.sync.get_first_signable_anchor().is_ok() {
+            self.context
+                .load
+                .defer(self.context.parameters().slot_duration() * MAX_DEFERRAL_SLOTS)
+                .await;
         }
         let mut retry_delay = RETRY_DELAY;
         loop {

@@ -96,6 +96,7 @@ impl Synchronizer {
             .map(|_| async {
                 loop {
                     let (method, position) = self.repairs.pop().await;
+self.context.load.defer(self.context.parameters().slot_duration()).await;
                     let next_method = self.repair(position, method, &next_start).await.unwrap_or_else(|error| {
                         tracing::debug!(%error, ?position, "a repair failed; the sweep will find it again");
                         None

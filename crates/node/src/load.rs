@@ -1,0 +1,86 @@
+//! Detects a shortage of CPU time, from how late the executor's timers fire.
+//!
+//! Without it overload sustains itself: late replies look like failures, and failures cause
+//! retries. An overloaded node works on one package at a time, stretches its timeouts and pauses
+//! repair. `journal/overload.md` has the run that showed the need.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+/// A healthy executor is late by a millisecond or two, even beside a refine on the same CPU.
+const OVERLOAD_LAG: Duration = Duration::from_millis(30);
+/// One long pause, such as a stopped process, must not count as lasting overload.
+const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
+/// The moving average forgets a sample after about this many.
+const SMOOTHING: u32 = 4;
+const OVERLOAD_SLOWDOWN: u32 = 4;
+
+#[derive(Default)]
+pub struct LoadMonitor {
+    is_overloaded: AtomicBool,
+}
+
+impl LoadMonitor {
+    pub async fn run(&self) {
+        let mut mean_lag = Duration::ZERO;
+        loop {
+            let deadline = Instant::now() + SAMPLE_INTERVAL;
+            sleep_until(deadline).await;
+            let lag = deadline.elapsed().min(MAX_SAMPLED_LAG);
+            mean_lag = (mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
+            // The lower threshold keeps the state from flapping.
+            let threshold = if self.is_overloaded() { OVERLOAD_LAG / 2 } else { OVERLOAD_LAG };
+            self.is_overloaded.store(mean_lag > threshold, Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Ordering::Relaxed)
+    }
+
+    /// Returns `duration`, or a multiple of it under overload.
+    pub fn stretch(&self, duration: Duration) -> Duration {
+        if self.is_overloaded() { duration * OVERLOAD_SLOWDOWN } else { duration }
+    }
+
+    /// Delays background work until the overload ends, but for no longer than `limit`.
+    pub async fn defer(&self, limit: Duration) {
+        let deadline = Instant::now() + limit;
+        while self.is_overloaded() && Instant::now() < deadline {
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::{task::yield_now, time::advance};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_lag_is_overload_and_one_pause_is_not() {
+        let monitor = Arc::new(LoadMonitor::default());
+        tokio::spawn({
+            let monitor = monitor.clone();
+            async move { monitor.run().await }
+        });
+        let sample = async |lag: Duration| {
+            yield_now().await;
+            advance(SAMPLE_INTERVAL + lag).await;
+            yield_now().await;
+            monitor.is_overloaded()
+        };
+        assert!(!sample(Duration::from_secs(60)).await);
+        assert!(sample(MAX_SAMPLED_LAG).await);
+        monitor.defer(Duration::from_secs(60)).await;
+        assert!(!monitor.is_overloaded());
+    }
+}
