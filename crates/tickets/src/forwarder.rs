@@ -99,15 +99,21 @@ impl Forwarder {
         next_time.filter(|&time| time.max(now) < self.timing.window_end)
     }
 
-    /// Records the end of a forward to `index`, with its verified acknowledgement if it gave one.
-    pub fn handle_result(&mut self, index: ValIndex, signature: Option<Signature>, now: Duration) {
+    /// Records the end of the forward to `index` that began at `sent_at`, with its verified
+    /// acknowledgement if it gave one.
+    pub fn handle_result(
+        &mut self,
+        index: ValIndex,
+        signature: Option<Signature>,
+        sent_at: Duration,
+    ) {
         if let Some(signature) = signature {
             self.acknowledgements.insert(index, signature);
             self.recipients.remove(&index);
         } else if self.recipients.contains(&index) {
             let window = self.timing.window();
-            let retry_time = (now + window / 10).min(self.timing.first_pass_end());
-            self.retries.insert(index, retry_time.max(now + window / 50));
+            let retry_time = (sent_at + window / 10).min(self.timing.first_pass_end());
+            self.retries.insert(index, retry_time.max(sent_at + window / 25));
         }
     }
 

@@ -35,6 +35,8 @@ pub struct Request {
 struct Proxy {
     index: ValIndex,
     is_selected: bool,
+    /// Whether it was asked to forward and has not confirmed a stop. A timeout proves nothing.
+    may_be_forwarding: bool,
     /// Since when it has been forwarding, as far as the sender knows.
     accepted_at: Option<Duration>,
     /// When it last answered while it was forwarding.
@@ -97,6 +99,7 @@ impl Sender {
         let (position, _) = self.get_request_times().find(|&(_, time)| time <= now)?;
         let proxy = &mut self.proxies[position];
         proxy.pending_request = Some(proxy.is_selected);
+        proxy.may_be_forwarding |= proxy.is_selected;
         // The final phase must leave time to try all proxies.
         let timeout = if is_final_phase && proxy.accepted_at.is_none() {
             (self.timing.window() / 100).max(Duration::from_secs(1))
@@ -134,7 +137,7 @@ impl Sender {
         let proxy = &mut self.proxies[position];
         proxy.has_failed = false;
         if !is_forwarding {
-            proxy.accepted_at = None;
+            (proxy.may_be_forwarding, proxy.accepted_at) = (false, None);
             return;
         }
         self.has_proxy_accepted = true;
@@ -145,8 +148,7 @@ impl Sender {
         (proxy.answered_at, proxy.next_request_time) = (now, next_request_time);
         if self.detect_stall(position, now) {
             self.stall_count += 1;
-            self.proxies[position].next_request_time = now;
-            self.replace_proxy(position);
+            self.replace_proxy(position, now);
         }
     }
 
@@ -184,12 +186,13 @@ impl Sender {
 
     /// Returns the position of each proxy that has a request coming, and the time of that request.
     fn get_request_times(&self) -> impl Iterator<Item = (usize, Duration)> {
-        // A replaced proxy may still be working, so it continues until its successor has accepted.
+        // A replaced proxy that had accepted continues until its successor has accepted too.
         let has_successor = self.proxies[0].accepted_at.is_some();
         (self.proxies.iter().enumerate())
             .filter(move |(_, proxy)| {
-                proxy.pending_request.is_none()
-                    && (proxy.is_selected || has_successor && proxy.accepted_at.is_some())
+                let should_stop =
+                    proxy.may_be_forwarding && (has_successor || proxy.accepted_at.is_none());
+                proxy.pending_request.is_none() && (proxy.is_selected || should_stop)
             })
             .map(|(position, proxy)| (position, proxy.next_request_time))
     }
@@ -221,7 +224,7 @@ impl Sender {
         }
         let had_failed = std::mem::replace(&mut proxy.has_failed, true);
         if had_failed || is_final_phase && proxy.accepted_at.is_none() {
-            self.replace_proxy(position);
+            self.replace_proxy(position, now);
         }
     }
 
@@ -240,8 +243,11 @@ impl Sender {
         ((missing_count - self.missing.len()) as f64) < expected_count * MIN_PROGRESS_RATIO
     }
 
-    fn replace_proxy(&mut self, position: usize) {
-        self.proxies[position].is_selected = false;
+    fn replace_proxy(&mut self, position: usize, now: Duration) {
+        let proxy = &mut self.proxies[position];
+        (proxy.is_selected, proxy.has_failed) = (false, false);
+        // The delay keeps a sender that reaches nobody from cycling through its proxies without pause.
+        proxy.next_request_time = now + self.timing.window() / 500;
         self.proxies[position..].rotate_left(1);
     }
 }

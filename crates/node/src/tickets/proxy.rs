@@ -61,14 +61,14 @@ impl Session {
         if !self.member_index.is_some_and(|index| self.lottery.get_proxies(id).contains(&index)) {
             return Err(Reason::WrongProxy.into());
         }
-        let duty = self.duties.lock().get(&id).cloned();
-        if duty.as_ref().is_none_or(|duty| duty.owner.get() != Some(&sender)) {
+        let get_duty = || self.duties.lock().get(&id).cloned();
+        if get_duty().is_none_or(|duty| duty.owner.get() != Some(&sender)) {
             let (lottery, ticket) = (self.lottery.clone(), message.ticket.clone());
             let check = move || lottery.verify_ownership(&ticket, sender, &ownership).then_some(());
             self.run_check(sender, check).await?;
         }
         let recipients = if should_forward { missing.clone() } else { BTreeSet::new() };
-        let duty = match duty {
+        let duty = match get_duty() {
             Some(duty) => duty,
             None if should_forward => {
                 self.assign(sender, message.ticket, recipients.clone()).await?
@@ -140,6 +140,7 @@ impl Session {
     }
 
     async fn forward(&self, duty: &Duty, validator: ValIndex) {
+        let sent_at = self.now();
         let exchange = self.request_acknowledgement(&duty.message, validator);
         let signature = timeout(self.lottery.timing().request_timeout(), exchange).await;
         // One signature costs less to verify than to hand to another thread. A forged one that
@@ -148,7 +149,7 @@ impl Session {
             self.lottery
                 .verify_acknowledgements(duty.id, &[Acknowledgement { validator, signature }])
         });
-        duty.forwarder.lock().handle_result(validator, signature, self.now());
+        duty.forwarder.lock().handle_result(validator, signature, sent_at);
     }
 
     async fn request_acknowledgement(

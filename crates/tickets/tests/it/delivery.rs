@@ -37,6 +37,8 @@ struct Faults {
     withholding: Range<u32>,
     /// When the sender reaches no proxy.
     isolation: Range<u32>,
+    /// When proxies obey the sender, but their replies time out.
+    late_replies: Range<u32>,
     submitted_at: Option<u32>,
 }
 
@@ -113,6 +115,7 @@ fn simulate(faults: &Faults) -> Run {
                 let acknowledgements = forwarder.get_acknowledgements(sender.missing());
                 acknowledgements.iter().map(|entry| entry.validator).collect()
             });
+            let acknowledged = acknowledged.filter(|_| !faults.late_replies.contains(&percent));
             sender.handle_response(proxy, acknowledged.as_deref(), now);
         }
         let mut next_time = sender.get_next_time(now);
@@ -229,6 +232,13 @@ fn withheld_acknowledgements_keep_the_rate_below_its_cap() {
     assert!(run.get_peak(0..85) <= 2 * SCHEDULED_RATE, "{:?}", run.forward_counts);
     // Two proxies, each capped at a tenth of the validators per hundredth of the window.
     assert!(run.get_peak(85..100) <= 2 * 103, "{:?}", run.forward_counts);
+}
+
+#[test]
+fn late_replies_do_not_leave_all_proxies_forwarding() {
+    let run = simulate(&Faults { late_replies: 10..40, ..Faults::default() });
+    run.assert_delivered_except([]);
+    assert!(run.get_peak(0..85) <= 3 * SCHEDULED_RATE, "{:?}", run.forward_counts);
 }
 
 #[test]
