@@ -4,7 +4,10 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{MAX_CLOCK_SKEW, Reason, Refusal, Slot};
 use coreguard_runtime::Clock;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 /// A node whose listings are further behind may have missed guarantees, as in a partition.
 const MAX_RECENT_LAG_SLOTS: Slot = 6;
@@ -86,7 +89,8 @@ impl SyncState {
             if let Some(time) = self.get_agreed_time() {
                 return time;
             }
-            progress.changed().await.expect("this state owns the sender");
+            // A clock that jumps back is agreed again without any change of `progress`.
+            let _ = timeout(SYNCING_RETRY_DELAY, progress.changed()).await;
         }
     }
 

@@ -177,6 +177,28 @@ fn sync_continues_after_all_clocks_jump_forward_and_back() {
 }
 
 #[test]
+fn sync_continues_after_a_clock_jump_that_ends_before_peers_are_asked() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.slot_ms = 500;
+    run_with(config, async |cluster| {
+        // The poll of a peer's clock now stalls for five seconds, which outlasts the jump.
+
+        for host in &cluster.hosts[1..] {
+            host.behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (context.kind != kind::GET_NODE_STATUS).then_some(message)
+            }));
+        }
+        cluster.wait_slots(2).await;
+        for offset_ms in [60_000, 0] {
+            cluster.hosts[0].set_clock_offset(offset_ms);
+            cluster.wait_slots(5).await;
+        }
+        cluster.wait_slots(10).await;
+        assert_eq!(cluster.hosts[0].get_status().unwrap().sync.first_synced_anchor, 0);
+    });
+}
+
+#[test]
 fn network_resumes_after_all_nodes_lose_power() {
     run(async |cluster| {
         let packages = certify_series(cluster, 3).await;
