@@ -31,6 +31,8 @@ pub struct Report {
     /// One per `[[reads]]` table.
     pub reads: Vec<Distribution>,
     pub stages: Vec<StageReport>,
+    /// From admission at a lead until its imports arrived, by `[[expect]]` range and class.
+    pub import_times: Vec<(String, Distribution)>,
     /// Import sources, resends and ticket counts.
     pub counters: BTreeMap<String, u64>,
     /// By slot. It is empty without `[tickets]`.
@@ -142,6 +144,7 @@ impl Report {
             classes,
             reads: (0..scenario.reads.len()).map(summarize_reads).collect(),
             stages: summarize_stages(&run),
+            import_times: summarize_import_times(&run),
             counters: records.counters.clone(),
             ticket_rates: records.tickets.rates.clone(),
             resources: summarize_resources(records),
@@ -212,6 +215,29 @@ fn summarize_stages(run: &MergedRun) -> Vec<StageReport> {
             duration: Distribution::new(values_ms),
         })
         .collect()
+}
+
+fn summarize_import_times(run: &MergedRun) -> Vec<(String, Distribution)> {
+    let mut times_ms = BTreeMap::<_, Vec<f64>>::new();
+    for timeline in &run.records.timelines {
+        if let Some(last) = timeline.stages.iter().position(|(name, _)| name == "imported") {
+            let time_us: u64 =
+                timeline.stages[..=last].iter().map(|(_, duration_us)| duration_us).sum();
+            times_ms.entry(timeline.package_hash).or_default().push(time_us as f64 / 1e3);
+        }
+    }
+    let mut distributions = Vec::new();
+    for expectation in &run.scenario.expect {
+        for class in run.scenario.select_classes(&expectation.classes) {
+            let values_ms = (run.get_class_packages(class))
+                .filter(|package| expectation.slots.contains(package.due_slot))
+                .flat_map(|package| &package.package_hashes)
+                .flat_map(|hash| times_ms.get(hash).into_iter().flatten().copied());
+            let name = format!("{} {}", run.scenario.rollups[class].name, expectation.slots);
+            distributions.push((name, Distribution::new(values_ms)));
+        }
+    }
+    distributions
 }
 
 fn summarize_resources(records: &Summary) -> Resources {

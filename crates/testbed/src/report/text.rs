@@ -79,6 +79,10 @@ impl Report {
 
     /// Co-guarantors' stages are in the JSON report only.
     fn write_stages(&self, output: &mut Formatter<'_>) -> Result {
+        write_distribution_header(output, "admission to imports at the lead")?;
+        for (name, times) in &self.import_times {
+            write_distribution(output, name, *times)?;
+        }
         write_distribution_header(output, "stages at the lead guarantor")?;
         self.stages.iter().filter(|stage| stage.is_lead).try_for_each(|stage| {
             write_distribution(output, &format!("{} {}", stage.class, stage.stage), stage.duration)
