@@ -20,6 +20,8 @@ use crate::{Lottery, Timing, lottery::get_phase};
 
 /// A late first pass runs at most this much faster. An on-time ticket needs up to 85 / 35.
 const MAX_FIRST_PASS_SPEEDUP: f64 = 2.5;
+/// A forward that is overdue by more becomes a retry, because catching up would be a burst.
+const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// During the first pass, there is at most one retry for this many scheduled forwards.
 const FORWARDS_PER_RETRY: u32 = 10;
 
@@ -79,8 +81,7 @@ impl Forwarder {
             return None;
         }
         while let Some((time, index)) = self.first_pass.pop_front_if(|(time, _)| *time <= now) {
-            // Catching up with a schedule that is far behind would be a burst.
-            if now - time <= self.timing.window() / 100 && is_reachable(index) {
+            if now - time <= MAX_LATENESS.min(self.timing.window() / 100) && is_reachable(index) {
                 return Some(index);
             }
             self.retries.insert(index, now);

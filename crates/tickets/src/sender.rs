@@ -138,6 +138,10 @@ impl Sender {
         proxy.has_failed = false;
         if !is_forwarding {
             (proxy.may_be_forwarding, proxy.accepted_at) = (false, None);
+            // The successor must learn what the stopped proxy has delivered.
+            if !acknowledged.is_empty() {
+                self.proxies[0].next_request_time = now;
+            }
             return;
         }
         self.has_proxy_accepted = true;
@@ -218,10 +222,11 @@ impl Sender {
     fn handle_failure(&mut self, position: usize, now: Duration) {
         let is_final_phase = now >= self.get_final_phase_start();
         let proxy = &mut self.proxies[position];
-        proxy.next_request_time = now + self.timing.window() / 100;
         if !proxy.is_selected {
+            proxy.next_request_time = now + get_stop_delay(&self.timing);
             return;
         }
+        proxy.next_request_time = now + self.timing.window() / 100;
         let had_failed = std::mem::replace(&mut proxy.has_failed, true);
         if had_failed || is_final_phase && proxy.accepted_at.is_none() {
             self.replace_proxy(position, now);
@@ -246,8 +251,13 @@ impl Sender {
     fn replace_proxy(&mut self, position: usize, now: Duration) {
         let proxy = &mut self.proxies[position];
         (proxy.is_selected, proxy.has_failed) = (false, false);
-        // The delay keeps a sender that reaches nobody from cycling through its proxies without pause.
-        proxy.next_request_time = now + self.timing.window() / 500;
+        proxy.next_request_time = now + get_stop_delay(&self.timing);
         self.proxies[position..].rotate_left(1);
     }
+}
+
+/// Returns the time between two attempts to stop a proxy. It is short, because a proxy that returns
+/// duplicates its successor until then. An attempt on an unreachable one sends nothing.
+fn get_stop_delay(timing: &Timing) -> Duration {
+    (timing.window() / 500).clamp(Duration::from_millis(100), Duration::from_secs(1))
 }
