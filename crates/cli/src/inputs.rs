@@ -10,21 +10,38 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
-    Network, Parameters, Seed, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, hex::parse_hex,
-    messages::GuaranteeKey,
+    Network, Parameters, PeerDetails, Seed, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
+    hex::parse_hex, messages::GuaranteeKey,
 };
 
-/// The network that a command uses.
+/// The network of an offline command.
 #[derive(clap::Args)]
-pub struct NetworkArg {
+pub struct NetworkFileArg {
     /// The network's network.json
     #[arg(long = "network", value_name = "FILE")]
-    pub network_file: PathBuf,
+    pub path: PathBuf,
+}
+
+impl NetworkFileArg {
+    pub fn load(&self) -> Result<Network> {
+        load_network(&self.path)
+    }
+}
+
+/// The network that a command connects to.
+#[derive(clap::Args)]
+pub struct NetworkArg {
+    #[command(flatten)]
+    pub network_file: NetworkFileArg,
+    /// A current validator from `coreguard network peers`, if those in network.json were replaced
+    #[arg(long = "bootstrap-peer", value_name = "ID@IP:PORT", value_delimiter = ',')]
+    bootstrap_peers: Vec<PeerDetails>,
 }
 
 impl NetworkArg {
-    pub fn load(&self) -> Result<Network> {
-        load_network(&self.network_file)
+    pub fn build_client_config(&self) -> Result<ClientConfig> {
+        let bootstrap_peers = self.bootstrap_peers.clone();
+        Ok(ClientConfig { bootstrap_peers, ..ClientConfig::bind(self.network_file.load()?)? })
     }
 
     /// Runs `task` with a client, then closes its connections so that validators can free them.
@@ -41,7 +58,7 @@ impl NetworkArg {
         link_mbit: Option<u32>,
         task: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<T> {
-        let mut config = ClientConfig::bind(self.load()?)?;
+        let mut config = self.build_client_config()?;
         config.link_mbit = link_mbit.unwrap_or(config.link_mbit);
         let client = Client::new(config)?;
         let result = task(&client).await;
@@ -114,8 +131,9 @@ pub fn parse_validator_count(text: &str) -> Result<ValIndex, String> {
 }
 
 pub fn load_network(path: &Path) -> Result<Network> {
-    Network::from_json(&read_text(path)?)
-        .with_context(|| format!("{} is not a valid network file", path.display()))
+    Network::from_json(&read_text(path)?).with_context(|| {
+        format!("{} is not a valid network file from `coreguard network create`", path.display())
+    })
 }
 
 pub fn load_seed(path: &Path) -> Result<Seed> {
@@ -133,6 +151,10 @@ pub fn read_bytes(path: &Path, max_len: usize) -> Result<Bytes> {
     File::open(path)
         .and_then(|file| file.take(max_len as u64 + 1).read_to_end(&mut contents))
         .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(contents.len() <= max_len, "{} exceeds the limit of {max_len} bytes", path.display());
+    ensure!(
+        contents.len() <= max_len,
+        "{} exceeds the limit of {max_len} bytes; use a smaller file",
+        path.display()
+    );
     Ok(contents.into())
 }

@@ -11,7 +11,7 @@ mod process;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
         verify,
     },
     output::Report,
-    process::run_interruptible,
+    process::{run_interruptible, run_until_shutdown},
 };
 
 /// A JAM-style network of guarantors and assurers for rollup work packages.
@@ -76,7 +76,7 @@ fn main() -> ExitCode {
     match run_command(command).and_then(|report| report.print(json)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output::print_progress(format_args!("error: {error:#}"));
+            output::print_progress(format_args!("error: {}", output::format_error(&error)));
             ExitCode::FAILURE
         }
     }
@@ -87,7 +87,9 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Demo(args) => run_interruptible(demo::run(args)),
         Command::Devnet(args) => commands::devnet::run(args),
         Command::Node(args) => node::run(args),
-        Command::Submit(args) => run_interruptible(submit::run(args)),
+        Command::Submit(args) => {
+            run_until_shutdown(submit::run(args))?.context(submit::INTERRUPTION_MESSAGE)
+        }
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
         Command::Verify(args) => verify::run(args),
         Command::List(args) => run_interruptible(list::run(args)),

@@ -100,6 +100,14 @@ pub fn print_progress(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
 }
 
+/// Formats `error` and its causes, except a cause that the text before it already quotes.
+pub fn format_error(error: &anyhow::Error) -> String {
+    error.chain().skip(1).fold(error.to_string(), |text, cause| {
+        let cause = cause.to_string();
+        if text.ends_with(&cause) { text } else { format!("{text}: {cause}") }
+    })
+}
+
 /// Formats a time since the Unix epoch as in RFC 3339.
 pub fn format_time(time: Duration) -> String {
     jiff::Timestamp::from_second(time.as_secs() as i64).unwrap_or(jiff::Timestamp::MAX).to_string()
@@ -122,6 +130,13 @@ pub fn write_output(path: &Path, contents: &[u8]) -> Result<()> {
 
 /// Writes a file that must not exist yet.
 pub fn create_output(path: &Path, contents: &str, mode: u32) -> Result<()> {
-    files::create_file(path, contents.as_bytes(), mode)
-        .with_context(|| format!("cannot create {}", path.display()))
+    match files::create_file(path, contents.as_bytes(), mode) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            bail!(
+                "cannot create {}: it exists and is never overwritten; choose another path",
+                path.display()
+            )
+        }
+        result => result.with_context(|| format!("cannot create {}", path.display())),
+    }
 }

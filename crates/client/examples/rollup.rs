@@ -20,10 +20,11 @@ use std::{fs, io, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use coreguard_client::{
-    Client, Error, PackageBuilder, SignedPackage, SubmitError, SubmitOptions, files,
+    Client, ClientConfig, Error, PackageBuilder, SignedPackage, SubmitError, SubmitOptions, files,
 };
 use coreguard_protocol::{
-    CoreIndex, Network, NetworkId, Reason, Seed, SegmentTreeRoot, Slot, VerifiedReceipt,
+    CoreIndex, Network, NetworkId, PeerDetails, Reason, Seed, SegmentTreeRoot, Slot,
+    VerifiedReceipt,
     hex::{Hex, to_hex},
     messages::GuaranteeKey,
 };
@@ -40,6 +41,9 @@ pub struct Args {
     /// The network's network.json
     #[arg(long)]
     pub network: PathBuf,
+    /// A current validator, if those in network.json were replaced
+    #[arg(long = "bootstrap-peer", value_name = "ID@IP:PORT")]
+    pub bootstrap_peers: Vec<PeerDetails>,
     /// The builder's key file
     #[arg(long)]
     pub key: PathBuf,
@@ -77,8 +81,9 @@ async fn main() -> Result<()> {
 pub async fn run_rollup(args: Args) -> Result<()> {
     let network_json = fs::read_to_string(&args.network).context("cannot read --network")?;
     let seed: Seed = fs::read_to_string(&args.key).context("cannot read --key")?.parse()?;
-    let (client, key) =
-        (Client::connect(Network::from_json(&network_json)?)?, seed.derive_signing_key());
+    let config = ClientConfig::bind(Network::from_json(&network_json)?)?;
+    let client = Client::new(ClientConfig { bootstrap_peers: args.bootstrap_peers, ..config })?;
+    let key = seed.derive_signing_key();
     let (network_id, core) = (client.network().id(), args.core);
 
     fs::create_dir_all(&args.directory)?;

@@ -1,4 +1,4 @@
-//! The [`Client`]: its configuration, its clock and its view of the schedule.
+//! The [`Client`]: its configuration, its clock and its requests.
 
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -11,14 +11,11 @@ use coreguard_network::{
     Endpoint, EndpointConfig, Role, TrafficClass, bind_socket, quinn::AsyncUdpSocket,
 };
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, Network, Parameters, RecordList, Schedule, Seed, SigningKey,
-    Slot, ValIndex, Validator,
+    ChainView, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot, ValIndex,
     codec::{self, Decode, Encode},
-    messages::{MAX_RECORD_LIST_LEN, kind},
 };
 use coreguard_recovery::{Recovery, RecoveryConfig, exchange};
-use coreguard_runtime::{Clock, Pool, SystemClock, run_blocking};
-use futures::{StreamExt, stream};
+use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -28,9 +25,6 @@ use crate::{Error, RequestError, submit::SlowGuarantors};
 
 /// The limit on one small request, including its handshake.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// This many validators are asked for records at once, and this many answers without a new record
-/// end the search. With a third of the validators down, all are down once in 729 times.
-const SCHEDULE_SAMPLE_SIZE: usize = 6;
 /// At the default rate, a new client would pace a 12 MB upload to a devnet over about 200 ms
 /// (`journal/rpc.md`).
 const LOOPBACK_MBIT: u32 = 10_000;
@@ -49,13 +43,24 @@ pub struct ClientConfig {
     pub connection_key: Option<SigningKey>,
     /// The expected link rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: u32,
+    /// Validators to ask for schedule records besides those of the newest known record, which may
+    /// all have been replaced. They are not trusted: the authority's signatures are verified.
+    pub bootstrap_peers: Vec<PeerDetails>,
 }
 
 impl ClientConfig {
     /// Returns a configuration with the system clock and a random seed.
     pub fn new(schedule: Arc<Schedule>, socket: Arc<dyn AsyncUdpSocket>) -> Self {
         let (clock, seed) = (Arc::new(SystemClock), Seed::generate());
-        Self { schedule, socket, clock, seed, connection_key: None, link_mbit: 500 }
+        Self {
+            schedule,
+            socket,
+            clock,
+            seed,
+            connection_key: None,
+            link_mbit: 500,
+            bootstrap_peers: Vec::new(),
+        }
     }
 
     /// Returns [`ClientConfig::new`] for `network` on a free UDP port. It needs a Tokio runtime.
@@ -80,9 +85,10 @@ pub struct Client {
     pub(crate) recovery: Recovery,
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
+    pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
-    schedule_fetch_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) schedule_fetch_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Client {
@@ -94,7 +100,15 @@ impl Client {
 
     /// Creates a client from `config`. Must be called inside a Tokio runtime.
     pub fn new(config: ClientConfig) -> Result<Self, Error> {
-        let ClientConfig { schedule, socket, clock, seed, connection_key, link_mbit } = config;
+        let ClientConfig {
+            schedule,
+            socket,
+            clock,
+            seed,
+            connection_key,
+            link_mbit,
+            bootstrap_peers,
+        } = config;
         let mut rng = ChaCha8Rng::from_seed(seed.derive_random_seed(b"client"));
         let secret_key = connection_key.map_or_else(
             || seed.derive_random_seed(b"client connection key"),
@@ -117,6 +131,7 @@ impl Client {
             endpoint,
             clock,
             slow_guarantors: Arc::default(),
+            bootstrap_peers: bootstrap_peers.into(),
             rng: Arc::new(Mutex::new(rng)),
             schedule_fetch_lock: Arc::default(),
         })
@@ -163,63 +178,15 @@ impl Client {
         }
     }
 
-    /// Returns epoch `index`, fetching schedule records from validators if necessary.
-    pub async fn fetch_epoch(&self, index: EpochIndex) -> Result<Arc<Epoch>, Error> {
-        if index >= self.schedule.end_epoch() {
-            let _guard = self.schedule_fetch_lock.lock().await;
-            while index >= self.schedule.end_epoch() && self.search_new_records().await? {}
-        }
-        let end_epoch = self.schedule.end_epoch();
-        self.schedule.get_epoch(index).ok_or(Error::UnknownEpoch { epoch: index, end_epoch })
-    }
-
-    /// Returns the current epoch, or the last one if the schedule has ended. Validators keep serving
-    /// reads after that.
-    pub(crate) async fn fetch_latest_epoch(&self) -> Result<Arc<Epoch>, Error> {
-        match self.fetch_epoch(self.parameters().get_epoch_index(self.get_current_slot())).await {
-            Err(Error::UnknownEpoch { end_epoch, .. }) => self.fetch_epoch(end_epoch - 1).await,
-            result => result,
-        }
-    }
-
-    /// Asks validators until one has a new record, and returns whether one had.
-    async fn search_new_records(&self) -> Result<bool, Error> {
-        let (old_end_epoch, roster) =
-            (self.schedule.end_epoch(), self.schedule.get_last_record().roster);
-        let mut responses = stream::iter(self.shuffle_validators())
-            .map(|index| self.fetch_records(&roster.validators[usize::from(index)]))
-            .buffer_unordered(SCHEDULE_SAMPLE_SIZE);
-        let mut answer_count = 0;
-        while answer_count < SCHEDULE_SAMPLE_SIZE
-            && let Some(result) = responses.next().await
-        {
-            if self.schedule.end_epoch() > old_end_epoch {
-                return Ok(true);
-            }
-            answer_count += usize::from(result.is_ok());
-        }
-        if answer_count == 0 { Err(Error::NoValidatorAnswered) } else { Ok(false) }
-    }
-
-    /// Appends the next page of `validator`'s records to the schedule.
-    pub(crate) async fn fetch_records(&self, validator: &Validator) -> Result<(), RequestError> {
-        let request = Some(codec::encode(&self.schedule.end_epoch()));
-        let records: RecordList =
-            self.send_request(validator, kind::GET_SCHEDULE, request, MAX_RECORD_LIST_LEN).await?;
-        let schedule = self.schedule.clone();
-        run_blocking(Pool::Short, move || schedule.extend(records)).await?;
-        Ok(())
-    }
-
     /// Sends at most one message on a stream of `kind`, and decodes the one message of the response.
     pub(crate) async fn send_request<T: Decode + Encode>(
         &self,
-        validator: &Validator,
+        peer: PeerDetails,
         kind: u8,
         request: Option<Bytes>,
         max_response_len: usize,
     ) -> Result<T, RequestError> {
-        let (peer, class) = (validator.to_peer(), TrafficClass::Critical);
+        let class = TrafficClass::Critical;
         let response = exchange(&self.endpoint, &peer, kind, class, request, max_response_len);
         let response =
             timeout(REQUEST_TIMEOUT, response).await.map_err(|_| RequestError::Timeout)?;

@@ -15,7 +15,10 @@ pub enum Error {
     Socket(std::io::Error),
     #[error(transparent)]
     Transport(#[from] coreguard_network::Error),
-    #[error("no validator answered; check that the network is running and network.json is current")]
+    #[error(
+        "no validator answered; check that the network is running and that its UDP ports are \
+         reachable, or name a bootstrap peer if the validators in network.json were replaced"
+    )]
     NoValidatorAnswered,
     #[error(
         "no schedule record covers epoch {epoch}: the schedule ends before epoch {end_epoch}; \
@@ -30,7 +33,10 @@ pub enum Error {
     NotFound(GuaranteeKey),
     #[error("guarantors signed different reports for package {}", to_hex(.0))]
     Disputed(WorkPackageHash),
-    #[error("{actual} synced validators sent a listing, but {required} are required; retry later")]
+    #[error(
+        "{actual} synced validators sent a listing, but {required} are required; \
+ check the network's status and retry"
+    )]
     TooFewListings { required: usize, actual: usize },
     #[error("package {} did not publish a file; fetch its bundle or segments", to_hex(.0))]
     NotAFile(WorkPackageHash),

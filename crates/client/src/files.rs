@@ -51,7 +51,10 @@ fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<N
     let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
         .tempfile_in(get_directory(path))
         // The original error names the temporary file, which would confuse the caller's message.
-        .map_err(|error| error.kind())?;
+        .map_err(|error| match error.kind() {
+            kind @ io::ErrorKind::NotFound => io::Error::new(kind, "its directory does not exist"),
+            kind => kind.into(),
+        })?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)

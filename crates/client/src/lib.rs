@@ -28,6 +28,7 @@
 
 pub mod authority;
 mod client;
+mod discovery;
 mod error;
 pub mod files;
 mod listing;

@@ -31,16 +31,40 @@ impl Client {
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.check_core(core)?;
         let (parameters, epoch) = (self.parameters(), self.fetch_latest_epoch().await?);
+        let (slot, max_slots) =
+            (self.get_current_slot(), ListRequest::get_max_core_slots(parameters));
+        let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
+        // A guarantor's clock may already be in the next slot.
+        let first_slots = oldest_slot..anchor_slots.end.min(slot.saturating_add(2));
+        let (mut listers, mut guarantees) = (self.shuffle_validators(), Vec::new());
+        for first_slot in first_slots.step_by(max_slots as usize) {
+            let end_slot = anchor_slots.end.min(first_slot.saturating_add(max_slots));
+            guarantees
+                .extend(self.list_range(&epoch, &mut listers, core, first_slot..end_slot).await?);
+            if end_slot < anchor_slots.end.min(slot) {
+                tracing::info!(end_slot, package_count = guarantees.len(), "listing");
+            }
+        }
+        Ok(guarantees)
+    }
+
+    /// Lists a range that fits one request, and removes validators that lie from `listers`.
+    async fn list_range(
+        &self,
+        epoch: &Epoch,
+        listers: &mut Vec<ValIndex>,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let parameters = self.parameters();
         // One more than the validators outside a quorum includes a holder of every certified package.
         let lister_count = (usize::from(parameters.validator_count) - parameters.quorum() + 1)
             .min(MAX_LISTER_COUNT);
-        let first_slot =
-            anchor_slots.start.max(parameters.get_oldest_retained_anchor(self.get_current_slot()));
-        let mut request =
-            ListRequest { first_slot, end_slot: anchor_slots.end, core: Some(core), after: None };
-        let (mut listers, mut guarantees) = (self.shuffle_validators(), Vec::new());
-        while request.first_slot < request.end_slot {
-            let pages = self.fetch_pages(&epoch, &listers, lister_count, request).await?;
+        let Range { start: first_slot, end: end_slot } = anchor_slots;
+        let mut request = ListRequest { first_slot, end_slot, core: Some(core), after: None };
+        let mut guarantees = Vec::new();
+        loop {
+            let pages = self.fetch_pages(epoch, listers, lister_count, request).await?;
             // Beyond the end of the shortest full page, some listing is not known yet.
             let last_position = pages
                 .iter()
@@ -67,11 +91,10 @@ impl Client {
             }
             guarantees.extend(found);
             if last_position.is_none() {
-                break;
+                return Ok(guarantees);
             }
             request.after = last_position;
         }
-        Ok(guarantees)
     }
 
     /// Returns up to `sample_count` packages from across the retention window, each with the number
@@ -118,7 +141,12 @@ impl Client {
         let fetch_page = |lister| async move {
             let (validator, message) = (epoch.get_validator(lister), Some(codec::encode(&request)));
             let ListResponse { is_synced, entries } = self
-                .send_request(validator, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN)
+                .send_request(
+                    validator.to_peer(),
+                    kind::LIST_GUARANTEES,
+                    message,
+                    MAX_LIST_RESPONSE_LEN,
+                )
                 .await
                 .ok()?;
             let is_ordered = entries.is_sorted_by(|left, right| left < right)
@@ -152,8 +180,12 @@ impl Client {
     async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> usize {
         let requests = (0..).zip(&epoch.roster().validators).map(|(index, validator)| async move {
             let request = Some(codec::encode(&guarantee.report_hash()));
-            let response =
-                self.send_request(validator, kind::GET_ASSURANCE, request, MAX_SMALL_MESSAGE_LEN);
+            let response = self.send_request(
+                validator.to_peer(),
+                kind::GET_ASSURANCE,
+                request,
+                MAX_SMALL_MESSAGE_LEN,
+            );
             response.await.ok().filter(|assurance: &Assurance| assurance.validator == index)
         });
         let assurances: Vec<_> = join_all(requests).await.into_iter().flatten().collect();

@@ -108,7 +108,8 @@ impl Client {
         &self,
         guarantee: &VerifiedGuarantee,
     ) -> Result<VerifiedReceipt, Error> {
-        self.fetch_latest_epoch().await?;
+        // Validators sign no assurance once the schedule has ended.
+        self.fetch_epoch(self.parameters().get_epoch_index(self.get_current_slot())).await?;
         let certificate = self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?;
         let (schedule, guarantee) = (self.schedule.clone(), guarantee.clone());
         Ok(run_blocking(Pool::Short, move || {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Epoch, EpochIndex, Slot, ValIndex, Validator, codec,
+    CoreIndex, Epoch, EpochIndex, Group, Slot, ValIndex, Validator, codec,
     messages::{LotteryStatus, MAX_LOTTERY_STATUS_LEN, MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
 };
 use futures::future::join_all;
@@ -49,10 +49,15 @@ impl NetworkStatus {
         })
     }
 
+    /// Returns the guarantors of each core in `self.slot`. A group stays together for the epoch.
+    pub fn get_groups(&self) -> impl Iterator<Item = Group> {
+        (0..).map_while(|core| self.epoch.get_guarantors(core, self.slot))
+    }
+
     /// Returns the cores of which fewer than two guarantors are signing.
     pub fn get_cores_without_pair(&self) -> Vec<CoreIndex> {
         (0..)
-            .map_while(|core| Some((core, self.epoch.get_guarantors(core, self.slot)?)))
+            .zip(self.get_groups())
             .filter(|(_, group)| group.iter().filter(|&&index| self.is_signing(index)).count() < 2)
             .map(|(core, _)| core)
             .collect()
@@ -75,7 +80,8 @@ impl Client {
         &self,
         validator: &Validator,
     ) -> Result<NodeStatus, RequestError> {
-        self.send_request(validator, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN).await
+        self.send_request(validator.to_peer(), kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN)
+            .await
     }
 
     /// Asks one validator for its tickets of `epoch`: the current epoch or, by default, the next.
@@ -86,8 +92,13 @@ impl Client {
         epoch: Option<EpochIndex>,
     ) -> Result<LotteryStatus, RequestError> {
         let request = Some(codec::encode(&epoch));
-        self.send_request(validator, kind::GET_LOTTERY_STATUS, request, MAX_LOTTERY_STATUS_LEN)
-            .await
+        self.send_request(
+            validator.to_peer(),
+            kind::GET_LOTTERY_STATUS,
+            request,
+            MAX_LOTTERY_STATUS_LEN,
+        )
+        .await
     }
 
     async fn time_node_status(

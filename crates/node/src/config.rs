@@ -7,9 +7,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use coreguard_protocol::{Public, hex::Hex};
+use coreguard_protocol::{PeerDetails, Public, hex::Hex};
 use serde::{Deserialize, Serialize};
-use serde_with::serde_as;
+use serde_with::{DisplayFromStr, serde_as};
 
 /// A validator's configuration file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub enum ConfigError {
     Read { path: PathBuf, source: io::Error },
     #[error("{path} is invalid")]
     Parse { path: PathBuf, source: toml::de::Error },
+    #[error("{path} is invalid: {key} is empty, but must be a path")]
+    EmptyPath { path: PathBuf, key: &'static str },
 }
 
 impl Config {
@@ -51,7 +53,14 @@ impl Config {
         let mut config: Self = toml::from_str(&text)
             .map_err(|source| ConfigError::Parse { path: path.into(), source })?;
         let directory = path.parent().unwrap_or(Path::new(""));
-        for file in [&mut config.network_file, &mut config.key_file, &mut config.data_directory] {
+        for (key, file) in [
+            ("network_file", &mut config.network_file),
+            ("key_file", &mut config.key_file),
+            ("data_directory", &mut config.data_directory),
+        ] {
+            if file.as_os_str().is_empty() {
+                return Err(ConfigError::EmptyPath { path: path.into(), key });
+            }
             *file = directory.join(&file);
         }
         Ok(config)
@@ -88,6 +97,10 @@ pub struct Settings {
     /// Builder keys that are refused even while the schedule authorizes them.
     #[serde_as(as = "Vec<Hex>")]
     pub denied_builders: Vec<Public>,
+    /// Validators to ask for schedule records while none covers the current epoch. They are needed
+    /// if all validators of the newest known record were replaced, and are not trusted.
+    #[serde_as(as = "Vec<DisplayFromStr>")]
+    pub bootstrap_peers: Vec<PeerDetails>,
 }
 
 impl Default for Settings {
@@ -104,6 +117,7 @@ impl Default for Settings {
             is_hedging_enabled: true,
             is_ticket_generation_enabled: true,
             denied_builders: Vec::new(),
+            bootstrap_peers: Vec::new(),
         }
     }
 }

@@ -44,7 +44,13 @@ impl Backend {
     /// To the validators, this one included, it is an ordinary builder with a builder's limits.
     pub async fn get_client(&self) -> Result<&Client, Error> {
         let connect = async || Client::connect(self.node.schedule().network().clone());
-        Ok(self.client.get_or_try_init(connect).await?)
+        let client = self.client.get_or_try_init(connect).await?;
+        // The validators that the client knows of may all have been replaced.
+        let records = self.node.schedule().get_records(client.schedule().end_epoch(), usize::MAX);
+        if let Err(error) = client.schedule().extend(records) {
+            tracing::warn!(%error, "the node's schedule records conflict with its peers'");
+        }
+        Ok(client)
     }
 
     /// Returns `None` if validators that have synced the retention window do not know `key`.

@@ -14,7 +14,9 @@ pub enum Error {
     #[error("I/O error on {path}: {source}")]
     Io { path: PathBuf, source: io::Error },
     /// Another store has the directory open.
-    #[error("data directory {directory} is locked by another process")]
+    #[error(
+        "data directory {directory} is locked by another process; stop it, or use another directory"
+    )]
     Locked { directory: PathBuf },
     /// The directory has a format that this build does not read.
     #[error("data directory has format version {found}; this build supports version {supported}")]

@@ -40,7 +40,7 @@ pub struct Args {
 
 pub async fn run(command: Command) -> Result<Report> {
     let (Command::Bundle(args) | Command::Segments { args, .. } | Command::File(args)) = &command;
-    check_output(&args.output, &[&args.package.network.network_file])?;
+    check_output(&args.output, &[&args.package.network.network_file.path])?;
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package)
         .run_with_guarantee(async |client, guarantee| {

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Result;
 use coreguard_client::files::SECRET_MODE;
-use coreguard_protocol::{Seed, hex::to_hex};
+use coreguard_protocol::{CoreIndex, Seed, Validator, hex::to_hex};
 
 use crate::{
     inputs::load_seed,
@@ -34,6 +34,9 @@ struct FormatArgs {
     /// Print a [[validators]] entry for the desired-state file, with this public address
     #[arg(long, value_name = "IP:PORT")]
     address: Option<SocketAddr>,
+    /// Print a [[rollups]] entry for the desired-state file, with these cores
+    #[arg(long, value_name = "CORE", value_delimiter = ',', conflicts_with = "address")]
+    cores: Vec<CoreIndex>,
 }
 
 pub fn generate(args: GenerateArgs) -> Result<Report> {
@@ -51,8 +54,14 @@ fn describe_key(seed: &Seed, format: FormatArgs) -> Report {
     let (ed25519, bandersnatch) =
         (to_hex(&keyset.ed25519.public()), to_hex(&keyset.bandersnatch.public()));
     let report = Report::default().with("ed25519", &*ed25519).with("bandersnatch", &*bandersnatch);
-    let Some(address) = format.address else { return report };
-    report.with("address", address.to_string()).with_text(format!(
+    let FormatArgs { address, cores } = format;
+    if !cores.is_empty() {
+        let entry = format!("\n[[rollups]]\nbuilder = \"{ed25519}\"\ncores = {cores:?}\n");
+        return report.with("cores", cores).with_text(entry);
+    }
+    let Some(address) = address else { return report };
+    let peer = Validator::new(seed, address).to_peer();
+    report.with("address", address.to_string()).with("peer", peer.to_string()).with_text(format!(
         "\n[[validators]]\ned25519 = \"{ed25519}\"\nbandersnatch = \"{bandersnatch}\"\naddress = \"{address}\"\n"
     ))
 }

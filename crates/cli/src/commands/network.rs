@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, path::PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use coreguard_client::{
     Client,
     authority::{Authority, DesiredState, Planner},
@@ -12,7 +12,7 @@ use coreguard_protocol::{Network, Parameters, ValIndex};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
-    inputs::{NetworkArg, ParameterArgs, load_seed, read_text},
+    inputs::{NetworkArg, NetworkFileArg, ParameterArgs, load_seed, read_text},
     output::{Report, create_output, format_time},
     process::{run_interruptible, run_until_shutdown},
 };
@@ -24,7 +24,9 @@ pub enum Command {
     /// Keep the schedule signed ahead, following a desired-state file
     Authority(AuthorityArgs),
     /// Print a network's ID and parameters, offline
-    Show(NetworkArg),
+    Show(NetworkFileArg),
+    /// Print the current validators that answer, as values for --bootstrap-peer
+    Peers(NetworkArg),
 }
 
 #[derive(clap::Args)]
@@ -73,6 +75,7 @@ pub fn run(command: Command) -> Result<Report> {
             Ok(run_until_shutdown(run_authority(args))?.unwrap_or_default())
         }
         Command::Show(network) => Ok(describe_network(&network.load()?)),
+        Command::Peers(network) => run_interruptible(network.run_with_client(list_peers)),
     }
 }
 
@@ -96,7 +99,7 @@ fn create_network(args: CreateArgs) -> Result<Report> {
 }
 
 async fn run_authority(args: AuthorityArgs) -> Result<Report> {
-    let client = Client::connect(args.network.load()?)?;
+    let client = Client::new(args.network.build_client_config()?)?;
     let records_path =
         args.records.unwrap_or_else(|| args.plan.key.with_added_extension("records"));
     let mut authority = Authority::open(client.clone(), args.plan.load_planner()?, records_path)?;
@@ -111,6 +114,16 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
     Ok(Report::default()
         .with("schedule_end_epoch", schedule.end_epoch())
         .with_hex("authority", &schedule.get_authority()))
+}
+
+async fn list_peers(client: &Client) -> Result<Report> {
+    let status = client.fetch_network_status().await?;
+    let peers: Vec<_> = (status.epoch.roster().validators.iter().zip(&status.validators))
+        .filter(|(_, answer)| answer.is_ok())
+        .map(|(validator, _)| validator.to_peer().to_string())
+        .collect();
+    ensure!(!peers.is_empty(), coreguard_client::Error::NoValidatorAnswered);
+    Ok(Report::default().with_text(peers.join("\n") + "\n").with("peers", peers))
 }
 
 fn describe_network(network: &Network) -> Report {

@@ -43,7 +43,7 @@ async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
     let (network, seed) = (load_network(&config.network_file)?, load_seed(&config.key_file)?);
     let address = config.listen_address.map_or_else(|| find_address(&network, &seed), Ok)?;
     let environment = Environment::bind(address).with_context(|| {
-        format!("cannot listen on {address}; stop the process that uses it, or set listen_address")
+        format!("cannot listen on {address} (stop the process that uses the port, or set listen_address)")
     })?;
     let data_directory = config.data_directory;
     let node = Arc::new(
@@ -68,7 +68,8 @@ fn find_address(network: &Network, seed: &Seed) -> Result<SocketAddr> {
     let validator =
         validators.iter().find(|validator| validator.ed25519 == key).with_context(|| {
             format!(
-                "key {} is not among the network's first validators; set listen_address",
+                "key {} is not among the network's first validators; check key_file and \
+                 network_file, or set listen_address if this validator joins later",
                 to_hex(&key)
             )
         })?;

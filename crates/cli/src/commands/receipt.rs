@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { package, output }: Args) -> Result<Report> {
-    output.iter().try_for_each(|path| check_output(path, &[&package.network.network_file]))?;
+    output.iter().try_for_each(|path| check_output(path, &[&package.network.network_file.path]))?;
     package
         .run_with_guarantee(async |client, guarantee| {
             let receipt = client.collect_receipt(&guarantee).await?;

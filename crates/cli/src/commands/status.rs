@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use coreguard_client::{NetworkStatus, ValidatorStatus};
-use coreguard_protocol::{MAX_CLOCK_SKEW, ValIndex};
+use coreguard_protocol::{Group, MAX_CLOCK_SKEW, ValIndex};
 
 use crate::{
     inputs::NetworkArg,
@@ -16,6 +16,9 @@ pub struct Args {
     /// How many retained packages to count the holders of
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u8).range(..=64))]
     samples: u8,
+    /// Also print this epoch's groups of guarantors, and batches for a rolling restart
+    #[arg(long)]
+    groups: bool,
 }
 
 pub async fn run(args: Args) -> Result<Report> {
@@ -41,7 +44,7 @@ pub async fn run(args: Args) -> Result<Report> {
                 u128::from(status.clock_offset_ms.unsigned_abs()) > MAX_CLOCK_SKEW.as_millis()
             };
             let is_syncing = |status: &ValidatorStatus| status.node.first_signable_anchor.is_none();
-            Ok(Report::default()
+            let report = Report::default()
                 .with_hex("network_id", &client.network().id())
                 .with("slot", status.slot)
                 .with("epoch", parameters.get_epoch_index(status.slot))
@@ -64,13 +67,31 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("cores_without_pair", status.get_cores_without_pair())
                 .with("next_rotation_slot", next_rotation_slot)
                 .with("next_rotation_time", format_slot(next_rotation_slot))
+                .with("has_schedule_ended", parameters.get_epoch_index(status.slot) >= end_epoch)
                 .with("schedule_end_epoch", end_epoch)
                 .with("schedule_end_time", format_slot(parameters.get_epoch_start(end_epoch)))
                 .with("sampled_package_count", samples.len())
                 .with("fewest_holders", fewest_holders.map(|(_, holder_count)| *holder_count))
-                .with("recovery_threshold", parameters.recovery_threshold()))
+                .with("recovery_threshold", parameters.recovery_threshold());
+            if !args.groups {
+                return Ok(report);
+            }
+            let groups: Vec<_> = status.get_groups().collect();
+            let next_epoch_slot = parameters.get_epoch_start(status.epoch.index() + 1);
+            Ok(report
+                .with("groups", serde_json::to_value(&groups)?)
+                .with("restart_batches", plan_restart_batches(&groups))
+                .with("groups_end_time", format_slot(next_epoch_slot)))
         })
         .await
+}
+
+/// Splits the validators into six batches, each with one member of half of the groups. One member
+/// of every group would be a third of the validators, which leaves one fewer than the quorum.
+fn plan_restart_batches(groups: &[Group]) -> Vec<Vec<ValIndex>> {
+    (groups.chunks(groups.len().div_ceil(2)))
+        .flat_map(|half| (0..3).map(|member| half.iter().map(|group| group[member]).collect()))
+        .collect()
 }
 
 fn select_validators(
@@ -81,4 +102,27 @@ fn select_validators(
         .zip(&status.validators)
         .filter_map(|(index, result)| is_selected(result.as_ref().ok()).then_some(index))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use coreguard_protocol::Parameters;
+
+    use super::*;
+
+    #[test]
+    fn restart_batches_cover_all_validators_and_leave_a_quorum_and_every_pair() {
+        for validator_count in [6, 9, 12, 1_023] {
+            let validators: Vec<ValIndex> = (0..validator_count).collect();
+            let quorum = Parameters::new(validator_count, Default::default()).quorum();
+            let batches = plan_restart_batches(validators.as_chunks().0);
+            for batch in &batches {
+                assert!(validators.len() - batch.len() >= quorum);
+                assert!(batch.is_sorted_by(|left, right| left / 3 < right / 3));
+            }
+            let mut restarted = batches.concat();
+            restarted.sort_unstable();
+            assert_eq!(restarted, validators);
+        }
+    }
 }

@@ -7,18 +7,24 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
-use coreguard_client::{EventKind, PackageBuilder, SubmitEvent, SubmitOptions};
+use anyhow::{Context, Result, anyhow};
+use coreguard_client::{
+    AttemptError, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions,
+};
 use coreguard_protocol::{
-    CoreIndex, Hash, RootIdentifier,
+    CoreIndex, Hash, Reason, RootIdentifier,
     hex::{parse_hex, to_hex},
 };
+use tokio::sync::Notify;
 
 use super::fetch::parse_index_range;
 use crate::{
     inputs::{NetworkArg, load_seed, read_bytes},
     output::{Report, check_output, print_progress, write_output},
 };
+
+pub const INTERRUPTION_MESSAGE: &str = "interrupted; a package that was sent may still be certified, \
+    which `coreguard receipt --package HASH` finds out";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,7 +67,7 @@ struct Import {
 
 pub async fn run(args: Args) -> Result<Report> {
     let start_time = Instant::now();
-    check_output(&args.receipt, &[&args.network.network_file, &args.key, &args.file])?;
+    check_output(&args.receipt, &[&args.network.network_file.path, &args.key, &args.file])?;
     let key = load_seed(&args.key)?.derive_signing_key();
     let builder = PackageBuilder::publish(read_bytes(&args.file, PackageBuilder::max_file_len())?);
     let builder = add_imports(builder, &args.imports, |hash| RootIdentifier::Direct(hash.into()));
@@ -69,10 +75,27 @@ pub async fn run(args: Args) -> Result<Report> {
         add_imports(builder, &args.package_imports, |hash| RootIdentifier::Indirect(hash.into()));
     let work = builder.build()?;
     let timeout = Duration::from_secs(args.timeout_secs);
-    let options = SubmitOptions { timeout, on_event: Some(Arc::new(print_event)) };
+    let transport_failure = Arc::new(Notify::new());
+    let notifier = transport_failure.clone();
+    let on_event = move |event: SubmitEvent<'_>| {
+        if matches!(event.kind, EventKind::Failed(AttemptError::Transport(_))) {
+            notifier.notify_one();
+        }
+        print_event(event);
+    };
+    let options = SubmitOptions { timeout, on_event: Some(Arc::new(on_event)) };
     (args.network)
         .run_with_link_rate(args.link_mbit, async |client| {
-            let receipt = client.submit_work(&work, &key, args.core, &args.fallback_cores, options).await?;
+            let submission = client.submit_work(&work, &key, args.core, &args.fallback_cores, options);
+            let receipt = tokio::select! {
+                biased;
+                result = submission => result.map_err(add_advice)?,
+                Err(error) = async {
+                    // Failover outlasts a dead group, but a dead network is reported at once.
+                    transport_failure.notified().await;
+                    client.check_reachable().await
+                } => return Err(error.into()),
+            };
             let elapsed_ms = start_time.elapsed().as_millis() as u64;
             write_output(&args.receipt, &receipt.to_receipt().to_bytes()).with_context(|| {
                 let hash = to_hex(&receipt.guarantee().package_hash());
@@ -81,6 +104,21 @@ pub async fn run(args: Args) -> Result<Report> {
             Ok(Report::from_receipt(client.parameters(), &receipt).with("elapsed_ms", elapsed_ms))
         })
         .await
+}
+
+fn add_advice(error: SubmitError) -> anyhow::Error {
+    let advice = match &error {
+        SubmitError::Rejected(refusal) if refusal.reason == Reason::Unauthorized => {
+            "check --key and --core against [[rollups]] in the authority's desired-state file; \
+             a new entry takes effect only after the epochs that were already signed"
+        }
+        SubmitError::Timeout { .. } => {
+            "check the network with `coreguard status`; the package may still be certified, which \
+             `coreguard receipt --package HASH` finds out"
+        }
+        _ => return error.into(),
+    };
+    anyhow!("{error}\n{advice}")
 }
 
 fn add_imports(

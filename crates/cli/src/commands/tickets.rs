@@ -34,7 +34,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Report> {
     let key = args.key.as_deref().map(load_seed).transpose()?.map(|seed| seed.derive_signing_key());
     let public_key = key.as_ref().map(|key| key.public());
-    let config = ClientConfig { connection_key: key, ..ClientConfig::bind(args.network.load()?)? };
+    let config = ClientConfig { connection_key: key, ..args.network.build_client_config()? };
     let client = Client::new(config)?;
     let result = async {
         let (index, validator) = find_validator(&client, args.validator, public_key).await?;

@@ -8,7 +8,7 @@ use coreguard_protocol::{Receipt, messages::MAX_RECORD_LIST_LEN};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
-    inputs::{NetworkArg, read_bytes},
+    inputs::{NetworkFileArg, read_bytes},
     output::Report,
 };
 
@@ -18,7 +18,7 @@ const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    network: NetworkArg,
+    network: NetworkFileArg,
     /// The receipt file
     receipt: PathBuf,
     /// Also check that the package published this file

@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Workspace, get_text, wait_until};
+use crate::harness::{Workspace, wait_until};
 
 #[test]
 fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
@@ -33,14 +33,13 @@ fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
     );
     workspace.assert_failure(&create, 1, "cannot create network.json");
 
+    let last_address = sockets[5].local_addr().unwrap();
     drop(sockets);
     let nodes = [0, 1, 2, 3, 4, 5]
         .map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
     let authority =
         workspace.spawn_command(&format!("network authority --network network.json {plan}"));
-    let builder = workspace.run_json("keygen --output builder.key");
-    desired_state +=
-        &format!("[[rollups]]\nbuilder = '{}'\ncores = [1]\n", get_text(&builder, "ed25519"));
+    desired_state += &workspace.run_text("keygen --output builder.key --cores 1");
     workspace.write_file("desired.toml", desired_state);
 
     workspace.generate_file("file", 1_000);
@@ -57,5 +56,11 @@ fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
         workspace.run_json("status --network network.json")["unreachable_validators"],
         json!([])
     );
+    let peer = &workspace.run_json("network peers --network network.json")["peers"][5];
+    assert_eq!(
+        *peer,
+        workspace.run_json(&format!("show-key --key 5.key --address {last_address}"))["peer"]
+    );
     assert!(nodes.into_iter().all(|node| node.stop(Signal::TERM)));
+    workspace.assert_failure(&format!("{submit} --core 1"), 1, "no validator answered");
 }

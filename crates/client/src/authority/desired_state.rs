@@ -1,6 +1,6 @@
 //! The desired-state file: what the authority moves the schedule towards.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, net::SocketAddr, str::FromStr};
 
 use coreguard_protocol::{
     CodeHash, CoreIndex, Parameters, Public, Roster, RosterError, Validator,
@@ -55,6 +55,12 @@ pub enum DesiredStateError {
     Toml(#[from] toml::de::Error),
     #[error("builder {} lists core {core}, but the core count is {core_count}", to_hex(.builder))]
     UnknownCore { builder: Public, core: CoreIndex, core_count: CoreIndex },
+    #[error(
+        "validator {index} has address {address}, but needs an IP and port that peers can dial"
+    )]
+    UnspecifiedAddress { index: usize, address: SocketAddr },
+    #[error("validators {first_index} and {index} both have address {address}")]
+    DuplicateAddress { first_index: usize, index: usize, address: SocketAddr },
     #[error(transparent)]
     Roster(#[from] RosterError),
 }
@@ -87,7 +93,23 @@ impl DesiredState {
             code_hashes: sort_unique(self.programs.iter().map(|program| program.0).collect()),
         };
         roster.validate(parameters)?;
+        self.check_addresses()?;
         Ok(roster)
+    }
+
+    /// A wrong address cannot be corrected for the epochs that are already signed.
+    fn check_addresses(&self) -> Result<(), DesiredStateError> {
+        let mut indices_by_address = BTreeMap::new();
+        for (index, validator) in self.validators.iter().enumerate() {
+            let address = SocketAddr::from(validator.address);
+            if address.ip().is_unspecified() || address.port() == 0 {
+                return Err(DesiredStateError::UnspecifiedAddress { index, address });
+            }
+            if let Some(first_index) = indices_by_address.insert(address, index) {
+                return Err(DesiredStateError::DuplicateAddress { first_index, index, address });
+            }
+        }
+        Ok(())
     }
 }
 

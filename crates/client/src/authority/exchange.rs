@@ -38,7 +38,7 @@ impl Client {
         while let own_end = self.schedule.end_epoch()
             && own_end < peer_end
         {
-            self.fetch_records(validator).await?;
+            self.fetch_records(validator.to_peer()).await?;
             if self.schedule.end_epoch() == own_end {
                 return Ok(None);
             }
@@ -52,7 +52,12 @@ impl Client {
             }
             let offer = Some(codec::encode(&records));
             let new_end = self
-                .send_request(validator, kind::OFFER_SCHEDULE, offer, MAX_SMALL_MESSAGE_LEN)
+                .send_request(
+                    validator.to_peer(),
+                    kind::OFFER_SCHEDULE,
+                    offer,
+                    MAX_SMALL_MESSAGE_LEN,
+                )
                 .await?;
             if new_end >= own_end || new_end <= peer_end {
                 return Ok(Some(new_end).filter(|&end| end <= self.schedule.end_epoch()));

@@ -38,7 +38,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub enum AuthorityError {
     #[error("cannot access {path}")]
     File { path: PathBuf, source: io::Error },
-    #[error("another authority process is using {0}")]
+    #[error("another authority process is using {0}; stop it first")]
     Locked(PathBuf),
     #[error("{path} is damaged; move it away, and the records are fetched from the validators")]
     DamagedRecords { path: PathBuf, source: DecodeError },
@@ -48,9 +48,11 @@ pub enum AuthorityError {
     DesiredState { path: PathBuf, source: DesiredStateError },
     #[error("the target roster is invalid: {0}")]
     Roster(#[from] RosterError),
-    #[error("the network's authority is {}, but this key is {}", to_hex(.expected), to_hex(.actual))]
+    #[error("the network's authority is {}, but this key is {}; use the current authority's key", to_hex(.expected), to_hex(.actual))]
     WrongKey { expected: Public, actual: Public },
-    #[error("{actual} validators confirmed the schedule, but the quorum is {quorum}")]
+    #[error(
+        "{actual} validators confirmed the schedule, but the quorum is {quorum}; start more validators"
+    )]
     BelowQuorum { quorum: usize, actual: usize },
     #[error(transparent)]
     Schedule(#[from] ScheduleError),

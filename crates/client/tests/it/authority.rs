@@ -54,7 +54,11 @@ async fn desired_state_round_trips_and_names_its_errors() {
         DesiredState::from_toml(&format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap(),
         state
     );
+    let [first_address, second_address] =
+        [0, 1].map(|index| state.validators[index].address.to_string());
     for (old, new, expected) in [
+        (&*second_address, &*first_address, "validators 0 and 1 both have address"),
+        ("127.0.0.1", "0.0.0.0", "validator 0 has address 0.0.0.0"),
         ("cores = [0, 1]", "cores = [2]", "lists core 2, but the core count is 2"),
         ("cores =", "core =", "unknown field `core`"),
         ("\"publish\"", "\"publsh\"", "program \"publsh\" is not"),

@@ -105,7 +105,7 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
     timeout(WAIT_TIMEOUT, poll).await.expect("the condition did not hold within WAIT_TIMEOUT");
 }
 
-fn bind_loopback() -> Socket {
+pub fn bind_loopback() -> Socket {
     bind_socket(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap()
 }
 

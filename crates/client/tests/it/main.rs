@@ -2,6 +2,7 @@
 
 mod authority;
 mod cluster;
+mod discovery;
 mod reads;
 mod rollup;
 mod statuses;

@@ -3,10 +3,17 @@
 use std::sync::Arc;
 
 use coreguard_client::{Error, PackageBuilder, Source, is_published_file};
-use coreguard_protocol::{SEGMENT_LEN, Slot, VerifiedGuarantee, messages::GuaranteeKey};
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Parameters, Reason, SEGMENT_LEN, Slot, VerifiedGuarantee, codec,
+    messages::{GuaranteeKey, ListRequest, kind},
+};
+use coreguard_recovery::{exchange, find_refusal};
 use coreguard_refine::BuiltinRefiner;
 
-use crate::cluster::{AlteredRefiner, Cluster, generate_file, get_group, get_parameters};
+use crate::cluster::{
+    AlteredRefiner, Cluster, generate_file, get_group, get_parameters, wait_until,
+};
 
 #[tokio::test]
 async fn new_client_reads_back_what_was_certified() {
@@ -81,4 +88,31 @@ async fn builder_without_state_lists_its_packages_and_collects_a_receipt() {
     assert_eq!((status.count_live(), status.get_cores_without_pair()), (7, vec![2]));
     let samples = reader.sample_holder_counts(1).await.unwrap();
     assert_eq!((samples[0].0.package_hash(), samples[0].1), (expected[0], 7));
+}
+
+#[tokio::test]
+async fn listing_of_a_long_history_is_split_into_requests_that_validators_accept() {
+    let mut parameters =
+        Parameters { epoch_slots: 1 << 20, retention_slots: 1 << 22, ..get_parameters(6) };
+    let max_slots = ListRequest::get_max_core_slots(&parameters);
+    parameters.genesis_time_ms -= 3 * u64::from(max_slots) * u64::from(parameters.slot_ms);
+    let cluster = Cluster::start(parameters).await;
+    let receipt = cluster.certify(0, PackageBuilder::compute(1)).await;
+    let (client, anchor_slot) = (&cluster.client, receipt.guarantee().anchor_slot());
+    let nodes = cluster.nodes.iter().flatten();
+    wait_until(|| nodes.clone().all(|node| node.get_status().sync.first_synced_anchor == 0)).await;
+
+    // The package is in the fourth request, last in the first, and first in the second.
+    for first_slot in [0, anchor_slot - max_slots + 1, anchor_slot - max_slots] {
+        let listed = client.list_guarantees(0, first_slot..Slot::MAX).await.unwrap();
+        let hashes: Vec<_> = listed.iter().map(VerifiedGuarantee::report_hash).collect();
+        assert_eq!(hashes, [receipt.guarantee().report_hash()]);
+    }
+
+    let request =
+        ListRequest { first_slot: 0, end_slot: max_slots + 1, core: Some(0), after: None };
+    let (peer, message) = (cluster.genesis.state.validators[0].to_peer(), codec::encode(&request));
+    let (kind, class) = (kind::LIST_GUARANTEES, TrafficClass::Reads);
+    let error = exchange(client.endpoint(), &peer, kind, class, Some(message), 1_024).await;
+    assert_eq!(find_refusal(&error.unwrap_err()).unwrap().reason, Reason::Oversize);
 }

@@ -21,7 +21,14 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
         (root.join("network.json"), root.join("builder.key"), root.join("rollup"));
     fs::write(&network, client.network().to_json()).unwrap();
     fs::write(&key, get_builder_seed().to_key_file()).unwrap();
-    let args = Args { network, key, core: 1, directory: directory.clone(), block_count: 0 };
+    let args = Args {
+        bootstrap_peers: Vec::new(),
+        network,
+        key,
+        core: 1,
+        directory: directory.clone(),
+        block_count: 0,
+    };
     let run_until =
         async |block_count| run_rollup(Args { block_count, ..args.clone() }).await.unwrap();
     let checkpoint_path = directory.join("checkpoint.json");

@@ -56,6 +56,12 @@ impl Reads {
     /// Serves CE 208.
     pub async fn serve_list(&self, request: &mut Request) -> Result<(), RequestError> {
         let list_request: ListRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let slot_count = list_request.end_slot.saturating_sub(list_request.first_slot);
+        if list_request.core.is_some()
+            && slot_count > ListRequest::get_max_core_slots(self.context.parameters())
+        {
+            return Err(Reason::Oversize.into());
+        }
         // Read first: a range that becomes synced during the listing must not be reported as synced.
         let is_synced = self.context.sync.is_synced(
             list_request.first_slot..list_request.end_slot,

@@ -84,6 +84,9 @@ impl Synchronizer {
         });
         this.update_mesh();
         context.spawn(this.clone().follow_epochs());
+        if !context.settings.bootstrap_peers.is_empty() {
+            context.spawn(this.clone().follow_bootstrap_peers());
+        }
         context.spawn(this.clone().follow_peers());
         context.spawn(this.clone().follow_history());
         context.spawn(this.clone().repair_shards());

@@ -7,6 +7,7 @@ use coreguard_protocol::{
     messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN, MAX_SMALL_MESSAGE_LEN, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::{SCHEDULE_STATE, Synchronizer};
@@ -52,6 +53,17 @@ impl Synchronizer {
             if let Err(error) = self.add_records(records).await {
                 tracing::warn!(peer = %peer.id, %error, "a peer sent invalid schedule records");
             }
+        }
+    }
+
+    /// Asks the bootstrap peers once per slot while no record covers the current epoch.
+    pub(super) async fn follow_bootstrap_peers(self: Arc<Self>) {
+        let (context, peers) = (&self.context, &self.context.settings.bootstrap_peers);
+        loop {
+            if context.chain.get_epoch_at(context.get_current_slot()).is_none() {
+                join_all(peers.iter().map(|peer| self.fetch_schedule(peer, EpochIndex::MAX))).await;
+            }
+            sleep(context.parameters().slot_duration()).await;
         }
     }
 
@@ -111,8 +123,14 @@ impl Synchronizer {
         );
         rosters.dedup();
         let validators = rosters.iter().flat_map(|roster| &roster.validators);
-        let peers: BTreeMap<_, _> =
+        let mut peers: BTreeMap<_, _> =
             validators.map(|validator| (validator.ed25519, validator.to_peer())).collect();
+        if context.chain.get_epoch_at(context.get_current_slot()).is_none() {
+            // The endpoint dials a validator at its mesh address, which an old record may have wrong.
+            for peer in &context.settings.bootstrap_peers {
+                peers.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
+            }
+        }
         context.endpoint.set_validators(peers.into_values().collect());
     }
 }

@@ -1,12 +1,15 @@
 //! Messages with which validators and clients catch up.
 
 use crate::{
-    CoreIndex, EpochIndex, Slot, VerifiedGuarantee, WorkReportHash,
+    CoreIndex, EpochIndex, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
     codec::{Decode, Encode},
 };
 
 /// The most entries in one [`ListResponse`].
 pub const MAX_LISTED_GUARANTEES: usize = 4_096;
+
+/// The most pairs of a slot and a core whose index rows one [`ListRequest`] may make a validator scan.
+const MAX_SCANNED_CORE_SLOTS: Slot = 1 << 20;
 
 /// A bound on an encoded [`ListResponse`].
 pub const MAX_LIST_RESPONSE_LEN: usize = MAX_LISTED_GUARANTEES * 40;
@@ -50,10 +53,18 @@ impl From<&VerifiedGuarantee> for ListPosition {
 pub struct ListRequest {
     pub first_slot: Slot,
     pub end_slot: Slot,
-    /// Lists one core only.
+    /// Lists one core only. The range is then limited to [`Self::get_max_core_slots`].
     pub core: Option<CoreIndex>,
     /// Continues after the last entry of the previous response.
     pub after: Option<ListPosition>,
+}
+
+impl ListRequest {
+    /// Returns the most slots that a request for one core may span. A validator scans the rows of
+    /// every core to answer it, so the page size alone does not bound its work.
+    pub fn get_max_core_slots(parameters: &Parameters) -> Slot {
+        MAX_SCANNED_CORE_SLOTS / Slot::from(parameters.core_count())
+    }
 }
 
 /// A page of a listing. It is the last if it has fewer than [`MAX_LISTED_GUARANTEES`] entries.

@@ -1,0 +1,51 @@
+//! Joining a network of which no address in `network.json` answers any more.
+#![allow(clippy::unwrap_used)]
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::{Client, ClientConfig, Error, authority::Target};
+use coreguard_node::{Environment, Node, Settings};
+use coreguard_protocol::{Parameters, RecordList, Schedule, development};
+use coreguard_runtime::{Clock, SystemClock};
+use tempfile::TempDir;
+
+use crate::cluster::{Genesis, bind_loopback, get_parameters, get_planner, wait_until};
+
+/// The first record covers nine epochs of 300 s.
+const NETWORK_AGE: Duration = Duration::from_secs(3_600);
+const CURRENT_EPOCH: u32 = 12;
+
+#[tokio::test]
+async fn client_and_node_get_the_schedule_from_a_bootstrap_peer() {
+    let genesis_time_ms = (SystemClock.now() - NETWORK_AGE).as_millis() as u64;
+    let mut genesis = Genesis::new(Parameters { genesis_time_ms, ..get_parameters(6) });
+    let (network, directory) = (genesis.network.clone(), TempDir::new().unwrap());
+    let start_node = async |key_id: u32, bootstrap_peers| {
+        let (seed, path) =
+            (development::get_seed(key_id), directory.path().join(key_id.to_string()));
+        let settings = Settings { bootstrap_peers, ..Settings::default() };
+        let environment = Environment::new(bind_loopback());
+        Node::start(network.clone(), seed, path, settings, environment).await.unwrap()
+    };
+
+    // Validator 0 is the only one that runs, at an address that only the second record names.
+    let moved_node = start_node(0, Vec::new()).await;
+    genesis.state.validators[0].address = moved_node.local_address().into();
+    let bootstrap_peers = vec![genesis.state.validators[0].to_peer()];
+    let roster = Arc::new(genesis.state.to_roster(network.parameters()).unwrap());
+    let (planner, target) = (get_planner(), Target { roster, next_authority: None });
+    let record = planner.plan_record(moved_node.schedule(), CURRENT_EPOCH, &target).unwrap();
+    let signed = record.unwrap().sign(&network.id(), &planner.seed.derive_signing_key());
+    moved_node.schedule().extend(RecordList(vec![signed])).unwrap();
+
+    let result = genesis.create_client(1).fetch_epoch(CURRENT_EPOCH).await;
+    assert!(matches!(result, Err(Error::NoValidatorAnswered)));
+    let config = ClientConfig::new(Arc::new(Schedule::new(network.clone())), bind_loopback());
+    let client = Client::new(ClientConfig { bootstrap_peers: bootstrap_peers.clone(), ..config });
+    let epoch = client.unwrap().fetch_epoch(CURRENT_EPOCH).await.unwrap();
+    assert_eq!(epoch.roster(), &target.roster);
+
+    // No record names this key, so no validator dials it.
+    let new_node = start_node(100, bootstrap_peers).await;
+    wait_until(|| new_node.schedule().end_epoch() > CURRENT_EPOCH).await;
+}
