@@ -1,3 +1,4 @@
 //! Integration tests of whole nodes.
 
+mod config;
 mod tickets;
