@@ -1,0 +1,223 @@
+"""A network on loopback, set up with the commands that an operator would use."""
+
+import json
+import random
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from .history import Call, History, Outage
+
+# Below the kernel's ephemeral range, so that no client takes the port of a killed validator.
+BASE_PORT = 21_000
+COMMAND_TIMEOUT_SECS = 90
+START_TIMEOUT_SECS = 30
+HORIZON_ARGUMENTS = ["--horizon-epochs", "2"]
+# The first record covers the horizon, so this is the first epoch that an edit can change.
+HANDOVER_EPOCH = 3
+
+
+class Node:
+    """One validator process, with its key and data directory."""
+
+    def __init__(self, cluster: "Cluster", number: int) -> None:
+        self.cluster = cluster
+        self.name = f"node-{number}"
+        self.directory = cluster.directory / self.name
+        self.data_directory = self.directory / "data"
+        self.port = BASE_PORT + number
+        self.address = f"{cluster.host}:{self.port}"
+        self.directory.mkdir()
+        self.keys = cluster.generate_key(f"{self.name}/validator.key")
+        self.key: str = self.keys["ed25519"]
+        (self.directory / "config.toml").write_text(
+            'network_file = "../network.json"\nkey_file = "validator.key"\n'
+            f'data_directory = "data"\nlisten_address = "{self.address}"\n'
+            f'[rpc]\nlisten_address = "{self.address}"\n'
+        )
+        self.process: subprocess.Popen[bytes] | None = None
+        self.outage: Outage | None = None
+
+    def format_entry(self) -> str:
+        fields = {**self.keys, "address": self.address}
+        return "[[validators]]\n" + "".join(f'{name} = "{fields[name]}"\n' for name in fields)
+
+    def begin_outage(self) -> Outage:
+        if self.outage is None:
+            self.outage = Outage(self.key, self.cluster.get_time())
+            self.cluster.history.outages.append(self.outage)
+        return self.outage
+
+    def end_outage(self) -> None:
+        if self.outage:
+            self.outage.end, self.outage = self.cluster.get_time(), None
+
+    def spawn(self) -> None:
+        self.begin_outage().spawn_time = self.cluster.get_time()
+        arguments = ["node", "--config", f"{self.name}/config.toml", "--exit-on-stdin-close"]
+        self.process = self.cluster.spawn(arguments, self.directory / "node.log")
+
+    def wait_until_listening(self) -> None:
+        """The RPC port opens once the node serves peers."""
+        deadline = time.monotonic() + START_TIMEOUT_SECS
+        while self.process and self.process.poll() is None and time.monotonic() < deadline:
+            with socket.socket() as probe:
+                if probe.connect_ex((self.cluster.host, self.port)) == 0:
+                    return self.end_outage()
+            time.sleep(0.02)
+        self.cluster.history.crashes.append(f"{self.name} did not start")
+
+    def start(self) -> None:
+        self.spawn()
+        self.wait_until_listening()
+
+    def send_signal(self, number: signal.Signals) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+    def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
+        if self.process is None:
+            return
+        if (status := self.process.poll()) is not None:
+            self.cluster.history.crashes.append(f"{self.name} exited by itself with {status}")
+        # A process that is killed while it starts gets an outage of its own, without a gap.
+        previous, self.outage = self.outage, None
+        outage = self.begin_outage()
+        if previous:
+            previous.end = outage.start
+        self.process.send_signal(number)
+        try:
+            self.process.wait(START_TIMEOUT_SECS)
+        except subprocess.TimeoutExpired:
+            self.cluster.history.crashes.append(f"{self.name} ignored {number.name}")
+            self.process.kill()
+        self.process.communicate()
+        self.process, outage.exit_time = None, self.cluster.get_time()
+
+
+class Cluster:
+    """Owns every process of a run. `nodes` are the first validators; `successors` replace some."""
+
+    def __init__(self, binary: Path, directory: Path, history: History) -> None:
+        self.binary, self.directory, self.history = binary, directory, history
+        self.profile = history.profile
+        # An address of its own lets runs share a machine.
+        self.host = "127." + ".".join(str(random.randrange(2, 255)) for _ in range(3))
+        self.genesis_time = 0.0
+        self.authority: subprocess.Popen[bytes] | None = None
+        self.authority_key_file = "authority.key"
+        self.builder_key = self.generate_key("builder.key")["ed25519"]
+        self.generate_key("unauthorized.key")
+        self.generate_key(self.authority_key_file)
+        count = self.profile.validator_count
+        successor_count = count // 6 if self.profile.has_schedule_changes else 0
+        self.nodes = [Node(self, number) for number in range(count)]
+        self.successors = [Node(self, count + number) for number in range(successor_count)]
+        self.predecessors = self.nodes[:successor_count]
+        self.final_nodes = self.successors + self.nodes[successor_count:]
+        self.handover_slot = HANDOVER_EPOCH * self.profile.epoch_slots
+
+    def start(self) -> None:
+        profile, history = self.profile, self.history
+        self.write_desired_state(self.nodes)
+        arguments = ["network", "create", "--output", "network.json", *self.get_plan_arguments()]
+        for name in ["slot_ms", "rotation_slots", "epoch_slots", "retention_slots"]:
+            arguments += ["--" + name.replace("_", "-"), str(getattr(profile, name))]
+        arguments += ["--tickets-per-validator", str(profile.tickets_per_validator)]
+        history.network_id = self.run_setup_command(arguments)["network_id"]
+        history.network_json = (self.directory / "network.json").read_text()
+        self.genesis_time = json.loads(history.network_json)["parameters"]["genesis_time_ms"] / 1e3
+        self.write_desired_state(self.final_nodes)
+        start_nodes(self.nodes)
+        for node in self.successors:
+            node.begin_outage()
+        self.start_authority()
+
+    def close(self) -> None:
+        self.kill_authority()
+        for node in self.nodes + self.successors:
+            node.stop()
+            log_path = node.directory / "node.log"
+            if log_path.exists() and "panicked" in log_path.read_text():
+                self.history.crashes.append(f"{node.name} panicked")
+
+    def write_desired_state(self, nodes: list[Node], next_authority: str | None = None) -> None:
+        text = f'next_authority = "{next_authority}"\n' if next_authority else ""
+        cores = list(range(self.profile.core_count))
+        text += f'[[rollups]]\nbuilder = "{self.builder_key}"\ncores = {cores}\n'
+        path = self.directory / "desired-state.new"
+        path.write_text(text + "".join(node.format_entry() for node in nodes))
+        path.replace(self.directory / "desired-state.toml")
+
+    def get_plan_arguments(self) -> list[str]:
+        files = ["--key", self.authority_key_file, "--desired-state", "desired-state.toml"]
+        return files + HORIZON_ARGUMENTS
+
+    def start_authority(self) -> None:
+        arguments = ["network", "authority", "--network", "network.json"]
+        log_path = self.directory / "authority.log"
+        self.authority = self.spawn(arguments + self.get_plan_arguments(), log_path)
+
+    def kill_authority(self) -> None:
+        if self.authority:
+            self.authority.kill()
+            self.authority.communicate()
+            self.authority = None
+
+    def get_time(self) -> float:
+        """Returns the slots since genesis."""
+        return (time.time() - self.genesis_time) * 1e3 / self.profile.slot_ms
+
+    def sleep_slots(self, slot_count: float) -> None:
+        time.sleep(max(slot_count, 0) * self.profile.slot_ms / 1e3)
+
+    def sleep_until(self, slot: float) -> None:
+        self.sleep_slots(slot - self.get_time())
+
+    def spawn(self, arguments: list[str], log_path: Path) -> subprocess.Popen[bytes]:
+        with log_path.open("ab") as log:
+            command = [str(self.binary), *arguments]
+            return subprocess.Popen(
+                command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log
+            )
+
+    def generate_key(self, path: str) -> Any:
+        return self.run_setup_command(["keygen", "--output", path])
+
+    def run_setup_command(self, arguments: list[str]) -> Any:
+        call = self.run_command(arguments)
+        if not call.is_success:
+            raise RuntimeError(f"coreguard {' '.join(arguments)} failed: {call.log}")
+        return call.result
+
+    def run_client_command(self, *arguments: str) -> Call:
+        return self.run_command([*arguments, "--network", "network.json"])
+
+    def run_command(self, arguments: list[str]) -> Call:
+        start, command = self.get_time(), [str(self.binary), *arguments, "--json"]
+        try:
+            process = subprocess.run(
+                command,
+                cwd=self.directory,
+                capture_output=True,
+                text=True,
+                timeout=COMMAND_TIMEOUT_SECS,
+            )
+        except subprocess.TimeoutExpired as error:
+            self.history.crashes.append(str(error))
+            return Call(arguments, start, self.get_time(), False, None, str(error))
+        if process.returncode not in (0, 1) or "panicked" in process.stderr:
+            self.history.crashes.append(f"{arguments} exited with {process.returncode}")
+        is_success = process.returncode == 0
+        result = json.loads(process.stdout) if is_success else None
+        return Call(arguments, start, self.get_time(), is_success, result, process.stderr)
+
+
+def start_nodes(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.spawn()
+    for node in nodes:
+        node.wait_until_listening()

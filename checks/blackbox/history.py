@@ -1,0 +1,135 @@
+"""What clients sent and got, and which faults were active. Times are slots since genesis."""
+
+import json
+import math
+import random
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+from .profiles import Profile
+
+
+@dataclass
+class Call:
+    """One command or RPC call. `log` is its standard error, or its RPC error."""
+
+    arguments: list[str]
+    start: float
+    end: float
+    is_success: bool
+    result: Any
+    log: str
+
+
+@dataclass(frozen=True)
+class Content:
+    """A pseudorandom file."""
+
+    seed: int
+    byte_count: int
+
+    def generate_bytes(self) -> bytes:
+        return random.Random(self.seed).randbytes(self.byte_count)
+
+
+@dataclass
+class Import:
+    content: Content
+    package_hash: str
+    index: int
+    is_by_hash: bool
+
+
+@dataclass
+class Submission:
+    """`defect` names why the package is invalid, if it is. `receipt` is the file in hex."""
+
+    call: Call
+    content: Content
+    cores: list[int]
+    imports: list[Import]
+    defect: str | None
+    receipt: str | None
+
+
+@dataclass
+class Read:
+    """A request for something of a certified package. `actual` is None if it failed."""
+
+    call: Call
+    kind: str
+    package_hash: str
+    expected: str
+    actual: str | None
+    receipt: str | None = None
+
+
+@dataclass
+class Listing:
+    call: Call
+    core: int
+    first_slot: int
+
+
+@dataclass
+class Verification:
+    call: Call
+    kind: str
+    is_valid: bool
+
+
+@dataclass
+class LotteryView:
+    call: Call
+    key: str
+    epoch: int
+
+
+@dataclass
+class Outage:
+    """A period in which the validator with `key` was stopped, or killed and then starting."""
+
+    key: str
+    start: float
+    exit_time: float = math.inf
+    spawn_time: float = math.inf
+    end: float = math.inf
+
+
+@dataclass
+class Fault:
+    """`damaged_key` is the validator whose stored data the fault may have destroyed."""
+
+    kind: str
+    time: float
+    detail: str = ""
+    damaged_key: str | None = None
+
+
+@dataclass
+class History:
+    profile: Profile
+    network_id: str = ""
+    network_json: str = ""
+    submissions: list[Submission] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
+    verifications: list[Verification] = field(default_factory=list)
+    lottery_views: list[LotteryView] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    crashes: list[str] = field(default_factory=list)
+    # After the last fault: a submission per core, and reads with R validators left.
+    final_submissions: list[Submission] = field(default_factory=list)
+    final_reads: list[Read] = field(default_factory=list)
+
+    def find_down_keys(self, start: float, end: float) -> set[str]:
+        return {item.key for item in self.outages if item.start <= end and item.end >= start}
+
+    def find_damaged_keys(self, start: float, end: float) -> set[str]:
+        faults = [fault for fault in self.faults if start <= fault.time <= end]
+        return {fault.damaged_key for fault in faults if fault.damaged_key}
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps(asdict(self), default=str))

@@ -1,0 +1,55 @@
+"""The networks and fault mixes that the check runs."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Profile:
+    """One run. Times are in slots since genesis."""
+
+    name: str
+    validator_count: int
+    slot_ms: int = 500
+    rotation_slots: int = 4
+    epoch_slots: int = 24
+    retention_slots: int = 403_200
+    tickets_per_validator: int = 0
+    fault_slots: range = range(20, 150)
+    # Slots at which every validator is killed at once.
+    restart_all_slots: tuple[int, ...] = ()
+    # Validators that get a new key, and the authority that gets a new key and loses its records.
+    has_schedule_changes: bool = False
+    # A control run: it wipes every disk without recording that, so the check must fail.
+    is_control: bool = False
+
+    @property
+    def core_count(self) -> int:
+        return self.validator_count // 3
+
+    @property
+    def quorum(self) -> int:
+        return 2 * self.validator_count // 3 + 1
+
+    @property
+    def recovery_threshold(self) -> int:
+        return max(count for count in range(1, self.core_count + 2) if 2052 % count == 0)
+
+    @property
+    def window_slots(self) -> int:
+        return max(8, self.rotation_slots + 2)
+
+    def get_expiry_slot(self, anchor_slot: int) -> int:
+        return anchor_slot + self.window_slots + self.retention_slots
+
+
+# At 6, 9, 15 and 24 validators R is V/3 + 1, as at 1,023, so the code has no slack.
+PROFILES = {
+    profile.name: profile
+    for profile in [
+        Profile("disks", 15, restart_all_slots=(62, 66, 118)),
+        Profile("expiry", 9, retention_slots=30, restart_all_slots=(75, 121)),
+        Profile("replacement", 24, restart_all_slots=(97,), has_schedule_changes=True),
+        Profile("lottery", 9, epoch_slots=56, tickets_per_validator=2, restart_all_slots=(126,)),
+        Profile("control", 6, fault_slots=range(20, 40), is_control=True),
+    ]
+}
