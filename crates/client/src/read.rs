@@ -22,15 +22,19 @@ const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 impl Client {
     /// Returns the guarantee that `key` names. Of several with one segments root, it is the newest.
     pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
+        let guarantees = self.find_guarantees(key).await?.into_iter();
+        Ok(guarantees.max_by_key(VerifiedGuarantee::anchor_slot).expect("there is at least one"))
+    }
+
+    /// Returns the one or more guarantees that `key` names.
+    async fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.fetch_latest_epoch().await?;
         let guarantees = self.recovery.find_guarantees(&[key], TrafficClass::Reads).await?.concat();
-        if let (GuaranteeKey::Package(package_hash), [_, _, ..]) = (key, guarantees.as_slice()) {
-            return Err(Error::Disputed(package_hash));
+        match (key, guarantees.len()) {
+            (_, 0) => Err(Error::NotFound(key)),
+            (GuaranteeKey::Package(package_hash), 2..) => Err(Error::Disputed(package_hash)),
+            _ => Ok(guarantees),
         }
-        guarantees
-            .into_iter()
-            .max_by_key(VerifiedGuarantee::anchor_slot)
-            .ok_or(Error::NotFound(key))
     }
 
     /// Returns the bundle of `guarantee`, checked against its erasure root and its package hash.
@@ -65,6 +69,26 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let selection =
             SegmentSelection { guarantees: vec![guarantee.clone()], indices: indices.into() };
+        self.fetch_selection(selection, source).await
+    }
+
+    /// As [`Self::fetch_segments`], for the package that `key` names. Several packages may have one
+    /// segments root, and the newest need not be available, so each is tried.
+    pub async fn fetch_segments_by_key(
+        &self,
+        key: GuaranteeKey,
+        indices: &[u16],
+    ) -> Result<Bytes, Error> {
+        let guarantees = self.find_guarantees(key).await?;
+        self.fetch_selection(SegmentSelection { guarantees, indices: indices.into() }, Source::Any)
+            .await
+    }
+
+    async fn fetch_selection(
+        &self,
+        selection: SegmentSelection,
+        source: Source,
+    ) -> Result<Bytes, Error> {
         let segments =
             self.recovery.fetch_segments(&[selection], self.prepare_read(source).await?).await?;
         let parts: Vec<&[u8]> =

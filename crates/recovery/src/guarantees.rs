@@ -23,12 +23,14 @@ use crate::{Error, Recovery, gather::Failure, peers::Holder, send_request};
 /// When each wave starts, in milliseconds, and how many peers it asks.
 const WAVES: [(u64, usize); 7] =
     [(0, 3), (60, 6), (200, 12), (450, 16), (800, 24), (1_500, 48), (2_500, 96)];
+/// From this time on, a wave asks at least as many peers as must deny a key.
+const WIDE_WAVE_OFFSET_MS: u64 = 800;
 /// From this time on, a key that enough peers do not know is reported as unknown.
 const UNKNOWN_DELAY: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// At most half of the live validators lack a certified package, so this many all do with
-/// probability 2^-32.
-const MAX_REQUIRED_DENIAL_COUNT: usize = 32;
+/// A validator settles for this many denials, which bounds the cost of an invalid import. They may
+/// all come from one side of a partition, so its refusal is not final. A client's answer is.
+const MAX_VALIDATOR_DENIAL_COUNT: usize = 32;
 /// The rest of a longer reply is not read. The next wave asks for those keys again.
 const MAX_REPLY_LEN: usize = 1 << 20;
 const MAX_LOOKUP_LEN: usize = MAX_GUARANTEES_PER_KEY * MAX_GUARANTEE_LEN;
@@ -92,7 +94,10 @@ impl Recovery {
         holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
         // If more validators lack a guarantee than are outside a quorum, it has no certificate.
         let outside_quorum_count = usize::from(parameters.validator_count) - parameters.quorum();
-        let required_denial_count = (outside_quorum_count + 1).min(MAX_REQUIRED_DENIAL_COUNT);
+        let required_denial_count = match self.inner.local {
+            Some(_) => (outside_quorum_count + 1).min(MAX_VALIDATOR_DENIAL_COUNT),
+            None => outside_quorum_count + 1,
+        };
         let is_settled =
             |search: &Search| search.is_resolved || search.deniers.len() >= required_denial_count;
 
@@ -116,7 +121,10 @@ impl Recovery {
                     break;
                 }
                 () = sleep_until(wave_time) => {
-                    let Some(&(offset_ms, peer_count)) = waves.next() else { continue };
+                    let Some(&(offset_ms, mut peer_count)) = waves.next() else { continue };
+                    if offset_ms >= WIDE_WAVE_OFFSET_MS {
+                        peer_count = peer_count.max(required_denial_count);
+                    }
                     if offset_ms > 0 {
                         self.search_locally(searches).await;
                     }
@@ -130,7 +138,7 @@ impl Recovery {
                 }
             }
         }
-        for search in searches.iter().filter(|search| search.guarantees.is_empty()) {
+        for search in searches.iter().filter(|search| !search.has_final_answer()) {
             match search.unknown_epoch {
                 Some(epoch) => return Err(Error::UnknownEpoch(epoch)),
                 None if is_settled(search) => {}
@@ -227,6 +235,14 @@ impl Search {
             deniers: BTreeSet::new(),
             has_unsynced_reply: false,
             unknown_epoch: None,
+        }
+    }
+
+    /// Only a segments root can have a retained guarantee besides an expired one.
+    fn has_final_answer(&self) -> bool {
+        match self.key {
+            GuaranteeKey::SegmentsRoot(_) => self.is_resolved,
+            _ => !self.guarantees.is_empty(),
         }
     }
 }

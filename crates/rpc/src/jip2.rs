@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use coreguard_client::Source;
 use coreguard_protocol::{
     CoreIndex, SEGMENT_LEN, SegmentTreeRoot, WorkPackageHash, WorkReportHash, codec,
     messages::{GuaranteeKey, MAX_REQUESTED_SEGMENTS},
@@ -127,9 +126,7 @@ async fn fetch_segments(
     }
     let _permit = backend.limits.reserve_bytes(indices.len() * SEGMENT_LEN)?;
     let client = backend.get_client().await?;
-    let fetch = async {
-        client.fetch_segments(&client.find_guarantee(key).await?, indices, Source::Any).await
-    };
+    let fetch = client.fetch_segments_by_key(key, indices);
     let segments = fetch.await.map_err(Error::SegmentsUnavailable)?;
     Ok(segments.chunks(SEGMENT_LEN).map(|segment| segments.slice_ref(segment).into()).collect())
 }

@@ -86,3 +86,33 @@ async fn an_expired_guarantee_is_returned_after_the_schedule_has_ended() {
         Ok(vec![vec![report]])
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_minority_of_a_partition_cannot_make_a_certified_package_unknown_to_a_client() {
+    let mut cluster = Cluster::start(150, &[20]);
+    let (client, everyone) = (cluster.create_client().await, cluster.shuffle_validators());
+    let exports = cluster.generate_exports(1);
+    let package = cluster.guarantee(0, 100, &exports, &exports);
+    let holders = &everyone[..cluster.parameters().quorum()];
+    holders.iter().for_each(|&validator| cluster.get_server(validator).store(&package));
+    cluster.set_behavior(holders, Behavior::Mute);
+    let keys = [GuaranteeKey::Package(package.guarantee.package_hash())];
+    assert_eq!(find_reports(&client, &keys).await, Err(Error::Unreachable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_guarantee_does_not_answer_for_its_segments_root_while_peers_are_silent() {
+    let mut cluster = Cluster::start(12, &[2]);
+    let guarantee = cluster.publish(0, 100, 1).guarantee.clone();
+    sleep(SLOT * 2 * RETENTION_SLOTS).await;
+    let (client, everyone) = (cluster.create_client().await, cluster.shuffle_validators());
+    let keys = [GuaranteeKey::SegmentsRoot(guarantee.segments_root())];
+    let expired = Ok(vec![vec![guarantee.report_hash()]]);
+    assert_eq!(find_reports(&client, &keys).await, expired);
+
+    // The silent validators may hold a newer package with the same exports.
+    cluster.set_behavior(&everyone[2..], Behavior::Mute);
+    assert_eq!(find_reports(&client, &keys).await, Err(Error::Unreachable));
+    let keys = [GuaranteeKey::Package(guarantee.package_hash())];
+    assert_eq!(find_reports(&client, &keys).await, expired);
+}

@@ -112,3 +112,22 @@ fn imports_are_decoded_from_shards_when_the_signers_are_dead_and_a_holder_lies()
         assert_eq!((stats.signer_segment_count, stats.shard_segment_count), (0, 3));
     });
 }
+
+#[test]
+fn a_newer_guarantee_without_shards_does_not_hide_a_certified_segments_root() {
+    run(async |cluster| {
+        let publish = || PackageBuilder::publish("block 1".into());
+        let certified = cluster.prepare(0, publish());
+        certify(cluster, &certified).await;
+        cluster.wait_slots(1).await;
+        // As after a fallback: the same exports are guaranteed again, and never scattered.
+        let unavailable = sign_guarantee(cluster, cluster.prepare(1, publish()).report.clone());
+        let (endpoint, message) = (cluster.impersonate(0), unavailable.encode());
+        for host in cluster.list_hosts().skip(1) {
+            exchange(&endpoint, host, kind::ANNOUNCE_GUARANTEE, &[&message]).await.unwrap();
+        }
+        let key = GuaranteeKey::SegmentsRoot(unavailable.segments_root());
+        let segment = cluster.create_client().fetch_segments_by_key(key, &[0]).await.unwrap();
+        assert!(segment.starts_with(b"block 1"));
+    });
+}
