@@ -24,6 +24,8 @@ COMMAND_READ_KINDS = ("file", "segments", "bundle", "audit", "receipt")
 RPC_READ_KINDS = ("rpc_segments", "rpc_report", "rpc_status")
 DEFECTS = ("unknown_root", "unknown_package", "bad_index", "unauthorized", "expired")
 SUBMIT_TIMEOUT_SECS = 8
+# Guarantors relay bundles of 2 MiB or more.
+RELAYED_FILE_LEN = 2_200_000
 
 
 class Clients:
@@ -53,7 +55,8 @@ class Clients:
     def submit_random_package(self, rng: random.Random) -> None:
         boundary_count = rng.choice([1, 2, 63, 64, 65]) * SEGMENT_LEN + rng.choice([-1, 0, 1])
         random_count = min(int(rng.lognormvariate(9.5, 1.5)) + 16, 3_000_000)
-        content = Content(rng.getrandbits(64), rng.choice([boundary_count, *[random_count] * 5]))
+        [byte_count] = rng.choices([random_count, boundary_count, RELAYED_FILE_LEN], [84, 15, 1])
+        content = Content(rng.getrandbits(64), byte_count)
         cores = rng.sample(range(self.profile.core_count), rng.choice([1, 1, 2]))
         sources = self.find_certified(self.profile.window_slots + 4)
         imports, options = [], []
@@ -168,7 +171,10 @@ class Clients:
         package_hash = result["package_hash"]
         if kind == "rpc_segments":
             indices, data = select_segments(source.content, rng)
-            call = self.call_rpc(node, "fetchWorkPackageSegments", package_hash, indices)
+            method, name = rng.choice(
+                [("fetchWorkPackageSegments", "package_hash"), ("fetchSegments", "segments_root")]
+            )
+            call = self.call_rpc(node, method, result[name], indices)
             output = call.result and format_digest(b"".join(map(base64.b64decode, call.result)))
             return Read(call, kind, package_hash, format_digest(data), output)
         if kind == "rpc_report":
@@ -196,7 +202,7 @@ class Clients:
         finally:
             connection.close()
         result, log = response.get("result"), str(response.get("error", ""))
-        return Call([node.name, request], start, self.cluster.get_time(), not log, result, log)
+        return Call([node.key, request], start, self.cluster.get_time(), not log, result, log)
 
     def list_random_core(self, rng: random.Random) -> None:
         core = rng.randrange(self.profile.core_count)

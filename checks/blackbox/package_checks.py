@@ -173,7 +173,11 @@ class PackageChecker:
         # A fresh receipt needs a quorum, and an RPC call also depends on the validator it asks.
         required_count = profile.quorum if read.kind == "receipt" else profile.recovery_threshold
         is_required = self.count_intact_assurers(read.package_hash, call, True) >= required_count
-        if is_required and not read.kind.startswith("rpc"):
+        if read.kind.startswith("rpc"):
+            is_required &= call.arguments[0] not in self.history.find_down_keys(
+                call.start, call.end
+            )
+        if is_required:
             check_item(READ_SUCCEEDS, call.is_success, evidence)
 
     def check_listings(self) -> None:
