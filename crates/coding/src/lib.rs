@@ -29,6 +29,7 @@
 //! ```
 
 mod blake2b;
+mod buffer;
 mod code;
 mod error;
 mod justification;
