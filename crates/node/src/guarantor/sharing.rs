@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Below this length a second copy costs less than the relay's extra hop.
-const MIN_RELAYED_LEN: usize = 16 << 20;
+const MIN_RELAYED_LEN: usize = 2 << 20;
 /// The share of the link rate that a healthy relay is expected to reach.
 const EXPECTED_LINK_EFFICIENCY: f64 = 0.8;
 
