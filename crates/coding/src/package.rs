@@ -76,7 +76,8 @@ impl EncodedPackage {
     }
 }
 
-/// Checks that rebuilt data re-encodes to the erasure root. `bundle` excludes its padding.
+/// Checks that rebuilt data re-encodes to the erasure root, and returns the shards. `bundle`
+/// excludes its padding.
 ///
 /// Guarantors can commit to shards that are not a codeword, so that different subsets of verified
 /// shards decode to different bundles. All readers get the same bytes, or all get
@@ -97,12 +98,15 @@ pub fn verify_encoding(
     commitment: &Commitment,
     bundle: &Bytes,
     exports: &Exports,
-) -> Result<(), Error> {
-    let is_valid = bundle.len() == commitment.bundle_len
-        && exports.count() == commitment.export_count
-        && EncodedPackage::encode(commitment.code, bundle, exports).erasure_root()
-            == commitment.erasure_root;
-    if is_valid { Ok(()) } else { Err(Error::InvalidEncoding) }
+) -> Result<EncodedPackage, Error> {
+    if bundle.len() != commitment.bundle_len || exports.count() != commitment.export_count {
+        return Err(Error::InvalidEncoding);
+    }
+    let package = EncodedPackage::encode(commitment.code, bundle, exports);
+    if package.erasure_root() != commitment.erasure_root {
+        return Err(Error::InvalidEncoding);
+    }
+    Ok(package)
 }
 
 /// One row per shard index, stored as `head ++ tail` so that `head` can share the input.

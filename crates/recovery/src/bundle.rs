@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use coreguard_coding::{
     Commitment, EncodedPackage, Exports, Shard, count_proof_pages, verify_bundle_shard,
+    verify_encoding,
 };
 use coreguard_protocol::{
     SEGMENT_LEN, VerifiedGuarantee, codec,
@@ -232,8 +233,7 @@ impl Recovery {
     }
 }
 
-/// Re-encodes a bundle of the committed length and verified `exports`, by the rule that
-/// [`coreguard_coding::verify_encoding`] explains, and keeps the shards.
+/// Runs [`verify_encoding`] on a blocking pool. `exports` must be verified.
 async fn check_encoding(
     guarantee: &VerifiedGuarantee,
     commitment: Commitment,
@@ -243,10 +243,8 @@ async fn check_encoding(
 ) -> Result<Rebuilt, Error> {
     let package = guarantee.package_hash();
     run_blocking(fetch.select_pool(Pool::Long), move || {
-        let encoded = EncodedPackage::encode(commitment.code, &bundle, &exports);
-        if encoded.erasure_root() != commitment.erasure_root {
-            return Err(Error::InvalidEncoding { package });
-        }
+        let encoded = verify_encoding(&commitment, &bundle, &exports)
+            .map_err(|_| Error::InvalidEncoding { package })?;
         Ok(Rebuilt { bundle, exports, encoded })
     })
     .await

@@ -159,7 +159,7 @@ fn every_reader_rejects_a_commitment_to_a_non_codeword() {
                     .collect();
                 let decoded = Bytes::from(code.decode(&subset).unwrap()).slice(..100);
                 assert_eq!(
-                    verify_encoding(&commitment, &decoded, &exports),
+                    verify_encoding(&commitment, &decoded, &exports).map(drop),
                     expected,
                     "mask {mask:b}"
                 );
@@ -173,14 +173,17 @@ fn re_encoding_covers_exports_and_lengths() {
     run_on_each_level(5, |rng| {
         let (bundle, exports) = (generate_bytes(rng, 99), generate_exports(rng, 3));
         let (_, commitment) = encode_package(create_code(24), &bundle, &exports);
-        assert_eq!(verify_encoding(&commitment, &bundle, &exports), Ok(()));
+        assert_eq!(verify_encoding(&commitment, &bundle, &exports).map(drop), Ok(()));
         let other_exports = generate_exports(rng, 3);
         assert_eq!(
-            verify_encoding(&commitment, &bundle, &other_exports),
+            verify_encoding(&commitment, &bundle, &other_exports).map(drop),
             Err(Error::InvalidEncoding)
         );
         // A trailing zero leaves the shards unchanged.
         let padded = Bytes::from([&bundle[..], &[0]].concat());
-        assert_eq!(verify_encoding(&commitment, &padded, &exports), Err(Error::InvalidEncoding));
+        assert_eq!(
+            verify_encoding(&commitment, &padded, &exports).map(drop),
+            Err(Error::InvalidEncoding)
+        );
     });
 }
