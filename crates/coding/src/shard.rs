@@ -26,8 +26,18 @@ pub struct Commitment {
 
 impl Commitment {
     /// Returns the number of coded segments: exports and proof pages.
-    fn count_segments(&self) -> usize {
+    pub fn count_segments(&self) -> usize {
         self.export_count.saturating_add(count_proof_pages(self.export_count))
+    }
+
+    /// Returns the length of one validator's segment shards together.
+    pub fn get_segment_shards_len(&self) -> usize {
+        self.count_segments().saturating_mul(self.code.segment_shard_len())
+    }
+
+    /// Returns the length of one validator's bundle shard and segment shards together.
+    pub fn get_shard_len(&self) -> usize {
+        self.code.bundle_shard_len(self.bundle_len).saturating_add(self.get_segment_shards_len())
     }
 
     /// Reads the co-path in the erasure tree, with which every justification starts.
@@ -86,7 +96,7 @@ impl Shard {
         let (path, reader) = commitment.read_erasure_path(index, &self.justification)?;
         reader.finish()?;
         let shard_len = commitment.code.segment_shard_len();
-        let expected_len = commitment.count_segments().saturating_mul(shard_len);
+        let expected_len = commitment.get_segment_shards_len();
         check_len("segment shards", &self.segment_shards, expected_len)?;
         let bundle_shard_hash = commitment.hash_bundle_shard(&self.bundle_shard)?;
         let segment_shards_root = match commitment.export_count {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_coding::{Shard, ShardDigest, count_proof_pages};
+use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
-    Parameters, Reason, VerifiedGuarantee, WorkReport, WorkReportHash,
+    Parameters, Reason, VerifiedGuarantee, WorkReportHash,
     codec::{self, Encode},
     messages::{GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, ShardRequest},
 };
@@ -115,14 +115,6 @@ pub fn build_record(
         }
     });
     Record { entry, shard }
-}
-
-/// Returns the lengths of one validator's bundle shard and of its segment shards together.
-pub fn get_shard_lens(parameters: &Parameters, report: &WorkReport) -> [usize; 2] {
-    let (code, spec) = (parameters.code(), &report.package_spec);
-    let export_count = usize::from(spec.exports_count);
-    let segment_count = export_count + count_proof_pages(export_count);
-    [code.bundle_shard_len(spec.len as usize), segment_count * code.segment_shard_len()]
 }
 
 pub fn decode_guarantee(record: &StoredRecord) -> Result<VerifiedGuarantee, RequestError> {

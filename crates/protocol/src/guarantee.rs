@@ -214,11 +214,17 @@ impl VerifiedGuarantee {
 
     /// Returns what each shard is verified against.
     pub fn get_commitment(&self, parameters: &Parameters) -> Commitment {
-        Commitment {
-            code: parameters.code(),
-            erasure_root: self.erasure_root().0,
-            bundle_len: self.report().package_spec.len as usize,
-            export_count: self.export_count().into(),
-        }
+        get_commitment(parameters, self.report())
+    }
+}
+
+/// Returns what `report` states about its shards.
+pub fn get_commitment(parameters: &Parameters, report: &WorkReport) -> Commitment {
+    let spec = &report.package_spec;
+    Commitment {
+        code: parameters.code(),
+        erasure_root: spec.erasure_root.0,
+        bundle_len: spec.len as usize,
+        export_count: spec.exports_count.into(),
     }
 }

@@ -29,7 +29,9 @@ pub use bundle::{Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};
 pub use crypto::{Seed, SignedMessage, SigningKey, verify_signatures};
-pub use guarantee::{GuaranteeError, VerifiedGuarantee, get_guarantee_message, is_within_limits};
+pub use guarantee::{
+    GuaranteeError, VerifiedGuarantee, get_commitment, get_guarantee_message, is_within_limits,
+};
 pub use jam_std_common::{
     EpochIndex, ErasureRoot, PeerDetails, PeerId, ReportGuarantee, ValSignature, WorkReport,
     ed25519::{Public, Signature},

@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use coreguard_coding::{
-    Commitment, EncodedPackage, Exports, Shard, count_proof_pages, verify_bundle_shard,
-    verify_encoding,
+    Commitment, EncodedPackage, Exports, Shard, verify_bundle_shard, verify_encoding,
 };
 use coreguard_protocol::{
     SEGMENT_LEN, VerifiedGuarantee, codec,
@@ -256,6 +255,5 @@ fn encode_request(commitment: &Commitment, shard_index: u16) -> Bytes {
 
 /// Returns the length of all that is erasure-coded: the bundle, the exports and their proof pages.
 fn get_data_len(commitment: &Commitment) -> usize {
-    let segment_count = commitment.export_count + count_proof_pages(commitment.export_count);
-    commitment.bundle_len + segment_count * SEGMENT_LEN
+    commitment.bundle_len + commitment.count_segments() * SEGMENT_LEN
 }

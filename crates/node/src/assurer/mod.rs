@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    Assurance, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash, codec, is_within_limits,
+    Assurance, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash, codec, get_commitment,
+    is_within_limits,
     messages::{
         MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN,
         MAX_SMALL_MESSAGE_LEN, ShardParts,
@@ -20,7 +21,7 @@ use tokio::{
 
 use self::committer::{Deposit, DepositedGuarantee, Outcome};
 use crate::{
-    catalog::{decode_guarantee, get_shard_lens},
+    catalog::decode_guarantee,
     context::Context,
     request::{MESSAGE_TIMEOUT, Request, RequestError},
 };
@@ -58,14 +59,13 @@ impl Assurer {
         if !is_within_limits(&guarantee.report) {
             return Err(Reason::BadGuarantee.into());
         }
-        let [bundle_shard_len, segment_shards_len] =
-            get_shard_lens(self.context.parameters(), &guarantee.report);
-        let _memory = timeout(
-            MESSAGE_TIMEOUT,
-            self.shard_memory.acquire(bundle_shard_len + segment_shards_len),
-        )
-        .await
-        .map_err(|_| Reason::Overloaded)?;
+        let commitment = get_commitment(self.context.parameters(), &guarantee.report);
+        let bundle_shard_len = commitment.code.bundle_shard_len(commitment.bundle_len);
+        let segment_shards_len = commitment.get_segment_shards_len();
+        let _memory =
+            timeout(MESSAGE_TIMEOUT, self.shard_memory.acquire(commitment.get_shard_len()))
+                .await
+                .map_err(|_| Reason::Overloaded)?;
         let shard = Shard {
             bundle_shard: request.receive_bytes(bundle_shard_len).await?,
             segment_shards: request.receive_bytes(segment_shards_len).await?,

@@ -27,7 +27,6 @@ pub use self::rows::Rows;
 use crate::{
     ShardRelay,
     assurer::Assurer,
-    catalog::get_shard_lens,
     context::Context,
     request::{MESSAGE_TIMEOUT, Request, RequestError},
 };
@@ -49,8 +48,7 @@ pub fn get_relay_interval(context: &Context, guarantee: &VerifiedGuarantee) -> O
         ShardRelay::Always => true,
         ShardRelay::Never => false,
     };
-    let len = get_shard_lens(parameters, guarantee.report()).iter().sum::<usize>()
-        + guarantee.encode().len();
+    let len = guarantee.get_commitment(parameters).get_shard_len() + guarantee.encode().len();
     (is_enabled && len <= MAX_RELAYED_LEN).then(|| parameters.slot_duration() / ROUNDS_PER_SLOT)
 }
 

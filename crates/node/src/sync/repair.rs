@@ -21,10 +21,7 @@ use tokio::{
 };
 
 use super::Synchronizer;
-use crate::{
-    catalog::{decode_guarantee, get_shard_lens},
-    request::RequestError,
-};
+use crate::{catalog::decode_guarantee, request::RequestError};
 
 /// Shards past this are dropped from the queue, and found again by the sweep.
 const MAX_QUEUE_LEN: usize = 65_536;
@@ -130,7 +127,7 @@ self.context.load.defer(self.context.parameters().slot_duration()).await;
         let shard_count = if method == Method::Copy { 1 } else { parameters.recovery_threshold() };
         let (settings, validator_count) =
             (&self.context.settings, u32::from(parameters.validator_count));
-        let shard_len: usize = get_shard_lens(parameters, guarantee.report()).iter().sum();
+        let shard_len = guarantee.get_commitment(parameters).get_shard_len();
         let transfer_time =
             Duration::from_micros(8 * shard_len as u64) / settings.repair_mbit.get();
         let requests_per_slot = settings

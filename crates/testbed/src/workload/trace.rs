@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, fs, mem, path::PathBuf, sync::Arc};
 
 use coreguard_client::{EventHandler, EventKind, SignedPackage, SubmitError, SubmitEvent};
-use coreguard_coding::count_proof_pages;
 use coreguard_protocol::{
     ChainView, Group, ValIndex, VerifiedGuarantee, VerifiedReceipt, messages::Stage,
 };
@@ -203,12 +202,9 @@ impl Trace {
     fn get_custody(&self, guarantee: &VerifiedGuarantee) -> Custody {
         let layout = &self.context.layout;
         let parameters = layout.schedule.parameters();
-        let commitment = guarantee.get_commitment(parameters);
-        let segment_count = commitment.export_count + count_proof_pages(commitment.export_count);
         let expiry_slot = parameters.get_expiry_slot(guarantee.anchor_slot());
         Custody {
-            shard_len: commitment.code.bundle_shard_len(commitment.bundle_len)
-                + segment_count * commitment.code.segment_shard_len(),
+            shard_len: guarantee.get_commitment(parameters).get_shard_len(),
             expiry_slot: layout.timebase.to_run_slot(expiry_slot),
         }
     }
