@@ -1,6 +1,6 @@
-//! Settings of an endpoint.
+//! Settings of an endpoint, and the arithmetic of link rates.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use crate::Interceptor;
 
@@ -75,4 +75,9 @@ impl EndpointConfig {
     pub(crate) fn get_link_rate(&self) -> f64 {
         f64::from(self.link_mbit) * 125_000.0
     }
+}
+
+/// Returns the time that `byte_count` bytes take at `rate_mbit` Mbit/s. A rate of 0 counts as 1.
+pub fn get_transfer_time(byte_count: usize, rate_mbit: u32) -> Duration {
+    Duration::from_nanos(8_000 * byte_count as u64) / rate_mbit.max(1)
 }

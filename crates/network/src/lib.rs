@@ -21,7 +21,7 @@ mod socket;
 mod stream;
 mod tls;
 
-pub use config::{EndpointConfig, OutsiderLimits, Role};
+pub use config::{EndpointConfig, OutsiderLimits, Role, get_transfer_time};
 pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
 pub use error::{CANCELLED, Error, Result};
 pub use interceptor::{Interceptor, MessageContext};

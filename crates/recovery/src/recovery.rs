@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{ChainView, EpochIndex, Parameters, PeerId, Slot, VerifiedGuarantee};
 use coreguard_runtime::{ByteBudget, BytePermit, Clock, Pool};
 use parking_lot::Mutex;
@@ -124,7 +124,7 @@ impl Recovery {
     }
 
     pub(crate) fn get_transfer_time(&self, byte_count: usize) -> Duration {
-        Duration::from_nanos(8_000 * byte_count as u64) / self.inner.config.link_mbit.max(1)
+        get_transfer_time(byte_count, self.inner.config.link_mbit)
     }
 
     pub(crate) fn update_stats(&self, update: impl FnOnce(&mut Stats)) {

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_network::{CANCELLED, Error::Stopped, SendHalf, TrafficClass};
+use coreguard_network::{CANCELLED, Error::Stopped, SendHalf, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
     MAX_PACKAGE_LEN, Package, Reason, ValIndex, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ReportSignature, ShareHeader, kind},
@@ -72,12 +72,11 @@ impl Guarantor {
 
     /// Waits for as long as a healthy link would need to forward `feed` as its parts arrive.
     async fn wait_for_expected_arrival(&self, mut feed: Feed) {
-        let bytes_per_second =
-            f64::from(self.context.settings.link_mbit.get()) * 125_000.0 * EXPECTED_LINK_EFFICIENCY;
+        let link_mbit = self.context.settings.link_mbit.get();
         let mut arrival = Instant::now();
         while let Ok(Some(part)) = feed.next_part().await {
             arrival = arrival.max(Instant::now())
-                + Duration::from_secs_f64(part.len() as f64 / bytes_per_second);
+                + get_transfer_time(part.len(), link_mbit).div_f64(EXPECTED_LINK_EFFICIENCY);
         }
         sleep_until(arrival).await;
     }

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use coreguard_network::get_transfer_time;
 use coreguard_protocol::{PeerId, Public, Reason, Refusal};
 use coreguard_runtime::{ByteBudget, BytePermit, Pool, run_blocking};
 use parking_lot::Mutex;
@@ -102,7 +103,7 @@ impl Quota<'_> {
         if backlog > self.lane.max_cache_backlog {
             return Err(Reason::Overloaded.retry_after(backlog - self.lane.max_cache_backlog));
         }
-        let transfer_time = Duration::from_nanos(8_000 * len as u64) / self.lane.link_mbit;
+        let transfer_time = get_transfer_time(len, self.lane.link_mbit);
         *backlog_end = now + backlog + transfer_time * CACHE_RATE_DIVISOR;
         Ok(())
     }

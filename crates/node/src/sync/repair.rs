@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, num::NonZero, sync::Arc, time::Duration};
 
-use coreguard_network::TrafficClass;
+use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{
     Assurance, Reason, VerifiedGuarantee, codec,
     messages::{ListPosition, MAX_SMALL_MESSAGE_LEN, kind},
@@ -128,8 +128,7 @@ self.context.load.defer(self.context.parameters().slot_duration()).await;
         let (settings, validator_count) =
             (&self.context.settings, u32::from(parameters.validator_count));
         let shard_len = guarantee.get_commitment(parameters).get_shard_len();
-        let transfer_time =
-            Duration::from_micros(8 * shard_len as u64) / settings.repair_mbit.get();
+        let transfer_time = get_transfer_time(shard_len, settings.repair_mbit.get());
         let requests_per_slot = settings
             .repair_requests_per_slot
             .map_or(NETWORK_REQUESTS_PER_SLOT / validator_count, NonZero::get);
