@@ -67,13 +67,6 @@ impl EncodedPackage {
             [bundle_shard, segment_shards].map(|data| Bytes::copy_from_slice(&data));
         Some(Shard { bundle_shard, segment_shards, justification })
     }
-
-    /// The memory that this value keeps allocated, including the bundle that it shares.
-    pub fn size_bytes(&self) -> usize {
-        // The tree has fewer than two 32-byte nodes per leaf.
-        let row_len = self.bundle_shards.row_len + self.segment_shards.row_len;
-        self.code.shard_count() * (row_len + 2 * ERASURE_LEAF_LEN)
-    }
 }
 
 /// Checks that rebuilt data re-encodes to the erasure root, and returns the shards. `bundle`

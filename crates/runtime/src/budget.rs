@@ -36,11 +36,6 @@ impl ByteBudget {
         Some(BytePermit { _permit: permit })
     }
 
-    /// Returns the number of bytes that permits hold.
-    pub fn used_bytes(&self) -> usize {
-        self.capacity - self.semaphore.available_permits()
-    }
-
     fn clamp(&self, byte_count: usize) -> u32 {
         u32::try_from(byte_count.min(self.capacity)).unwrap_or(u32::MAX)
     }
@@ -57,6 +52,6 @@ mod tests {
         assert!(budget.try_acquire(41).is_none());
         drop(permit);
         let _oversize = budget.acquire(1_000).await;
-        assert_eq!(budget.used_bytes(), 100);
+        assert_eq!(budget.semaphore.available_permits(), 0);
     }
 }

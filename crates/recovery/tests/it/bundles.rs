@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use coreguard_coding::Hash;
 use coreguard_protocol::messages::kind;
 use coreguard_recovery::{Error, FetchOptions, RecoveryConfig};
 use futures::future::join_all;
@@ -112,6 +113,10 @@ async fn memory_is_limited_in_bytes_and_small_fetches_pass_queued_large_ones() {
     assert!(results.iter().all(|result| result.as_ref() == Ok(&small.bundle)));
     let counts = cluster.count_requests(kind::GET_BUNDLE);
     let started_count = large.guarantors.map(|v| counts[usize::from(v)]).into_iter().max().unwrap();
-    let peak_len_per_fetch = large.bundle.len() + large.shards.size_bytes();
+    let commitment = large.guarantee.get_commitment(cluster.parameters());
+    // Per shard, the erasure tree has a leaf of two hashes and fewer than two nodes.
+    let encoding_len =
+        commitment.code.shard_count() * (commitment.get_shard_len() + size_of::<[Hash; 4]>());
+    let peak_len_per_fetch = large.bundle.len() + encoding_len;
     assert!(started_count > 0 && started_count * peak_len_per_fetch <= LIMIT, "{started_count}");
 }

@@ -7,6 +7,7 @@ mod rollups;
 pub(crate) mod tests;
 mod validation;
 
+use coreguard_node::ImportPath;
 use coreguard_protocol::{CoreIndex, Parameters, Seed, Slot, ValIndex, codec::Encode};
 use coreguard_refine::BuilderAuthorizer;
 pub use dist::{Dist, SlotRange};
@@ -99,17 +100,6 @@ pub struct ClusterSpec {
     pub rtt_ms: Vec<Vec<f64>>,
     #[serde(default)]
     pub loss: f64,
-}
-
-/// Where guarantors may get imports.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ImportPath {
-    /// The cheapest source.
-    #[default]
-    Any,
-    /// Assurers' shards only.
-    Shards,
 }
 
 /// `[tickets]`: the lottery, repeated in each epoch.

@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
+use coreguard_node::ImportPath;
 use coreguard_protocol::{Slot, ValIndex};
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,6 @@ use super::Sabotage;
 use crate::{
     faults::{Injection, NodeId},
     link::LinkProfile,
-    scenario::ImportPath,
     tickets::Submission,
     timebase::Timebase,
 };

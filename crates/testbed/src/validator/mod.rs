@@ -44,7 +44,6 @@ use crate::{
     faults::power_loss::{Journal, JournalingFileSystem},
     history::{NamedValue, ValidatorEvent},
     link::Link,
-    scenario::ImportPath,
     tickets,
     timebase::get_timestamp,
 };
@@ -127,10 +126,7 @@ fn build_settings(config: &ValidatorConfig) -> Settings {
     let link_mbit = config.link.rate_mbit.and_then(|rate| NonZero::new(rate.ceil() as u32));
     Settings {
         link_mbit: link_mbit.unwrap_or(defaults.link_mbit),
-        import_path: match config.import_path {
-            ImportPath::Any => coreguard_node::ImportPath::Any,
-            ImportPath::Shards => coreguard_node::ImportPath::Shards,
-        },
+        import_path: config.import_path,
         is_hedging_enabled: config.is_hedging_enabled,
         mtu: config.mtu,
         is_ticket_generation_enabled: false,
