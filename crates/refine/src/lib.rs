@@ -4,11 +4,13 @@
 //! later auditors, reach the same report hash.
 
 mod authorizer;
+mod development;
 mod programs;
 mod refiner;
 mod report;
 
 pub use authorizer::BuilderAuthorizer;
+pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
 pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
 pub use report::{ComputedReport, RefinedBundle, ReportError, compute_report, refine_bundle};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coreguard_client::{PackageBuilder, SignedPackage};
 use coreguard_node::{Environment, Node, RpcSettings, Settings};
 use coreguard_protocol::{CoreIndex, Network, Parameters, SigningKey, Slot, development};
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::build_development_network;
 use coreguard_rpc::Server;
 use coreguard_runtime::{Clock, SystemClock};
 use jam_types::AnyBytes;
@@ -59,12 +59,9 @@ impl TestNetwork {
     pub async fn start_first(parameters: Parameters, node_count: u32) -> Self {
         let environments = [(); 6].map(|()| Environment::bind(ANY_ADDRESS).unwrap());
         let builder = get_builder_key().public();
-        let roster = development::build_roster(
-            environments.iter().map(|environment| environment.socket.local_addr().unwrap()),
-            (0..2).map(|core| vec![BuilderAuthorizer { core, builder }.hash()]).collect(),
-            Program::ALL.map(Program::code_hash).into(),
-        );
-        let network = development::build_network(parameters, roster, 100).unwrap();
+        let addresses =
+            environments.iter().map(|environment| environment.socket.local_addr().unwrap());
+        let network = build_development_network(parameters, addresses, builder, 100).unwrap();
         let directory = TempDir::new().unwrap();
         let mut this = Self { network, servers: Vec::new(), nodes: Vec::new(), directory };
         for (index, environment) in (0..node_count).zip(environments) {

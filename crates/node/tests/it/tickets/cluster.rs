@@ -11,10 +11,10 @@ use coreguard_network::{
 use coreguard_node::{Environment, Event, Node, Settings};
 use coreguard_protocol::{
     ChainView, EpochIndex, Parameters, Schedule, SigningKey, ValIndex,
-    development::{self, get_seed},
+    development::get_seed,
     messages::{LotteryStatus, TicketId, TicketMessage, TicketOutcome},
 };
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::build_development_network;
 use coreguard_runtime::{Clock, TokioClock, enable_inline_execution};
 use coreguard_store::MemoryFileSystem;
 use coreguard_tickets::{Lottery, RingProver};
@@ -65,15 +65,9 @@ impl Cluster {
         let defaults = Parameters::new(VALIDATOR_COUNT, GENESIS_TIME);
         let parameters = Parameters { epoch_slots: 60, tickets_per_validator, ..defaults };
         let builder = get_builder_key().public();
-        let authorizers = (0..parameters.core_count())
-            .map(|core| vec![BuilderAuthorizer { core, builder }.hash()]);
-        let roster = development::build_roster(
-            (0..VALIDATOR_COUNT).map(get_address),
-            authorizers.collect(),
-            Program::ALL.map(Program::code_hash).into(),
-        );
-        let network =
-            development::build_network(parameters, roster, 8).expect("the roster is valid");
+        let addresses = (0..VALIDATOR_COUNT).map(get_address);
+        let network = build_development_network(parameters, addresses, builder, 8)
+            .expect("the roster is valid");
         let schedule = Arc::new(Schedule::new(network));
         let mut cluster = Self {
             clock: TokioClock::new(GENESIS_TIME),
