@@ -1,7 +1,7 @@
 //! Detects a shortage of CPU time, from how late the executor's timers fire.
 //!
 //! Without it overload sustains itself: late replies look like failures, and failures cause
-//! retries. An overloaded node works on one package at a time, stretches its timeouts and pauses
+//! retries. An overloaded node leads one package at a time, lengthens its timeouts and defers
 //! repair. `journal/overload.md` has the run that showed the need.
 
 use std::{
@@ -44,7 +44,7 @@ impl LoadMonitor {
     }
 
     /// Returns `duration`, or a multiple of it under overload.
-    pub fn stretch(&self, duration: Duration) -> Duration {
+    pub fn scale_duration(&self, duration: Duration) -> Duration {
         if self.is_overloaded() { duration * OVERLOAD_SLOWDOWN } else { duration }
     }
 

@@ -84,6 +84,6 @@ impl<T> WithPath<T> for io::Result<T> {
     }
 }
 
-pub(crate) fn check_len(subject: &'static str, len: usize, limit: usize) -> Result<(), Error> {
+pub(crate) fn check_max_len(subject: &'static str, len: usize, limit: usize) -> Result<(), Error> {
     if len > limit { Err(Error::TooLarge { subject, len, limit }) } else { Ok(()) }
 }

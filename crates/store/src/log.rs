@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::Error;
 use crate::append_file::AppendFile;
 use crate::directory::{Directory, LOGS, join_name};
-use crate::error::check_len;
+use crate::error::check_max_len;
 use crate::frame::{self, Salt};
 
 /// An open log. Clones append to the same file.
@@ -22,7 +22,7 @@ pub struct Log {
 fn encode_items(salt: Salt, offset: u64, items: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, Error> {
     let mut data = Vec::new();
     for item in items.iter().map(AsRef::as_ref) {
-        check_len("a log item", item.len(), frame::MAX_BODY_LEN)?;
+        check_max_len("a log item", item.len(), frame::MAX_BODY_LEN)?;
         let position = offset + data.len() as u64;
         salt.encode_frame(&mut data, position, |body| body.put_slice(item));
     }

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use itertools::Itertools;
 
 use crate::directory::NamedFile;
-use crate::error::check_len;
+use crate::error::check_max_len;
 use crate::frame::{self, Salt, compute_checksum};
 use crate::sections::Location;
 use crate::{Entry, Error, Hash, Record, ShardData, StoredRecord};
@@ -76,8 +76,8 @@ impl Record {
     pub(crate) fn validate(&self) -> Result<usize, Error> {
         let layout = self.get_layout(false);
         let len = get_head_len(&self.entry) + layout.get_blocks_len();
-        check_len("a record", len, MAX_RECORD_LEN)?;
-        check_len("a segment shard", layout.segment_shard_len, MAX_RECORD_LEN)?;
+        check_max_len("a record", len, MAX_RECORD_LEN)?;
+        check_max_len("a segment shard", layout.segment_shard_len, MAX_RECORD_LEN)?;
         let reason = if layout.shard_index == Some(NO_SHARD) {
             format!("shard index {NO_SHARD} is reserved")
         } else if !layout.has_whole_segment_shards() {

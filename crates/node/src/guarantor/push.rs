@@ -92,7 +92,7 @@ impl<'a> Pusher<'a> {
             let relay_is_lost = async {
                 // Under overload, live peers look unreachable too.
                 while !is_unreachable(&relays[position]) || context.load.is_overloaded() {
-                    sleep(context.load.stretch(LIVENESS_POLL_INTERVAL)).await;
+                    sleep(context.load.scale_duration(LIVENESS_POLL_INTERVAL)).await;
                 }
             };
             tokio::select! {

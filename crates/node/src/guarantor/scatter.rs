@@ -130,7 +130,7 @@ impl Guarantor {
                     };
                     // The plan sees the outcome in the job's assurances.
                     let _ = Abortable::new(
-                        timeout(load.stretch(slot_duration.max(MIN_PUSH_TIMEOUT)), delivery),
+                        timeout(load.scale_duration(slot_duration.max(MIN_PUSH_TIMEOUT)), delivery),
                         registration,
                     )
                     .await;
@@ -138,7 +138,7 @@ impl Guarantor {
                 });
             }
 
-            let mut next_poll = std::pin::pin!(sleep(load.stretch(interval)));
+            let mut next_poll = std::pin::pin!(sleep(load.scale_duration(interval)));
             loop {
                 tokio::select! {
                     biased;

@@ -140,7 +140,9 @@ impl Relay {
     }
 
     fn get_round_interval(&self) -> Duration {
-        self.context.load.stretch(self.context.parameters().slot_duration() / ROUNDS_PER_SLOT)
+        self.context
+            .load
+            .scale_duration(self.context.parameters().slot_duration() / ROUNDS_PER_SLOT)
     }
 
     async fn run_rounds(self: Arc<Self>) {
@@ -153,7 +155,7 @@ impl Relay {
                     self.context.spawn(async move {
                         // The guarantor sends again whatever stays unassured.
                         let _ = timeout(
-                            relay.context.load.stretch(FORWARD_TIMEOUT),
+                            relay.context.load.scale_duration(FORWARD_TIMEOUT),
                             relay.forward(&holder, batch),
                         )
                         .await;

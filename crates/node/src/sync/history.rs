@@ -41,7 +41,7 @@ const SYNCED_WEIGHT: usize = 3;
 
 /// What a pass requires before it moves on from a page.
 #[derive(Clone, Copy)]
-struct Thoroughness {
+struct PageRequirements {
     /// The total weight of the listings.
     weight: usize,
     /// Peers on one side of a partition miss the same guarantees. So a pass whose result lets this
@@ -49,7 +49,7 @@ struct Thoroughness {
     needs_two_thirds: bool,
 }
 
-impl Thoroughness {
+impl PageRequirements {
     const STARTUP: Self = Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false };
     const RECENT: Self = Self { weight: 1, needs_two_thirds: true };
     const SETTLED: Self = Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true };
@@ -79,7 +79,7 @@ impl Synchronizer {
         let (context, mut rng) = (&self.context, self.context.create_rng("recent"));
         let slot = self.wait_for_agreed_slot().await;
         let start = self.get_settled_limit(slot);
-        self.reconcile(start..slot.saturating_add(1), Thoroughness::STARTUP, &mut rng).await;
+        self.reconcile(start..slot.saturating_add(1), PageRequirements::STARTUP, &mut rng).await;
         context.sync.set_caught_up();
         tracing::info!(slot, "synced with peers");
         let mut end = start;
@@ -87,9 +87,9 @@ impl Synchronizer {
             let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS);
             // After an interruption, one peer may have been on the same side of a partition.
             let is_resumed = new_end > end.saturating_add(2);
-            let thoroughness =
-                if is_resumed { Thoroughness::SETTLED } else { Thoroughness::RECENT };
-            self.reconcile(end..new_end, thoroughness, &mut rng).await;
+            let requirements =
+                if is_resumed { PageRequirements::SETTLED } else { PageRequirements::RECENT };
+            self.reconcile(end..new_end, requirements, &mut rng).await;
             // If the network's time went back, `end` follows it.
             end = new_end;
             context.sync.set_recent(start..end);
@@ -109,7 +109,7 @@ impl Synchronizer {
             let start = context.sync.get_settled_end().min(limit).max(oldest);
             let mut remaining = Some(build_request(start..limit.max(start)));
             while let Some(request) = remaining {
-                remaining = self.reconcile_page(request, Thoroughness::SETTLED, &mut rng).await;
+                remaining = self.reconcile_page(request, PageRequirements::SETTLED, &mut rng).await;
                 let end = remaining.map_or(request.end_slot, |next| next.first_slot);
                 context.sync.set_settled_end(end);
                 if end.abs_diff(saved_end) >= SAVE_INTERVAL_SLOTS {
@@ -132,7 +132,7 @@ impl Synchronizer {
                 context.parameters().get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
             let request = remaining
                 .unwrap_or(build_request(oldest..context.sync.get_settled_end().max(oldest)));
-            remaining = self.reconcile_page(request, Thoroughness::SWEEP, &mut rng).await;
+            remaining = self.reconcile_page(request, PageRequirements::SWEEP, &mut rng).await;
             let interval = context.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
             sleep(interval.mul_f64(rng.random_range(0.5..1.5))).await;
         }
@@ -150,12 +150,12 @@ impl Synchronizer {
     async fn reconcile(
         &self,
         anchors: Range<Slot>,
-        thoroughness: Thoroughness,
+        requirements: PageRequirements,
         rng: &mut impl Rng,
     ) {
         let mut remaining = Some(build_request(anchors));
         while let Some(request) = remaining {
-            remaining = self.reconcile_page(request, thoroughness, rng).await;
+            remaining = self.reconcile_page(request, requirements, rng).await;
         }
     }
 
@@ -163,7 +163,7 @@ impl Synchronizer {
     async fn reconcile_page(
         &self,
         request: ListRequest,
-        thoroughness: Thoroughness,
+        requirements: PageRequirements,
         rng: &mut impl Rng,
     ) -> Option<ListRequest> {
         if request.first_slot >= request.end_slot {
@@ -178,7 +178,7 @@ impl Synchronizer {
         }
         let mut retry_delay = RETRY_DELAY;
         loop {
-            match self.try_reconcile_page(request, thoroughness, rng).await {
+            match self.try_reconcile_page(request, requirements, rng).await {
                 Ok(last) => {
                     return last.map(|last| ListRequest {
                         first_slot: last.anchor_slot,
@@ -197,11 +197,11 @@ impl Synchronizer {
     async fn try_reconcile_page(
         &self,
         request: ListRequest,
-        thoroughness: Thoroughness,
+        requirements: PageRequirements,
         rng: &mut impl Rng,
     ) -> Result<Option<ListPosition>, RequestError> {
         let was_connected = self.is_connected_to_two_thirds();
-        let remote_pages = self.list_peers(request, thoroughness.weight, rng).await?;
+        let remote_pages = self.list_peers(request, requirements.weight, rng).await?;
         let catalog = self.context.catalog.clone();
         let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
         let local_page: Vec<ListPosition> =
@@ -224,7 +224,7 @@ impl Synchronizer {
                 .filter(|&(_, has_shard)| !has_shard)
                 .map(|(position, _)| position),
         );
-        if thoroughness.needs_two_thirds && !(was_connected && self.is_connected_to_two_thirds()) {
+        if requirements.needs_two_thirds && !(was_connected && self.is_connected_to_two_thirds()) {
             return Err(Reason::NotSynced.into());
         }
         Ok(last)

@@ -1,3 +1,5 @@
+//! The network ID, slot and shard arithmetic, and small encodings.
+
 use std::time::Duration;
 
 use coreguard_protocol::{

@@ -1,3 +1,5 @@
+//! Verification of guarantees, certificates and receipts.
+
 use coreguard_protocol::{
     Assurance, Certificate, CertificateError, ChainView, GuaranteeError, Receipt, ReceiptError,
     Record, VerifiedGuarantee, VerifiedReceipt,

@@ -1,3 +1,5 @@
+//! The rules and the encoding of schedule records.
+
 use std::sync::Arc;
 
 use coreguard_protocol::{ChainView, Record, RecordList, RosterError, ScheduleError, codec};

@@ -16,7 +16,7 @@ use self::damage::DamageSet;
 pub use self::read::MAX_MATCHES;
 use self::write::Writer;
 use crate::directory::{Directory, SECTIONS, STATE, join_name};
-use crate::error::check_len;
+use crate::error::check_max_len;
 use crate::identity::Header;
 use crate::index::Index;
 use crate::log::Logs;
@@ -148,7 +148,7 @@ impl Store {
 
     /// Atomically and durably replaces the value under `name`, at the cost of two syncs.
     pub fn write_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
-        check_len("a state value", value.len(), frame::MAX_BODY_LEN)?;
+        check_max_len("a state value", value.len(), frame::MAX_BODY_LEN)?;
         let mut data = Vec::new();
         self.header.salt.encode_frame(&mut data, 0, |body| body.put_slice(value));
         let _state_lock = self.state_lock.lock();

@@ -7,7 +7,7 @@ use super::Store;
 use super::read::select_current;
 use crate::append_file::AppendFile;
 use crate::directory::SECTIONS;
-use crate::error::check_len;
+use crate::error::check_max_len;
 use crate::index::SlotRow;
 use crate::sections::{Location, SectionTotals, get_section_name};
 use crate::{Error, Record, identity};
@@ -50,7 +50,7 @@ impl Store {
     /// After an error, none of the new records is visible and the call may be retried.
     pub fn append(&self, records: &[Record]) -> Result<(), Error> {
         let batch_len = records.iter().map(Record::validate).sum::<Result<usize, _>>()?;
-        check_len("a batch", batch_len, MAX_BATCH_LEN)?;
+        check_max_len("a batch", batch_len, MAX_BATCH_LEN)?;
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
 

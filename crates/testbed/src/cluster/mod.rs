@@ -3,8 +3,8 @@
 //! Supervision has a thread of its own, so that a busy workload does not delay a fault. The kernel
 //! kills every validator when that thread ends.
 
+mod cleanup;
 mod host;
-mod janitor;
 mod layout;
 mod schedule;
 mod supervisor;
@@ -30,8 +30,8 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::{
+    cleanup::CleanupProcess,
     host::CpuPlan,
-    janitor::Janitor,
     supervisor::Supervisor,
     usage::{Meter, Samples},
 };
@@ -54,7 +54,7 @@ struct Shared {
     cpus: CpuPlan,
     executable: PathBuf,
     tickets: BTreeMap<NodeId, Vec<Submission>>,
-    /// Keeps the janitor from deleting the data.
+    /// Keeps the cleanup process from deleting the data.
     lease: PipeWriter,
     /// By [`NodeId`].
     meters: Vec<Mutex<Meter>>,
@@ -88,11 +88,11 @@ pub struct Outcome {
 
 /// Running validators. Dropping it ends them and deletes their data, and blocks until then.
 pub struct Cluster {
-    // Fields drop in this order: the janitor waits for everything before it.
+    // Fields drop in this order: the cleanup process waits for everything before it.
     _stop_on_drop: DropGuard,
     shared: Arc<Shared>,
     supervision: oneshot::Receiver<(Vec<Injection>, Samples)>,
-    _janitor: Janitor,
+    _cleanup_process: CleanupProcess,
 }
 
 impl Cluster {
@@ -145,7 +145,7 @@ impl Cluster {
         let layout = Arc::new(Layout::new(scenario, deployment, &directory, start_time)?);
 
         fs::create_dir_all(&directory)?;
-        let janitor = Janitor::create_directory(&layout.get_scratch_directory())?;
+        let cleanup_process = CleanupProcess::create_directory(&layout.get_scratch_directory())?;
         host::check_capacity(scenario, &layout)?;
         for node in layout.list_local_nodes() {
             for path in [layout.get_history_path(node), layout.get_log_path(node)] {
@@ -163,7 +163,7 @@ impl Cluster {
             cpus,
             executable: deployment.executable.clone().map_or_else(env::current_exe, Ok)?,
             tickets,
-            lease: janitor.lend()?,
+            lease: cleanup_process.clone_lease()?,
             meters: layout.nodes.iter().map(|_| Mutex::default()).collect(),
             layout,
             progress: watch::Sender::new(progress),
@@ -177,7 +177,7 @@ impl Cluster {
             runtime.map(|runtime| sender.send(runtime.block_on(supervise)))
         })?;
         let _stop_on_drop = shared.stopped.clone().drop_guard();
-        Ok(Self { _stop_on_drop, shared, supervision, _janitor: janitor })
+        Ok(Self { _stop_on_drop, shared, supervision, _cleanup_process: cleanup_process })
     }
 
     async fn wait_until_ready(&self) -> anyhow::Result<()> {

@@ -65,13 +65,13 @@ impl RollupClass {
     }
 
     /// Iterates over the loads of all phases.
-    pub fn loads(&self) -> impl Iterator<Item = &Load> {
+    pub fn iterate_loads(&self) -> impl Iterator<Item = &Load> {
         self.loads.iter().map(|(_, load)| load)
     }
 
     /// Returns the number of fallback cores on which each rollup must be authorized.
     pub fn max_fallback_cores(&self) -> usize {
-        self.loads().map(|load| load.fallback_cores).max().unwrap_or(0)
+        self.iterate_loads().map(|load| load.fallback_cores).max().unwrap_or(0)
     }
 }
 

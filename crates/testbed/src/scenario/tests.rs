@@ -1,3 +1,5 @@
+//! Parsing and validation of scenario files, and their distributions.
+
 use std::fs;
 
 use super::*;

@@ -38,7 +38,7 @@ impl Scenario {
                 self.find_class(name) == Some(index) && !["self", "any"].contains(&name),
                 "class name `{name}` is repeated or reserved"
             );
-            (class.loads().try_for_each(|load| self.validate_load(load, core_count)))
+            (class.iterate_loads().try_for_each(|load| self.validate_load(load, core_count)))
                 .map_err(|error| format!("rollups `{name}`: {error}"))?;
         }
         for (index, fault) in self.faults.iter().enumerate() {

@@ -16,14 +16,14 @@ pub(crate) fn check_delivery(run: &MergedRun) -> Check {
     let mut tally = tickets.tally.clone();
     for claim in &tickets.claims {
         let omitted = tickets.omissions.get(&claim.id).map_or(&[][..], Vec::as_slice);
-        let result = judge_claim(claim, omitted, !run.scenario.faults.is_empty());
+        let result = check_claim(claim, omitted, !run.scenario.faults.is_empty());
         let describe = |defect| format!("ticket {}: {defect}", claim.id);
         tally.record(claim.half_lottery_slot, result.map_err(describe));
     }
     Check::from_tally("invariant 4: tickets", tally)
 }
 
-fn judge_claim(claim: &Claim, omitted: &[u16], has_faults: bool) -> Result<(), String> {
+fn check_claim(claim: &Claim, omitted: &[u16], has_faults: bool) -> Result<(), String> {
     match &claim.outcome {
         None => Err("its sender has no outcome at the half-lottery point".into()),
         Some(Ok(())) if omitted.is_empty() => Ok(()),
@@ -86,7 +86,7 @@ mod tests {
             let (id, half_lottery_slot) = (String::new(), 0.0);
             let claim =
                 Claim { id, half_lottery_slot, outcome, is_sender_or_proxy_faulted: is_faulted };
-            assert_eq!(judge_claim(&claim, omitted, has_faults).is_ok(), expected, "{claim:?}");
+            assert_eq!(check_claim(&claim, omitted, has_faults).is_ok(), expected, "{claim:?}");
         }
     }
 }

@@ -166,7 +166,7 @@ impl Context {
     ) -> Self {
         let picks_unread = |rollup: &usize| {
             let class = &scenario.rollups[layout.rollups[*rollup].class];
-            class.loads().any(|load| load.import_pick == ImportPick::Unread)
+            class.iterate_loads().any(|load| load.import_pick == ImportPick::Unread)
         };
         let mut unread_hosts: Vec<usize> = (0..layout.rollups.len())
             .filter(picks_unread)

@@ -38,7 +38,7 @@ pub(super) fn list_remote_exporters(context: &Context) -> BTreeSet<usize> {
     (0..layout.rollups.len())
         .filter(|&importer| layout.is_local_rollup(importer))
         .flat_map(|importer| {
-            let loads = context.scenario.rollups[layout.rollups[importer].class].loads();
+            let loads = context.scenario.rollups[layout.rollups[importer].class].iterate_loads();
             loads.flat_map(move |load| context.list_exporters(importer, load))
         })
         .filter(|&exporter| !layout.is_local_rollup(exporter))

@@ -1,3 +1,5 @@
+//! Package plans, import picks and generated content.
+
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{

@@ -10,12 +10,12 @@ use std::{
 
 /// A process that deletes a directory once every holder of a pipe's writing end is gone.
 #[derive(Debug)]
-pub(super) struct Janitor {
+pub(super) struct CleanupProcess {
     process: Child,
     lease: Option<PipeWriter>,
 }
 
-impl Janitor {
+impl CleanupProcess {
     /// Creates `directory`, which must not exist, so that only the run's own data is deleted.
     pub fn create_directory(directory: &Path) -> io::Result<Self> {
         fs::create_dir(directory).map_err(|error| {
@@ -34,12 +34,12 @@ impl Janitor {
     }
 
     /// Returns a descriptor that postpones the deletion for as long as any process holds it.
-    pub fn lend(&self) -> io::Result<PipeWriter> {
+    pub fn clone_lease(&self) -> io::Result<PipeWriter> {
         self.lease.as_ref().expect("only drop takes the lease").try_clone()
     }
 }
 
-impl Drop for Janitor {
+impl Drop for CleanupProcess {
     fn drop(&mut self) {
         self.lease = None;
         // `rm` reports its own errors.
