@@ -36,7 +36,8 @@ impl Services {
             let (services, mut request) = (self.clone(), Request::new(incoming));
             self.context.spawn(async move {
                 if let Err(RequestError(refusal)) = services.route(&mut request).await {
-                    tracing::debug!(peer = %request.peer, kind = request.kind, %refusal, "refused a stream");
+                    let Request { peer, kind, .. } = request;
+                    tracing::debug!(%peer, kind, %refusal, "refused a stream");
                     request.refuse(refusal);
                 }
             });

@@ -129,7 +129,8 @@ impl Recovery {
                         self.search_locally(searches).await;
                     }
                     let keys = get_unresolved_keys(searches);
-                    let peer_count = if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
+                    let peer_count =
+                        if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
                     self.update_stats(|stats| stats.request_count += peer_count as u64);
                     requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
                         let reply = self.request_lookups(holder, keys.clone(), class);

@@ -51,7 +51,10 @@ impl AssuranceSet {
 
     fn insert(&mut self, assurance: Assurance, provenance: Provenance) {
         let Some(entry) = self.entries.get_mut(usize::from(assurance.validator)) else { return };
-        let is_distrusted = matches!(provenance, Provenance::Forwarded(sender) if self.distrusted.contains(&sender));
+        let is_distrusted = matches!(
+            provenance,
+            Provenance::Forwarded(sender) if self.distrusted.contains(&sender)
+        );
         if is_distrusted || entry.is_some_and(|(_, existing)| existing >= provenance) {
             return;
         }

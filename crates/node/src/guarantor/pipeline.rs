@@ -21,7 +21,7 @@ use crate::{Event, Milestone, request::RequestError};
 
 impl Guarantor {
     pub(super) async fn run_job(self: Arc<Self>, job: Arc<Job>) {
-        let package_hash = to_hex(&job.package.hash());
+        let (package_hash, core) = (to_hex(&job.package.hash()), job.core);
         if let Err(RequestError(refusal)) = self.run_pipeline(&job).await {
             job.record_refusal(refusal);
             job.state.send_modify(|state| state.failure = Some(refusal));
@@ -30,10 +30,11 @@ impl Guarantor {
         let timeline = job.get_timeline();
         match timeline.refusal {
             Some(refusal) => {
-                tracing::info!(package_hash, core = job.core, %refusal, "a package did not become available")
+                tracing::info!(package_hash, core, %refusal, "a package did not become available")
             }
             None => {
-                tracing::debug!(package_hash, core = job.core, milestones = ?timeline.milestones, "a package is available")
+                let milestones = &timeline.milestones;
+                tracing::debug!(package_hash, core, ?milestones, "a package is available")
             }
         }
         self.context.emit(Event::PackageFinished(Box::new(timeline)));

@@ -50,14 +50,18 @@ impl Guarantor {
         let (guarantor, job) = (self.clone(), job.clone());
         self.context.spawn(async move {
             let direct_share = async {
+                let relay_failure = job.wait_for(|state| {
+                    (state.shares.get(&relay) == Some(&ShareState::Failed)).then_some(())
+                });
                 tokio::select! {
                     biased;
-                    () = job.wait_for(|state| (state.shares.get(&relay) == Some(&ShareState::Failed)).then_some(())) => {}
+                    () = relay_failure => {}
                     () = guarantor.wait_for_expected_arrival(feed.clone()) => {}
                 }
                 guarantor.run_share(&job, third, kind::SHARE_BUNDLE, feed.clone()).await;
             };
-            tokio::join!(biased; guarantor.run_share(&job, relay, kind::RELAY_BUNDLE, feed.clone()), direct_share);
+            let relayed_share = guarantor.run_share(&job, relay, kind::RELAY_BUNDLE, feed.clone());
+            tokio::join!(biased; relayed_share, direct_share);
         });
     }
 
@@ -86,10 +90,11 @@ impl Guarantor {
         let is_obsolete = job.wait_for(|state| {
             (state.signatures.contains_key(&receiver) || state.is_certified).then_some(())
         });
+        let share = self.send_share(job, receiver, stream_kind, feed);
         let result = tokio::select! {
             biased;
             () = is_obsolete => return,
-            result = timeout_at(job.release_deadline, self.send_share(job, receiver, stream_kind, feed)) => result,
+            result = timeout_at(job.release_deadline, share) => result,
         };
         if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             tracing::debug!(receiver, %error, "a share failed");

@@ -63,13 +63,14 @@ impl Guarantor {
         let (quorum, epoch) = (parameters.quorum(), parameters.get_epoch_index(guarantee.slot()));
         let mut assurances = job.assurances.subscribe();
         loop {
+            // After any other failure, the co-guarantors' scatter may still reach a quorum.
+            let scatter_failure = job.wait_for(|state| {
+                state.failure.filter(|failure| failure.reason == Reason::NoQuorum)
+            });
             tokio::select! {
                 biased;
                 _ = async { drop(assurances.wait_for(|set| set.len() >= quorum).await) } => {}
-                // After any other failure, the co-guarantors' scatter may still reach a quorum.
-                refusal = job.wait_for(|state| state.failure.filter(|failure| failure.reason == Reason::NoQuorum)) => {
-                    return Err(refusal);
-                }
+                refusal = scatter_failure => return Err(refusal),
                 // False assurances ended the scatter. A resubmission starts it again.
                 () = job.wait_for(|state| state.is_finished.then_some(())) => {
                     let refusal = Reason::NoQuorum.retry_after(Duration::ZERO);
@@ -131,7 +132,9 @@ async fn report_progress_during<T>(
             biased;
             output = &mut work => return Ok(output),
             // A backlog of old jobs must not multiply the number of messages.
-            () = sleep(PROGRESS_INTERVAL.max(job.get_age() / 8)) => sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?,
+            () = sleep(PROGRESS_INTERVAL.max(job.get_age() / 8)) => {
+                sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?;
+            }
         }
     }
 }

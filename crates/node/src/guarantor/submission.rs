@@ -59,7 +59,9 @@ impl Guarantor {
         let _source = job.count(|state| &mut state.source_count);
         tokio::select! {
             biased;
-            result = read_source => result.map(|()| true).inspect_err(|error| job.record_refusal(error.0)),
+            result = read_source => {
+                result.map(|()| true).inspect_err(|error| job.record_refusal(error.0))
+            }
             () = job.wait_until_started() => Ok(false),
             () = tokio::time::sleep_until(job.release_deadline) => Err(Reason::NotAssigned.into()),
         }

@@ -89,20 +89,22 @@ impl RepairQueue {
 impl Synchronizer {
     pub(super) async fn repair_shards(self: Arc<Self>) {
         let next_start = Mutex::new(Instant::now());
-        let workers: FuturesUnordered<_> = (0..CONCURRENT_REPAIR_COUNT)
-            .map(|_| async {
-                loop {
-                    let (method, position) = self.repairs.pop().await;
-self.context.load.defer(self.context.parameters().slot_duration()).await;
-                    let next_method = self.repair(position, method, &next_start).await.unwrap_or_else(|error| {
-                        tracing::debug!(%error, ?position, "a repair failed; the sweep will find it again");
-                        None
-                    });
-                    self.repairs.complete(position, next_method);
-                }
-            })
-            .collect();
+        let workers: FuturesUnordered<_> =
+            (0..CONCURRENT_REPAIR_COUNT).map(|_| self.run_repair_worker(&next_start)).collect();
         workers.collect::<()>().await;
+    }
+
+    async fn run_repair_worker(&self, next_start: &Mutex<Instant>) {
+        loop {
+            let (method, position) = self.repairs.pop().await;
+            self.context.load.defer(self.context.parameters().slot_duration()).await;
+            let next_method =
+                self.repair(position, method, next_start).await.unwrap_or_else(|error| {
+                    tracing::debug!(%error, ?position, "a repair failed; the sweep retries it");
+                    None
+                });
+            self.repairs.complete(position, next_method);
+        }
     }
 
     /// Pulls the shard of a guarantee that a standard peer announced. It is live traffic, not repair.

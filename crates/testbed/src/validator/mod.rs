@@ -112,10 +112,11 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
     let record_ticket = |event| recorder.append(ValidatorEvent::Ticket(event));
     let submit_tickets =
         tickets::submit_tickets(&node, &config.tickets, config.timebase, record_ticket);
+    let record_node_events = record_events(&node, events, &recorder);
     tokio::select! {
         biased;
         _ = termination.recv() => {}
-        _ = async { tokio::join!(report_readiness, record_events(&node, events, &recorder), submit_tickets) } => {}
+        _ = async { tokio::join!(report_readiness, record_node_events, submit_tickets) } => {}
     }
     recorder.append(ValidatorEvent::Counters(list_counters(&node)));
     Ok(())
