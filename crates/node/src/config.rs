@@ -90,7 +90,9 @@ pub struct Settings {
     pub shard_relay: ShardRelay,
     /// Where imported segments come from.
     pub import_path: ImportPath,
-    /// Whether a fetch asks more assurers than it needs. Disable it only as an experimental control.
+    /// Whether a fetch asks more assurers than it needs. Disabling it saves the extra requests,
+    /// but one silent assurer then stalls a fetch. Do so only as an experimental control; see
+    /// `journal/hedged-fetch.md`.
     pub is_hedging_enabled: bool,
     /// Whether the validator makes its own lottery tickets. It forwards and pools others' anyway.
     pub is_ticket_generation_enabled: bool,
@@ -131,7 +133,8 @@ impl Default for Settings {
 pub enum ShardRelay {
     /// In networks of 300 or more validators.
     Auto,
-    /// In a network of any size.
+    /// In a network of any size. Smaller ones have too few packages to fill batches, so they get
+    /// mostly the latency. Choose it to test relays, or if fsyncs are scarce.
     Always,
     /// Never. Choose it if validators have CPU time and fsyncs to spare.
     Never,
@@ -170,6 +173,8 @@ pub enum ImportPath {
     /// The cheapest source that answers: the local cache, the exporter's signers, or assurers.
     #[default]
     Any,
-    /// Always assurers. This measures the path that remains when signers are gone.
+    /// Always assurers. This avoids the wait for dead or distant signers, but a small import takes
+    /// hundreds of requests instead of one. Choose it to measure the path that remains when
+    /// signers are gone; see `journal/segments-or-shards.md`.
     Shards,
 }

@@ -45,6 +45,7 @@ pub struct Deployment {
     #[arg(long)]
     pub mtu: Option<u16>,
     /// Makes fetches ask no more assurers than they need, as an experimental control
+    // It saves requests, but one silent assurer then stalls a fetch (`journal/hedged-fetch.md`).
     #[arg(long)]
     pub no_hedging: bool,
     /// A deliberate defect, for tests of the checker.
