@@ -1,6 +1,9 @@
 //! Parsing and validation of scenario files, and their distributions.
 
-use std::fs;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use super::*;
 
@@ -21,11 +24,16 @@ pub(crate) fn parse_with_header(tables: &str) -> Result<Scenario, ScenarioError>
     Scenario::parse(&format!("{HEADER}{tables}"))
 }
 
+/// Lists the files in `directory` and its subdirectories.
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
 #[test]
 fn every_shipped_scenario_parses() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-    let paths: Vec<_> =
-        fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let paths = list_files(directory.as_ref());
     assert!(!paths.is_empty());
     for path in paths {
         let result = Scenario::parse(&fs::read_to_string(&path).unwrap());
