@@ -15,9 +15,11 @@ use futures::{StreamExt, future::join_all, stream};
 
 use crate::{Client, Error};
 
-/// A synced validator lacks only guarantees of the last few slots, and at least half of the live
-/// validators have even those once they are certified.
-const MAX_LISTER_COUNT: usize = 16;
+/// A validator counts as synced for a few slots after it is cut off, so it may lack guarantees that
+/// are anchored in this many signing windows before the current slot.
+const RECENT_WINDOW_COUNT: Slot = 3;
+/// Each synced validator has the older ones, so more listings only guard against lies and damage.
+const MAX_SETTLED_LISTER_COUNT: usize = 16;
 
 impl Client {
     /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
@@ -34,16 +36,27 @@ impl Client {
         let (slot, max_slots) =
             (self.get_current_slot(), ListRequest::get_max_core_slots(parameters));
         let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
-        // A guarantor's clock may already be in the next slot.
-        let first_slots = oldest_slot..anchor_slots.end.min(slot.saturating_add(2));
+        let recent_slot =
+            slot.saturating_sub(parameters.window_slots().saturating_mul(RECENT_WINDOW_COUNT));
+        // One more than the validators outside a quorum includes a holder of every certified package.
+        let recent_lister_count = usize::from(parameters.validator_count) - parameters.quorum() + 1;
         let (mut listers, mut guarantees) = (self.shuffle_validators(), Vec::new());
-        for first_slot in first_slots.step_by(max_slots as usize) {
-            let end_slot = anchor_slots.end.min(first_slot.saturating_add(max_slots));
+        let mut first_slot = oldest_slot;
+        // A guarantor's clock may already be in the next slot.
+        while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
+            let mut end_slot = anchor_slots.end.min(first_slot.saturating_add(max_slots));
+            let mut lister_count = recent_lister_count;
+            if first_slot < recent_slot {
+                end_slot = end_slot.min(recent_slot);
+                lister_count = lister_count.min(MAX_SETTLED_LISTER_COUNT);
+            }
+            let range = first_slot..end_slot;
             guarantees
-                .extend(self.list_range(&epoch, &mut listers, core, first_slot..end_slot).await?);
-            if end_slot < anchor_slots.end.min(slot) {
+                .extend(self.list_range(&epoch, &mut listers, lister_count, core, range).await?);
+            if end_slot < anchor_slots.end.min(recent_slot) {
                 tracing::info!(end_slot, package_count = guarantees.len(), "listing");
             }
+            first_slot = end_slot;
         }
         Ok(guarantees)
     }
@@ -53,13 +66,10 @@ impl Client {
         &self,
         epoch: &Epoch,
         listers: &mut Vec<ValIndex>,
+        lister_count: usize,
         core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let parameters = self.parameters();
-        // One more than the validators outside a quorum includes a holder of every certified package.
-        let lister_count = (usize::from(parameters.validator_count) - parameters.quorum() + 1)
-            .min(MAX_LISTER_COUNT);
         let Range { start: first_slot, end: end_slot } = anchor_slots;
         let mut request = ListRequest { first_slot, end_slot, core: Some(core), after: None };
         let mut guarantees = Vec::new();

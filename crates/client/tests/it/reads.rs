@@ -102,7 +102,7 @@ async fn listing_of_a_long_history_is_split_into_requests_that_validators_accept
     let nodes = cluster.nodes.iter().flatten();
     wait_until(|| nodes.clone().all(|node| node.get_status().sync.first_synced_anchor == 0)).await;
 
-    // The package is in the fourth request, last in the first, and first in the second.
+    // The first range takes several requests; the others are about as long as one may be.
     for first_slot in [0, anchor_slot - max_slots + 1, anchor_slot - max_slots] {
         let listed = client.list_guarantees(0, first_slot..Slot::MAX).await.unwrap();
         let hashes: Vec<_> = listed.iter().map(VerifiedGuarantee::report_hash).collect();

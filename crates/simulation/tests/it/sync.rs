@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use coreguard_client::PackageBuilder;
+use coreguard_client::{Error, PackageBuilder};
 use coreguard_protocol::{
-    ChainView, Reason, Receipt, VerifiedReceipt, codec,
+    ChainView, Reason, Receipt, Slot, VerifiedReceipt, codec,
     messages::{GuaranteeKey, GuaranteeLookup, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
@@ -157,6 +157,18 @@ fn nodes_on_the_small_side_of_a_partition_do_not_vouch_for_each_other() {
         for host in minority {
             wait_for_shards(cluster, host, &packages, 4).await;
         }
+    });
+}
+
+#[test]
+fn small_side_of_a_new_partition_cannot_give_a_client_an_incomplete_listing() {
+    run_with(ClusterConfig::new(1, 51), async |cluster| {
+        let minority = list_non_guarantors(cluster, 0)[..16].to_vec();
+        cluster.isolate(&minority);
+        certify_small(cluster, 0).await;
+        cluster.kill(cluster.list_hosts().filter(|host| !minority.contains(host)));
+        let result = cluster.create_client().list_guarantees(0, 0..Slot::MAX).await;
+        assert!(matches!(result, Err(Error::TooFewListings { .. })), "{result:?}");
     });
 }
 
