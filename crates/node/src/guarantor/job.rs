@@ -20,6 +20,8 @@ pub struct Job {
     pub core: CoreIndex,
     pub package: Package,
     pub term: Term,
+    /// Whether the signing log held the package at admission.
+    pub was_signed: bool,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
     /// When all work on the job has ended.
@@ -82,6 +84,7 @@ impl Job {
             refusal: None,
         };
         Self {
+            was_signed: context.catalog.store.signing_log().contains(&package.hash().0),
             core,
             package,
             term,

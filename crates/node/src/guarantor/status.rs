@@ -117,7 +117,9 @@ fn get_guarantee_outcome(
         !state.signatures.contains_key(&index)
             && state.shares.get(&index) == Some(&ShareState::Failed)
     };
-    let has_no_cosigner = job.term.get_co_guarantors().into_iter().all(has_failed);
+    // A conflict with the signing log is the more useful answer, so a rerun reports its own outcome first.
+    let is_rerunning = job.was_signed && !state.signatures.contains_key(&job.term.own_index);
+    let has_no_cosigner = !is_rerunning && job.term.get_co_guarantors().into_iter().all(has_failed);
     state.failure.or(has_no_cosigner.then(|| Reason::NoCosigner.into())).map(Err)
 }
 
