@@ -1,0 +1,68 @@
+# An independent check of the promises
+
+## Problem
+
+The testbed, its checker and the simulation use the node's own types to decide what is valid. A
+mistake in assignment, receipt verification or the Merkle trees would be shared by the system and its
+judge. None of them drove the `coreguard` binary, the authority or JSON-RPC under faults.
+
+## Design
+
+The check was written from docs/ and the Gray Paper, by a model that had written none of the code,
+before it read any test. Seed 1 ran twice before the fixes below, and seed 2 once after them.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who verifies receipts? | Under 200 lines of Python from docs/protocol.md. It accepted real receipts on its first run. | `coreguard verify` alone, which is the code under test |
+| When must a read succeed? | If R signers of its certificate were up and undamaged for the whole call | "At most quorum − R faulty validators": the promise, but weaker, and silent around a restart of all |
+| Network sizes | 9, 15 and 24, where R = V/3 + 1 as at 1,023 | 12 and 18, whose smaller R would hide a lost shard |
+| How is repair observed? | Kill all but R validators, keeping the damaged ones, and read everything | The nodes' own counters |
+| How is equivocation observed? | A guarantor that was down when a package was first sent must not sign it after starting | Comparing reports only: refine is deterministic, so that cannot fail |
+
+## What the runs found
+
+No violation, in the five scenarios or the four profiles, on a shared host with a load average of 10
+to 300. The first black-box run reported two kinds, and both were errors in the check:
+
+- **28 valid packages were "rejected".** The 12 that the report quoted had outlived their signing
+  window, most across a restart of every validator, and `StaleAnchor` is the documented answer. The check now allows that reason
+  only, and only once the window has ended.
+- **A restarted guarantor "signed an old anchor"** (2 receipts of one package). The check had merged a
+  series of kills during start-up into one outage. The node's log showed a process that started in
+  slot 63 and so could sign slot 66. Each process now has its own outage, which is stricter.
+
+With the same change, disk faults began to take turns, because two profiles had drawn no bit flip.
+That changed the fault schedule of seed 1.
+
+## What reading the code found
+
+Four wrong answers, all in lookups and listings, and none reachable by those runs. Each has a test that
+failed before its fix.
+
+1. **A client called a certified package unknown.** A lookup settled for 32 denials, argued to be wrong
+   with probability 2^-32. But peers are asked nearest first, not at random, and validators on the
+   small side of a partition count as synced for six more slots. From 99 validators up, a client on
+   that side was told "it was never guaranteed". Clients now need V − quorum + 1 denials, so an unknown
+   hash costs about 380 requests at full count instead of 61 (computed, not measured). Validators keep the cap: their
+   `UnknownRoot` is not final, and any builder can trigger that lookup.
+2. **`fetchSegments` failed for a certified segments root.** It tried only the newest guarantee with
+   that root. Fallback cores make a second one, which may never get its shards. It now tries each, as
+   imports already did.
+3. **An import was rejected for good as `Expired`** if a lookup by root found an old guarantee and
+   timed out before it could find a newer one with the same exports. That is now `NotSynced`.
+4. **`list` omitted certified packages**, for the reason of (1): it merged at most 16 listings. With 51
+   validators and 16 cut off, it returned an empty list. The last three signing windows now take
+   V − quorum + 1 listings, which are short. Older ranges keep the cap, since their pages reach 147 KB.
+
+Wrong guess: the bugs would be in signing, expiry or crash recovery. Those had the most tests already.
+
+Not fixed, and stated in docs/guarantees.md:
+
+- A retired authority key can forge a receipt that verifies offline, by omitting the handover.
+- Two colluding guarantors can sign a report for any package hash, and a lookup ends at the first match.
+
+## Not covered
+
+Real power loss, more than 33 validators, several hosts, and partitions in which the small side keeps
+its internal links: the testbed's `partition` isolates each validator. That is why only reading
+found (1) and (4).
