@@ -29,7 +29,6 @@
 //! ```
 
 mod blake2b;
-mod buffer;
 mod code;
 mod error;
 mod justification;

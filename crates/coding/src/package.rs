@@ -3,7 +3,6 @@
 use bytes::Bytes;
 
 use crate::blake2b::hash_into;
-use crate::buffer::PooledBuffer;
 use crate::code::transpose_cells;
 use crate::justification::append_entry;
 use crate::merkle::{Tree, compute_roots};
@@ -117,15 +116,15 @@ impl ShardMatrix {
         head: Bytes,
         write_originals: impl FnOnce(&mut [u8]),
     ) -> Self {
-        let mut tail = PooledBuffer::new(code.shard_count() * row_len - head.len());
+        let mut tail = vec![0; code.shard_count() * row_len - head.len()];
         if row_len > 0 {
             let (originals, parity) =
-                tail.0.split_at_mut(code.recovery_threshold() * row_len - head.len());
+                tail.split_at_mut(code.recovery_threshold() * row_len - head.len());
             write_originals(originals);
             let rows: Vec<_> = head.chunks(row_len).chain(originals.chunks(row_len)).collect();
             encode_parity(code, &rows, parity);
         }
-        Self { head, tail: Bytes::from_owner(tail), row_len }
+        Self { head, tail: tail.into(), row_len }
     }
 
     /// Returns the buffer that holds row `index`, and the row.
