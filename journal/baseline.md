@@ -1,6 +1,7 @@
 # The baseline
 
 Later gains are measured against `98e3966`, the first commit on which `scenarios/smoke.toml` passed.
+Its figures below are from `full-size.toml`; `smoke.toml` was not timed.
 
 ## It does the main job
 
@@ -63,7 +64,7 @@ Both commits sustain twice the target load. At 1,800 ms every package still gets
 The limit is one package's critical path, and its largest part is the guarantor's single core. Even with
 6 s slots the median package takes 1,764 ms (`data`) or 2,054 ms (`imports`). Refine and encoding are about
 1,190 ms of that, and most of the rest is spent in stages that transfer data over 500 Mbit/s links.
-With a shorter slot, a guarantor is still scattering one package when the next arrives, and the transfer
+With 1,800 ms slots a core's consecutive packages overlap, and the transfer
 stages grow most. Aggregate CPU time is not exhausted: the validators use 18 of their 24 cores on average.
 
 | Median stage at the lead guarantor, `0f5ced1`, in ms | `data`, 6,000 ms slots | 1,800 ms | `imports`, 6,000 ms | 1,800 ms |
