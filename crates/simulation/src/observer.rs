@@ -9,8 +9,8 @@ use bytes::Bytes;
 use coreguard_client::SignedPackage;
 use coreguard_network::{Interceptor, MessageContext};
 use coreguard_protocol::{
-    Assurance, ChainView, CodeHash, Public, ReportGuarantee, Schedule, ValIndex, WorkPackageHash,
-    WorkReportHash,
+    Assurance, ChainView, CodeHash, Hash, Public, ReportGuarantee, Schedule, SignedMessage,
+    ValIndex, WorkPackageHash, WorkReportHash,
     codec::{self, Encode},
     messages::{GroupUpdate, ReportSignature, kind},
 };
@@ -115,7 +115,7 @@ impl Probe {
                 GroupUpdate::Signed(signed) => self.check_signature(signed.report_hash),
                 GroupUpdate::Guaranteed(_) => {}
                 GroupUpdate::Assured(batch) => {
-                    batch.iter().find(|assurance| assurance.validator == self.validator)?;
+                    batch.iter().find(|assurance| self.is_own(assurance, context.subject))?;
                     // A retried update repeats an old assurance.
                     let key = (self.host, context.subject?.into());
                     self.observer.state.lock().assurances.entry(key).or_insert(true);
@@ -138,6 +138,23 @@ impl Probe {
             _ => {}
         }
         Some(())
+    }
+
+    /// An outgoing guarantor also forwards the assurance of the new key at its own index.
+    fn is_own(&self, assurance: &Assurance, package_hash: Option<Hash>) -> bool {
+        let state = self.observer.state.lock();
+        let package = package_hash.and_then(|hash| state.packages.get(&hash.into()));
+        assurance.validator == self.validator
+            && package.is_some_and(|package| {
+                let network = self.observer.schedule.network();
+                let shard_index =
+                    network.parameters().get_shard_index(package.signed.core, self.validator);
+                let message =
+                    (b"coreguard_assurance", network.id(), package.report.hash(), shard_index)
+                        .encode();
+                SignedMessage { signer: self.key, message, signature: assurance.signature }
+                    .is_valid()
+            })
     }
 
     fn find_package(&self, report: WorkReportHash) -> Option<Arc<TestPackage>> {
