@@ -88,3 +88,29 @@ shared host, so the times are indicative only. All invariants and expectations h
 minus refine, was 110 ms healthy and 311 ms with 34 mute validators; the 3,072-import class's was 466 and 932 ms.
 With ten liars and no other fault, the slowest import took 391 ms. With ten validators also delayed by 3 s, one import
 took 5 s; its guarantor was probably one of them, but that was not confirmed.
+
+## On 1,023 processes
+`scenarios/import-fan-out.toml` on eight 8-core machines, one run each. The figure is p99 from
+admission until the imports arrived, healthy and then with 341 mute assurers.
+
+| | `importer` | `scatter` (3,072 imports from 300 packages) | In slot with 341 mute |
+|---|---|---|---|
+| Hedged (`b8cab6b`) | 218, then 228 ms | 914, then 1,327 ms | 100% |
+| `--no-hedging --slots 22` (`0f5ced1`) | 429, then 15,420 ms | 444, then 18,800 ms | 53% and 38% |
+
+Hedging is not free for the largest fetches when all is healthy: 914 against 444 ms, over 14 fetches
+each, on different commits. That was not followed up.
+
+On one host (`17c5b61`) the `scatter` class missed the factor of two: 360, then 1,106 ms. Its first wave
+was capped at 16 ms of extra replies, about 20 requests, so a silent third cost two more waves, each
+after a soft timeout. The first wave now always tolerates a silent third. It is paced and stops when the
+fetch ends, so a healthy fetch sends little of the surplus. One run each, healthy and then mute:
+
+| First wave | `importer` p50 | p99 | `scatter` p50 | p99 |
+|---|---|---|---|---|
+| Capped | 45, 69 | 159, 182 | 181, 728 | 360, 1,106 |
+| Always tolerant | 51, 72 | 133, 327 | 227, 425 | 377, 644 |
+
+The worst class now takes 1.7 times its healthy p99. The `importer` class took 2.5 times in this run and
+1.1 times in the one before; its p99 is the third slowest of 240 fetches of very different sizes, and
+whether the change or the host's noise moved it was not established. The tables further up predate this change.

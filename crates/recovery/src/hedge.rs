@@ -54,11 +54,17 @@ impl Plan {
     /// Returns how many requests yield `reply_count` replies if a third of the peers are silent,
     /// or fewer if the extra replies would take too long.
     fn get_tolerant_count(&self, reply_count: usize) -> usize {
-        // Half as many again suffice on average. The root term is about three standard deviations.
-        let extra_count = reply_count as f64 / 2.0 + 2.0 * (reply_count as f64).sqrt();
         let extra_time = EXTRA_TRANSFER_TIME + self.round_trip / 2;
-        reply_count + extra_count.min(extra_time.div_duration_f64(self.transfer_time)) as usize
+        reply_count
+            + get_surplus_count(reply_count).min(extra_time.div_duration_f64(self.transfer_time))
+                as usize
     }
+}
+
+/// Returns how many requests beyond `reply_count` make up for a silent third of the peers.
+fn get_surplus_count(reply_count: usize) -> f64 {
+    // Half as many again suffice on average. The root term is about three standard deviations.
+    reply_count as f64 / 2.0 + 2.0 * (reply_count as f64).sqrt()
 }
 
 /// The requests of one fetch. Candidates are identified by rank, best first.
@@ -87,7 +93,10 @@ impl Hedge {
     /// Creates the state of a fetch from `candidate_count` peers.
     pub fn new(now: Instant, plan: Plan, candidate_count: usize) -> Self {
         let first_wave_len = match plan.policy {
-            Policy::Adaptive => plan.get_tolerant_count(plan.required_count).min(candidate_count),
+            // The wave is paced and stops when the fetch ends, so its surplus is rarely sent in full.
+            Policy::Adaptive => (plan.required_count
+                + get_surplus_count(plan.required_count) as usize)
+                .min(candidate_count),
             Policy::Staggered | Policy::Exact => 0,
         };
         Self {
