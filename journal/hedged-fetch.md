@@ -113,4 +113,6 @@ fetch ends, so a healthy fetch sends little of the surplus. One run each, health
 
 The worst class now takes 1.7 times its healthy p99. The `importer` class took 2.5 times in this run and
 1.1 times in the one before; its p99 is the third slowest of 240 fetches of very different sizes, and
-whether the change or the host's noise moved it was not established. The tables further up predate this change.
+whether the change or the host's noise moved it was not established. In the simulation, 3,072
+imports with 341 mute went from 327 to 263 ms, healthy fetches kept their time and received 9% more bytes,
+and fetches among liars went from 584 to 644 ms. The tables further up predate this change.

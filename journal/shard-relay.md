@@ -28,6 +28,16 @@ process whose caches are cold. A light package's shard is about 100 bytes. The m
 The first run with relays (commit `aaeaefd`, same host, 7 slots): every package inside its slot, p99
 346 ms, 99 CPU-seconds per slot and 41 MB per validator, against 188 and 77.
 
+Alternately, three runs each, on an idle 32-core machine without AVX-512 (`--slots 6`, 2,040 packages):
+
+| | Direct (`3814098`) | Relayed (`aaeaefd`) |
+|---|---|---|
+| Receipts | 198, 457, 417 | 2,040 in each |
+| Inside the slot | 5, 16, 16% | 100% |
+| p99 minus refine, slots 3-5 | Unbounded | 526, 621, 609 ms |
+| CPU-seconds per slot | 191, 184, 186 | 112, 110, 105 |
+| Memory per validator | 69, 67, 70 MB | 46 MB |
+
 ## What it costs
 - Latency: `assured` takes 121 ms at the median for a light package, most of it waiting for the
   relay's next round. So relays are used only from 300 validators, and `shard_relay = "never"` turns
