@@ -70,7 +70,7 @@ One shared and heavily loaded host, development profile.
 Seeds 0-999 at 17c5b61: seed 653 reported that a validator had assured a shard that it lacked. The
 observer was wrong. An outgoing guarantor had forwarded the assurance of the new key at its own index,
 and the observer attributed it by index. It now checks the signature; the seed replays with the same
-message digest and no violation.
+message digest and no violation. Seeds 0-999 at f7f4ee6 then had none either.
 
 Seeds 0-999 at 8aecaaa: no violation. They made 114,600 submissions, got 102,232 receipts, made
 60,473 reads that had to succeed and 13,313 past P2's bound, and injected each of the 16 faults
