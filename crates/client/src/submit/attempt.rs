@@ -15,9 +15,13 @@ use crate::{Client, SignedPackage};
 /// What a running attempt reports.
 #[derive(Debug)]
 pub(super) enum Update {
-    Connected { round_trip_time: Duration },
+    Connected {
+        round_trip_time: Duration,
+    },
     Progress(Progress),
     Guaranteed(VerifiedGuarantee),
+    /// The guarantor has sent its last status, which is being verified.
+    Answered,
 }
 
 impl Client {
@@ -68,6 +72,7 @@ impl Client {
                     let guarantee = latest_guarantee.ok_or_else(|| {
                         AttemptError::from_invalid_status("a certificate precedes the guarantee")
                     })?;
+                    report_update(Update::Answered).await;
                     return self.verify_certificate(guarantee, certificate).await;
                 }
                 Status::Refused(refusal) => return Err(AttemptError::Refused(refusal)),
@@ -91,9 +96,8 @@ impl Client {
         }
         let epoch_index = self.parameters().get_epoch_index(guarantee.slot);
         self.fetch_epoch(epoch_index).await.map_err(AttemptError::from_invalid_status)?;
-        let schedule = self.schedule.clone();
-        run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*schedule, guarantee))
-            .await
+        // On the pool, two signatures would queue behind other packages' certificates.
+        VerifiedGuarantee::verify(&*self.schedule, guarantee)
             .map_err(AttemptError::from_invalid_status)
     }
 

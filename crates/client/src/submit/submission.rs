@@ -222,6 +222,7 @@ impl<'a> Submission<'a> {
             }
             Update::Progress(progress) => self.failover.handle_progress(now, key, *progress),
             Update::Guaranteed(_) => self.failover.handle_guarantee(now, key),
+            Update::Answered => self.failover.handle_answer(now, key),
         }
         if let Some(kind) = to_event_kind(update) {
             self.report_event(key, kind);
@@ -235,7 +236,7 @@ impl<'a> Submission<'a> {
 
 fn to_event_kind(update: Update) -> Option<EventKind> {
     match update {
-        Update::Connected { .. } => None,
+        Update::Connected { .. } | Update::Answered => None,
         Update::Progress(progress) => Some(EventKind::Progress(progress)),
         Update::Guaranteed(guarantee) => Some(EventKind::Guaranteed(guarantee)),
     }

@@ -63,6 +63,7 @@ struct Attempt {
     last_advance_time: Instant,
     progress: Progress,
     is_late: bool,
+    is_answered: bool,
 }
 
 /// How a guarantor's earlier attempts ended.
@@ -133,6 +134,14 @@ impl Failover {
     pub(super) fn handle_guarantee(&mut self, now: Instant, key: Public) {
         self.is_guaranteed = true;
         self.handle_progress(now, key, Progress { stage: Stage::Scattering, count: 0 });
+    }
+
+    /// Notes that only local verification remains. A busy builder must not take its own delay for
+    /// silence, because every further attempt adds a certificate to verify.
+    pub(super) fn handle_answer(&mut self, now: Instant, key: Public) {
+        if let Some(attempt) = self.attempts.get_mut(&key) {
+            (attempt.is_answered, attempt.is_late, attempt.last_advance_time) = (true, false, now);
+        }
     }
 
     pub(super) fn handle_failure(&mut self, now: Instant, key: Public, error: AttemptError) {
@@ -261,6 +270,7 @@ impl Attempt {
             last_advance_time: now,
             progress: Progress { stage: Stage::Receiving, count: 0 },
             is_late: false,
+            is_answered: false,
         }
     }
 
@@ -269,7 +279,8 @@ impl Attempt {
         let silence = (self.last_message_time + SILENCE_TIMEOUT, Lateness::Silent);
         let stall =
             (self.last_advance_time + stage_timeout, Lateness::Stalled(self.progress.stage));
-        let (deadline, lateness) = if silence.0 <= stall.0 { silence } else { stall };
+        let (deadline, lateness) =
+            if silence.0 <= stall.0 && !self.is_answered { silence } else { stall };
         (!self.is_late).then_some((deadline + self.round_trip_time, lateness))
     }
 

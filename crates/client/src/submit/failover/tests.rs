@@ -232,3 +232,13 @@ fn reanchoring_needs_two_refusals_from_the_only_group_contacted() {
     harness.refuse(4, Reason::AnchoredBeforeStart);
     assert!(!harness.failover.is_safe_to_reanchor());
 }
+
+#[test]
+fn local_verification_is_not_silence_but_can_stall() {
+    let mut harness = Harness::new();
+    harness.failover.handle_guarantee(harness.now, get_key(0));
+    harness.failover.handle_answer(harness.now, get_key(0));
+    assert_eq!(harness.advance_to(1_999), NO_ACTIONS);
+    let stall = Action::ReportLate(get_key(0), Lateness::Stalled(Stage::Scattering));
+    assert_eq!(harness.advance_to(2_000), [stall, start(1)]);
+}
