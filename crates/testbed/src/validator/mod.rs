@@ -20,7 +20,7 @@ use coreguard_store::{FileSystem, OsFileSystem};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use rustix::{
-    process::{Signal, set_parent_process_death_signal},
+    process::{Signal, nice, set_parent_process_death_signal},
     thread::{CpuSet, sched_setaffinity},
 };
 use tokio::{
@@ -58,13 +58,19 @@ pub struct Arguments {
     pub config_path: PathBuf,
 }
 
+/// All builders share the runner's few threads. At equal priority, a thousand busy validators would
+/// starve them, and packages would not leave at their due times.
+const SHARED_CPU_NICENESS: i32 = 9;
+
 /// Runs a validator until SIGTERM. Call it before any other thread starts.
 pub fn run(Arguments { config_path }: Arguments) -> anyhow::Result<()> {
     let config = fs::read(&config_path).with_context(|| config_path.display().to_string())?;
     let config: ValidatorConfig = serde_json::from_slice(&config)?;
     set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(std::os::unix::process::parent_id() == config.runner_pid, "the runner has ended");
-    if !config.affinity.is_empty() {
+    if config.affinity.is_empty() {
+        nice(SHARED_CPU_NICENESS).context("cannot lower the scheduling priority")?;
+    } else {
         let mut cpus = CpuSet::new();
         config.affinity.iter().for_each(|&cpu| cpus.set(cpu));
         sched_setaffinity(None, &cpus).context("cannot set the CPU affinity")?;
