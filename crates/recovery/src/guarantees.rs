@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    EpochIndex, GuaranteeError, ValIndex, VerifiedGuarantee, codec,
+    EpochIndex, GuaranteeError, PeerDetails, ValIndex, VerifiedGuarantee, WorkReportHash, codec,
     messages::{
         GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_KEYS, MAX_GUARANTEE_LEN,
         MAX_GUARANTEES_PER_KEY, kind,
@@ -16,7 +16,7 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Error, Recovery, gather::Failure, peers::Holder, send_request};
 
@@ -58,6 +58,34 @@ impl Recovery {
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
         let chunks = keys.chunks(MAX_GUARANTEE_KEYS).map(|keys| self.search(keys, class));
         Ok(try_join_all(chunks).await?.concat())
+    }
+
+    /// Asks `peer` alone for the guarantees of `report_hashes`, and returns those that verify.
+    ///
+    /// A search asks several peers for every key, which suits a few urgent keys. This suits the
+    /// hundreds that one peer has listed.
+    pub async fn copy_guarantees(
+        &self,
+        peer: &PeerDetails,
+        report_hashes: &[WorkReportHash],
+        class: TrafficClass,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let keys = report_hashes.iter().copied().map(GuaranteeKey::Report).enumerate().collect();
+        let reply = timeout(TIMEOUT, self.request_lookups(peer, keys, class)).await;
+        let Ok(Ok(lookups)) = reply else { return Err(Error::Unreachable) };
+        let (positions, unverified): (Vec<_>, Vec<_>) = (lookups.into_iter())
+            .filter_map(|(position, lookup)| match lookup {
+                GuaranteeLookup::Found(found) => Some((position, found.into_iter().next()?)),
+                GuaranteeLookup::Unknown | GuaranteeLookup::NotSynced => None,
+            })
+            .unzip();
+        let chain = self.inner.chain.clone();
+        let verify = move || VerifiedGuarantee::verify_all(&*chain, unverified);
+        let guarantees = (positions.into_iter().zip(run_blocking(Pool::Short, verify).await))
+            .filter_map(|(position, result)| {
+                result.ok().filter(|guarantee| guarantee.report_hash() == report_hashes[position])
+            });
+        Ok(guarantees.collect())
     }
 
     async fn search(
@@ -110,34 +138,34 @@ impl Recovery {
             let wave_time = (waves.peek())
                 .map_or(end_time, |(offset_ms, _)| started_at + Duration::from_millis(*offset_ms));
             tokio::select! {
-                biased;
-                Some((holder, reply)) = requests.next() => {
-                    if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
-                        self.record_bad_reply(holder.id);
-                    }
-                }
-                () = sleep_until(end_time) => {
-                    self.search_locally(searches).await;
-                    break;
-                }
-                () = sleep_until(wave_time) => {
-                    let Some(&(offset_ms, mut peer_count)) = waves.next() else { continue };
-                    if offset_ms >= WIDE_WAVE_OFFSET_MS {
-                        peer_count = peer_count.max(required_denial_count);
-                    }
-                    if offset_ms > 0 {
-                        self.search_locally(searches).await;
-                    }
-                    let keys = get_unresolved_keys(searches);
-                    let peer_count =
-                        if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
-                    self.update_stats(|stats| stats.request_count += peer_count as u64);
-                    requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
-                        let reply = self.request_lookups(holder, keys.clone(), class);
-                        async move { (holder, reply.await) }
-                    }));
-                }
-            }
+                            biased;
+                            Some((holder, reply)) = requests.next() => {
+                                if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
+                                    self.record_bad_reply(holder.id);
+                                }
+                            }
+                            () = sleep_until(end_time) => {
+                                self.search_locally(searches).await;
+                                break;
+                            }
+                            () = sleep_until(wave_time) => {
+                                let Some(&(offset_ms, mut peer_count)) = waves.next() else { continue };
+                                if offset_ms >= WIDE_WAVE_OFFSET_MS {
+                                    peer_count = peer_count.max(required_denial_count);
+                                }
+                                if offset_ms > 0 {
+                                    self.search_locally(searches).await;
+                                }
+                                let keys = get_unresolved_keys(searches);
+                                let peer_count =
+                                    if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
+                                self.update_stats(|stats| stats.request_count += peer_count as u64);
+                                requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
+                                    let keys = keys.clone();
+            async move { (holder, self.request_lookups(&holder.to_peer(), keys, class).await) }
+                                }));
+                            }
+                        }
         }
         for search in searches.iter().filter(|search| !search.has_final_answer()) {
             match search.unknown_epoch {
@@ -152,15 +180,14 @@ impl Recovery {
 
     async fn request_lookups(
         &self,
-        holder: Holder,
+        peer: &PeerDetails,
         keys: Vec<(usize, GuaranteeKey)>,
         class: TrafficClass,
     ) -> Result<Vec<(usize, GuaranteeLookup)>, Failure> {
         let request = codec::encode_sequence(keys.iter().map(|(_, key)| key));
         let endpoint = &self.inner.endpoint;
         let mut stream =
-            send_request(endpoint, &holder.to_peer(), kind::FIND_GUARANTEES, class, request)
-                .await?;
+            send_request(endpoint, peer, kind::FIND_GUARANTEES, class, request).await?;
         let (mut lookups, mut reply_len) = (Vec::new(), 0);
         for (position, _) in keys {
             let message = stream.receive(MAX_LOOKUP_LEN).await?;

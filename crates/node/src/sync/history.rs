@@ -5,14 +5,12 @@
 //! that pass is the backfill. The *sweep* cycles slowly through the whole retention window and
 //! finds what both missed, including shards whose repair a restart interrupted.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Reason, ReportGuarantee, Slot, VerifiedGuarantee, WorkReportHash, codec,
+    Reason, Slot, codec,
     messages::{
-        GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        MAX_GUARANTEE_LEN, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
+        ListPosition, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
     },
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -20,13 +18,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
 use tokio::time::sleep;
 
-use super::{SETTLED_END_STATE, Synchronizer};
-use crate::{
-    Event,
-    catalog::build_record,
-    guarantor::SCATTER_SLOTS,
-    request::{Request, RequestError},
-};
+use super::{SETTLED_END_STATE, Synchronizer, guarantees::Listing};
+use crate::{guarantor::SCATTER_SLOTS, request::RequestError};
 
 /// The shards of younger anchor slots are normally still being pushed.
 const RECENT_AGE_SLOTS: Slot = 1;
@@ -59,20 +52,6 @@ impl PageRequirements {
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
         tokio::join!(biased; self.follow_recent(), self.follow_settled(), self.sweep());
-    }
-
-    /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
-    pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
-        let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
-        let chain = self.context.chain.clone();
-        let guarantee =
-            run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee))
-                .await?;
-        self.context.check_retained(&guarantee)?;
-        self.store_guarantees(vec![guarantee.clone()]).await?;
-        request.sender.finish();
-        self.pull_announced_shard(guarantee).await;
-        Ok(())
     }
 
     async fn follow_recent(&self) {
@@ -201,23 +180,21 @@ impl Synchronizer {
         rng: &mut impl Rng,
     ) -> Result<Option<ListPosition>, RequestError> {
         let was_connected = self.is_connected_to_two_thirds();
-        let remote_pages = self.list_peers(request, requirements.weight, rng).await?;
+        let mut remote_pages = self.list_peers(request, requirements.weight, rng).await?;
         let catalog = self.context.catalog.clone();
         let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
         let local_page: Vec<ListPosition> =
             local_entries.iter().map(|&(position, _)| position).collect();
-        let last = (remote_pages.iter().chain([&local_page]))
+        let last = (remote_pages.iter().map(|(_, page)| page).chain([&local_page]))
             .filter_map(|page| page.get(MAX_LISTED_GUARANTEES - 1).copied())
             .min();
-
-        let missing: BTreeSet<WorkReportHash> = (remote_pages.into_iter().flatten())
-            .filter(|position| {
+        for (_, page) in &mut remote_pages {
+            page.retain(|position| {
                 last.is_none_or(|last| *position <= last)
                     && local_page.binary_search(position).is_err()
-            })
-            .map(|position| position.report_hash)
-            .collect();
-        self.fetch_guarantees(&Vec::from_iter(missing)).await?;
+            });
+        }
+        self.fetch_listed_guarantees(&remote_pages).await?;
         self.repairs.extend(
             local_entries
                 .into_iter()
@@ -230,40 +207,20 @@ impl Synchronizer {
         Ok(last)
     }
 
-    /// Stores the guarantees of `report_hashes` and queues their shards for repair.
-    pub(super) async fn fetch_guarantees(
-        &self,
-        report_hashes: &[WorkReportHash],
-    ) -> Result<(), RequestError> {
-        for report_hashes in report_hashes.chunks(MAX_GUARANTEE_KEYS) {
-            let keys: Vec<_> = report_hashes.iter().copied().map(GuaranteeKey::Report).collect();
-            let found =
-                self.context.recovery.find_guarantees(&keys, TrafficClass::Background).await;
-            // A listed hash that nobody can back with a guarantee was a lie.
-            let guarantees: Vec<_> = (found.map_err(|_| Reason::NotSynced)?.into_iter().flatten())
-                .filter(|guarantee| self.context.check_retained(guarantee).is_ok())
-                .collect();
-            let positions: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
-            self.store_guarantees(guarantees).await?;
-            self.repairs.extend(positions);
-        }
-        Ok(())
-    }
-
     /// Returns pages from enough peers, or from all that answer if there are few.
     async fn list_peers(
         &self,
         request: ListRequest,
         mut missing_weight: usize,
         rng: &mut impl Rng,
-    ) -> Result<Vec<Vec<ListPosition>>, Reason> {
+    ) -> Result<Vec<Listing>, Reason> {
         let query = |peer| async move {
             let message = Some(codec::encode(&request));
             let response: ListResponse = self
                 .query(&peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN)
                 .await
                 .ok()?;
-            is_valid_page(&request, &response.entries).then_some(response)
+            is_valid_page(&request, &response.entries).then_some((peer, response))
         };
         let (mut peers, mut queries) = (self.sample_peers(rng), FuturesUnordered::new());
         let mut pages = Vec::new();
@@ -271,10 +228,10 @@ impl Synchronizer {
             let query_count = missing_weight.div_ceil(SYNCED_WEIGHT).saturating_sub(queries.len());
             queries.extend(peers.by_ref().take(query_count).map(query));
             match queries.next().await {
-                Some(Some(ListResponse { is_synced, entries })) => {
+                Some(Some((peer, ListResponse { is_synced, entries }))) => {
                     missing_weight =
                         missing_weight.saturating_sub(if is_synced { SYNCED_WEIGHT } else { 1 });
-                    pages.push(entries);
+                    pages.push((peer, entries));
                 }
                 Some(None) => {}
                 // After a restart of all nodes, none has synced.
@@ -283,25 +240,6 @@ impl Synchronizer {
             }
         }
         Ok(pages)
-    }
-
-    async fn store_guarantees(
-        &self,
-        guarantees: Vec<VerifiedGuarantee>,
-    ) -> Result<(), RequestError> {
-        let context = self.context.clone();
-        run_blocking(Pool::Short, move || {
-            let records: Vec<_> = guarantees
-                .iter()
-                .map(|guarantee| build_record(context.parameters(), guarantee, None))
-                .collect();
-            context.catalog.store.append(&records)?;
-            guarantees
-                .into_iter()
-                .for_each(|guarantee| context.emit(Event::Stored { guarantee, has_shard: false }));
-            Ok(())
-        })
-        .await
     }
 }
 

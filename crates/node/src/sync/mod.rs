@@ -9,6 +9,7 @@
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
 mod clock;
+mod guarantees;
 mod history;
 mod maintenance;
 mod peers;

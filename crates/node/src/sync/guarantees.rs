@@ -1,0 +1,109 @@
+//! Obtains the guarantees that this validator lacks, stores them and queues their shards.
+
+use std::collections::BTreeSet;
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    PeerDetails, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash,
+    messages::{GuaranteeKey, ListPosition, MAX_GUARANTEE_KEYS, MAX_GUARANTEE_LEN},
+};
+use coreguard_runtime::{Pool, run_blocking};
+
+use super::Synchronizer;
+use crate::{
+    Event,
+    catalog::build_record,
+    request::{Request, RequestError},
+};
+
+/// A peer, and guarantees that it claims to hold.
+pub(super) type Listing = (PeerDetails, Vec<ListPosition>);
+
+/// Small enough that a busy peer answers within the request's timeout.
+const COPY_BATCH_SIZE: usize = 256;
+
+impl Synchronizer {
+    /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
+    pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
+        let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
+        let chain = self.context.chain.clone();
+        let guarantee =
+            run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee))
+                .await?;
+        self.context.check_retained(&guarantee)?;
+        self.store_guarantees(vec![guarantee.clone()]).await?;
+        request.sender.finish();
+        self.pull_announced_shard(guarantee).await;
+        Ok(())
+    }
+
+    /// Copies each guarantee from one peer that listed it, and searches only for what remains.
+    pub(super) async fn fetch_listed_guarantees(
+        &self,
+        listings: &[Listing],
+    ) -> Result<(), RequestError> {
+        let list_hashes =
+            |(_, page): &Listing| Vec::from_iter(page.iter().map(|entry| entry.report_hash));
+        let mut missing: BTreeSet<WorkReportHash> = listings.iter().flat_map(list_hashes).collect();
+        for listing @ (peer, _) in listings {
+            let mut report_hashes = list_hashes(listing);
+            report_hashes.retain(|hash| missing.contains(hash));
+            for batch in report_hashes.chunks(COPY_BATCH_SIZE) {
+                let copy =
+                    self.context.recovery.copy_guarantees(peer, batch, TrafficClass::Background);
+                let Ok(guarantees) = copy.await else { break };
+                for guarantee in &guarantees {
+                    missing.remove(&guarantee.report_hash());
+                }
+                self.adopt_guarantees(guarantees).await?;
+            }
+        }
+        self.fetch_guarantees(&Vec::from_iter(missing)).await
+    }
+
+    /// Searches all peers for the guarantees of `report_hashes`.
+    pub(super) async fn fetch_guarantees(
+        &self,
+        report_hashes: &[WorkReportHash],
+    ) -> Result<(), RequestError> {
+        for report_hashes in report_hashes.chunks(MAX_GUARANTEE_KEYS) {
+            let keys: Vec<_> = report_hashes.iter().copied().map(GuaranteeKey::Report).collect();
+            let found =
+                self.context.recovery.find_guarantees(&keys, TrafficClass::Background).await;
+            // A listed hash that nobody can back with a guarantee was a lie.
+            self.adopt_guarantees(found.map_err(|_| Reason::NotSynced)?.concat()).await?;
+        }
+        Ok(())
+    }
+
+    /// Stores the retained ones of `guarantees`, and queues their shards for repair.
+    async fn adopt_guarantees(
+        &self,
+        mut guarantees: Vec<VerifiedGuarantee>,
+    ) -> Result<(), RequestError> {
+        guarantees.retain(|guarantee| self.context.check_retained(guarantee).is_ok());
+        let positions: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
+        self.store_guarantees(guarantees).await?;
+        self.repairs.extend(positions);
+        Ok(())
+    }
+
+    async fn store_guarantees(
+        &self,
+        guarantees: Vec<VerifiedGuarantee>,
+    ) -> Result<(), RequestError> {
+        let context = self.context.clone();
+        run_blocking(Pool::Short, move || {
+            let records: Vec<_> = guarantees
+                .iter()
+                .map(|guarantee| build_record(context.parameters(), guarantee, None))
+                .collect();
+            context.catalog.store.append(&records)?;
+            guarantees
+                .into_iter()
+                .for_each(|guarantee| context.emit(Event::Stored { guarantee, has_shard: false }));
+            Ok(())
+        })
+        .await
+    }
+}
