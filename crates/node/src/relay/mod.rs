@@ -12,11 +12,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash, codec,
+    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash,
+    codec::{self, Encode},
     messages::{MAX_BATCH_LEN, MAX_BATCH_REPLY_LEN, MAX_BATCHED_SHARDS, ShardParts, kind},
 };
 use coreguard_recovery::exchange;
-use coreguard_runtime::ByteBudget;
+use coreguard_runtime::{ByteBudget, BytePermit};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc},
@@ -48,8 +49,13 @@ pub fn get_relay_interval(context: &Context, guarantee: &VerifiedGuarantee) -> O
         ShardRelay::Always => true,
         ShardRelay::Never => false,
     };
-    let len = guarantee.get_commitment(parameters).get_shard_len() + guarantee.encode().len();
-    (is_enabled && len <= MAX_RELAYED_LEN).then(|| parameters.slot_duration() / ROUNDS_PER_SLOT)
+    let len =
+        guarantee.get_commitment(parameters).get_shard_len() + guarantee.guarantee().encoded_size();
+    (is_enabled && len <= MAX_RELAYED_LEN).then(|| get_round_interval(context))
+}
+
+fn get_round_interval(context: &Context) -> Duration {
+    context.parameters().slot_duration() / ROUNDS_PER_SLOT
 }
 
 pub struct Relay {
@@ -62,11 +68,18 @@ pub struct Relay {
 }
 
 struct QueuedShard {
-    report_hash: WorkReportHash,
     validator: ValIndex,
-    encoded_guarantee: Bytes,
     encoded_shard: Bytes,
+    row: Arc<RowRequest>,
+}
+
+/// What the shards of one CE 212 request share.
+struct RowRequest {
+    report_hash: WorkReportHash,
+    encoded_guarantee: Bytes,
     assurances: mpsc::Sender<Assurance>,
+    /// Held until the last shard is forwarded, even if the request fails sooner.
+    _memory: BytePermit,
 }
 
 impl Relay {
@@ -93,30 +106,28 @@ impl Relay {
         context.check_retained(&guarantee)?;
         let message = request.receive_bytes(MAX_BATCH_LEN).await?;
         request.receive_end().await?;
-        let shards: Vec<(ValIndex, ShardParts)> = codec::decode(&message)?;
+        let shards = split_shards(&message)?;
         let holders = context.get_assuring_epoch(&guarantee)?;
-        let row = Rows::new(context.parameters())
+        let members = Rows::new(context.parameters())
             .get_members(context.get_own_index().ok_or(Reason::NotAssigned)?);
         if !shards.is_sorted_by(|left, right| left.0 < right.0)
-            || !shards.iter().all(|(validator, _)| row.contains(validator))
+            || !shards.iter().all(|(validator, _)| members.contains(validator))
         {
             return Err(Reason::Forbidden.into());
         }
-        let _memory = self.memory.try_acquire(message.len()).ok_or(Reason::Overloaded)?;
-
         let (sender, assurances) = mpsc::channel(shards.len().max(1));
-        for (validator, shard) in shards {
+        let row = Arc::new(RowRequest {
+            report_hash: guarantee.report_hash(),
+            encoded_guarantee,
+            assurances: sender,
+            _memory: self.memory.try_acquire(message.len()).ok_or(Reason::Overloaded)?,
+        });
+        for (validator, encoded_shard) in shards {
             let holder = holders.get_validator(validator).to_peer();
-            let queued = QueuedShard {
-                report_hash: guarantee.report_hash(),
-                validator,
-                encoded_guarantee: encoded_guarantee.clone(),
-                encoded_shard: codec::encode(&shard),
-                assurances: sender.clone(),
-            };
+            let queued = QueuedShard { validator, encoded_shard, row: row.clone() };
             self.queues.lock().entry(holder.id.0).or_insert((holder, Vec::new())).1.push(queued);
         }
-        drop(sender);
+        drop(row);
         self.shard_queued.notify_one();
         self.send_assurances(request, assurances).await
     }
@@ -127,7 +138,7 @@ impl Relay {
         request: &mut Request,
         mut assurances: mpsc::Receiver<Assurance>,
     ) -> Result<(), RequestError> {
-        let linger = self.get_round_interval() / 2;
+        let linger = self.get_scaled_round_interval() / 2;
         while let Some(first) = assurances.recv().await {
             let (mut batch, deadline) = (vec![first], Instant::now() + linger);
             while let Ok(Some(assurance)) = timeout_at(deadline, assurances.recv()).await {
@@ -139,10 +150,8 @@ impl Relay {
         Ok(())
     }
 
-    fn get_round_interval(&self) -> Duration {
-        self.context
-            .load
-            .scale_duration(self.context.parameters().slot_duration() / ROUNDS_PER_SLOT)
+    fn get_scaled_round_interval(&self) -> Duration {
+        self.context.load.scale_duration(get_round_interval(&self.context))
     }
 
     async fn run_rounds(self: Arc<Self>) {
@@ -162,7 +171,7 @@ impl Relay {
                     });
                 }
             }
-            sleep(self.get_round_interval()).await;
+            sleep(self.get_scaled_round_interval()).await;
         }
     }
 
@@ -174,7 +183,7 @@ impl Relay {
         let endpoint = &self.context.endpoint;
         let parts: Vec<&[u8]> = batch
             .iter()
-            .flat_map(|shard| [&shard.encoded_guarantee[..], &shard.encoded_shard])
+            .flat_map(|shard| [&shard.row.encoded_guarantee[..], &shard.encoded_shard])
             .collect();
         let message = Bytes::from(parts.concat());
         let replies: Vec<(WorkReportHash, Assurance)> = if holder.id == endpoint.local_id() {
@@ -194,22 +203,33 @@ impl Relay {
         };
         for shard in batch {
             let reply = replies.iter().find(|(report_hash, assurance)| {
-                (*report_hash, assurance.validator) == (shard.report_hash, shard.validator)
+                (*report_hash, assurance.validator) == (shard.row.report_hash, shard.validator)
             });
             if let Some(&(_, assurance)) = reply {
                 // The channel has room for every shard; an error means that the guarantor has gone.
-                let _ = shard.assurances.try_send(assurance);
+                let _ = shard.row.assurances.try_send(assurance);
             }
         }
         Ok(())
     }
 }
 
+/// Returns each validator's index and its well-formed, still encoded shard.
+fn split_shards(message: &Bytes) -> Result<Vec<(ValIndex, Bytes)>, codec::DecodeError> {
+    let shards: Vec<(ValIndex, ShardParts)> = codec::decode(message)?;
+    let mut end = message.len() - shards.iter().map(Encode::encoded_size).sum::<usize>();
+    let slices = shards.iter().map(|entry @ (validator, shard)| {
+        end += entry.encoded_size();
+        (*validator, message.slice(end - shard.encoded_size()..end))
+    });
+    Ok(slices.collect())
+}
+
 /// Removes at least one shard from the front of `queue`, and as many as fit one message.
 fn take_batch(queue: &mut Vec<QueuedShard>) -> Vec<QueuedShard> {
     let mut batch_len = 0;
     let fitting_shards = queue.iter().take(MAX_BATCHED_SHARDS).take_while(|shard| {
-        batch_len += shard.encoded_guarantee.len() + shard.encoded_shard.len();
+        batch_len += shard.row.encoded_guarantee.len() + shard.encoded_shard.len();
         batch_len <= MAX_BATCH_LEN
     });
     queue.drain(..fitting_shards.count().max(1)).collect()
