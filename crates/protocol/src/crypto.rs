@@ -3,13 +3,15 @@
 //! Verification follows ZIP 215, under which single and batch verification accept the same
 //! signatures, so all verifiers agree.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc};
 
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use ed25519_zebra::VerificationKey;
 use jam_std_common::{SecretKeyset, hash_raw_concat};
 
 use crate::{
     Public, Signature,
+    batch::is_valid_batch,
     hex::{HexError, parse_hex, to_hex},
 };
 
@@ -71,16 +73,19 @@ impl fmt::Debug for Seed {
 /// An Ed25519 secret key.
 #[derive(Clone)]
 pub struct SigningKey {
-    key: ed25519_zebra::SigningKey,
+    secret: [u8; 32],
+    /// AWS-LC signs in half the time of `ed25519-zebra`, with the same result.
+    key_pair: Arc<Ed25519KeyPair>,
     public: Public,
 }
 
 impl SigningKey {
     /// Creates the key whose RFC 8032 private key is `secret`.
     pub fn new(secret: [u8; 32]) -> Self {
-        let key = ed25519_zebra::SigningKey::from(secret);
-        let public = <[u8; 32]>::from(VerificationKeyBytes::from(&key)).into();
-        Self { key, public }
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&secret).expect("any seed is a key");
+        let public: [u8; 32] =
+            key_pair.public_key().as_ref().try_into().expect("RFC 8032 fixes the length");
+        Self { secret, key_pair: Arc::new(key_pair), public: public.into() }
     }
 
     /// Returns the public key.
@@ -90,12 +95,14 @@ impl SigningKey {
 
     /// Returns the RFC 8032 private key, which TLS needs.
     pub fn to_secret_bytes(&self) -> [u8; 32] {
-        self.key.to_bytes()
+        self.secret
     }
 
     /// Signs `message`, which must start with a context string unique to its purpose.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(self.key.sign(message).to_bytes().into())
+        let signature: [u8; 64] =
+            self.key_pair.sign(message).as_ref().try_into().expect("RFC 8032 fixes the length");
+        Signature(signature.into())
     }
 }
 
@@ -129,13 +136,4 @@ pub fn verify_signatures(claims: &[SignedMessage]) -> Vec<bool> {
         return vec![true; claims.len()];
     }
     claims.iter().map(SignedMessage::is_valid).collect()
-}
-
-fn is_valid_batch(claims: &[SignedMessage]) -> bool {
-    let mut verifier = batch::Verifier::new();
-    for claim in claims {
-        let key = VerificationKeyBytes::from(claim.signer.to_bytes());
-        verifier.queue((key, claim.signature.to_bytes().into(), &claim.message));
-    }
-    verifier.verify(rand::rng()).is_ok()
 }

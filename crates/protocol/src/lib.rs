@@ -7,6 +7,7 @@
 //! - [`messages`] has the wire format. Untrusted bytes are parsed by [`codec`] only.
 
 mod assignment;
+mod batch;
 mod bundle;
 mod certificate;
 mod chain;
