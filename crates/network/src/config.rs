@@ -21,7 +21,7 @@ pub struct OutsiderLimits {
     /// Concurrent streams on one connection.
     pub max_streams: u32,
     /// Bytes in total that were received but not read, or that dropped streams have yet to deliver.
-    /// Past the limit, the connection with the most is closed.
+    /// Past the limit, the connection with the largest product of bytes and their age is closed.
     pub max_buffered_bytes: usize,
 }
 
@@ -50,6 +50,8 @@ pub struct EndpointConfig {
     pub seed: u64,
     /// Limits on peers that are not validators.
     pub outsider_limits: OutsiderLimits,
+    /// As [`OutsiderLimits::max_buffered_bytes`], for all other connections together.
+    pub max_validator_buffered_bytes: usize,
     /// Observes or alters outgoing messages, for tests.
     pub interceptor: Option<Arc<dyn Interceptor>>,
 }
@@ -67,6 +69,7 @@ impl EndpointConfig {
             link_mbit: 500,
             seed: 0,
             outsider_limits: OutsiderLimits::default(),
+            max_validator_buffered_bytes: 512 << 20,
             interceptor: None,
         }
     }

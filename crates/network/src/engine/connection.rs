@@ -3,9 +3,11 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionError, ConnectionHandle, StreamId, VarInt};
+use quinn_proto::{ConnectionError, ConnectionHandle, Dir, StreamId, VarInt};
 
-use super::{ConnectionKey, Engine, StreamKey, liveness::Liveness};
+use super::{
+    ConnectionKey, Engine, StreamKey, buffers::Account, liveness::Liveness, streams::encode_varint,
+};
 use crate::{Error, PeerId, congestion::Path, scheduler::NextTurn};
 
 /// Why this endpoint closed a connection. The value is the QUIC application error code.
@@ -19,7 +21,7 @@ pub(super) enum CloseReason {
     Idle = 3,
     #[error("the peer did not answer")]
     Unanswered = 4,
-    #[error("a limit on outsiders was exceeded")]
+    #[error("a limit on connections or buffered bytes was exceeded")]
     OverLimit = 5,
 }
 
@@ -37,6 +39,9 @@ pub(super) struct Connection {
     pub parked_streams: Vec<StreamKey>,
     /// An estimate of the bytes that quinn has accepted but not transmitted.
     pub backlog_bytes: usize,
+    pub account: Account,
+    /// The streams that the peer may have open. quinn reports only how many it has allocated.
+    pub stream_limit: u64,
     pub next_turn: NextTurn,
     pub liveness: Liveness,
     pub is_dirty: bool,
@@ -47,6 +52,18 @@ pub(super) struct Connection {
 impl Connection {
     pub fn find_stream(&self, id: StreamId) -> Option<StreamKey> {
         self.streams.iter().find(|(stream_id, _)| *stream_id == id).map(|(_, key)| *key)
+    }
+
+    /// Grants the peer another stream now, in the packet of the reply that ends one. quinn would
+    /// wait for the reply's acknowledgement and then need a packet of its own.
+    pub fn return_stream_credit(&mut self) {
+        let allocated_count = self.quic.max_concurrent_streams(Dir::Bi);
+        // The bound applies to a peer that acknowledges no reply.
+        if allocated_count < 2 * self.stream_limit {
+            for count in [allocated_count + 1, self.stream_limit] {
+                self.quic.set_max_concurrent_streams(Dir::Bi, encode_varint(count));
+            }
+        }
     }
 
     pub fn is_dialed(&self) -> bool {
@@ -64,6 +81,7 @@ impl Engine {
     ) -> ConnectionKey {
         let key = self.connections.insert(Box::new(Connection {
             liveness: Liveness::new(now),
+            stream_limit: quic.max_concurrent_streams(Dir::Bi),
             quic,
             handle,
             path,
@@ -73,6 +91,7 @@ impl Engine {
             streams: Vec::new(),
             parked_streams: Vec::new(),
             backlog_bytes: 0,
+            account: Account::default(),
             next_turn: NextTurn::default(),
             is_dirty: false,
             deadline: None,
@@ -124,7 +143,8 @@ impl Engine {
         if !connection.is_established && !connection.is_dialed() {
             self.incoming_handshake_count -= 1;
         }
-        self.outsiders.remove(key);
+        self.outsiders.remove(&key);
+        self.clear_account(key);
         self.fail_streams(key, &error);
         self.detach_from_peer(key, is_peer_unusable, now);
         self.mark_dirty(key);

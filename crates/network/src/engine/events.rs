@@ -39,7 +39,7 @@ impl Engine {
                     self.pacer.record_feedback(key, feedback, now);
                 }
                 self.record_reception(key, feedback.as_ref(), now);
-                self.charge_outsider(key, len, now);
+                self.charge_unread(key, len, now);
                 self.mark_dirty(key);
                 None
             }
@@ -73,6 +73,7 @@ impl Engine {
 
     /// Runs the timers of every connection whose deadline has passed.
     pub(super) fn handle_deadlines(&mut self, now: Instant) {
+        self.expire_unowned_streams(now);
         while let Some(&(deadline, key)) = self.deadlines.first()
             && deadline <= now
         {

@@ -4,6 +4,7 @@
 //! moves datagrams and timeouts in and out. Compared with one task per connection, this needs one
 //! send buffer and one timer in total, and lets the scheduler choose every packet that leaves.
 
+mod buffers;
 mod connection;
 mod dialer;
 mod driver;
@@ -34,7 +35,6 @@ use self::{
     connection::{CloseReason, Connection},
     dialer::Dialer,
     liveness::Prober,
-    outsiders::Outsiders,
     peers::Peer,
     streams::{Accepted, StreamState},
 };
@@ -61,7 +61,11 @@ pub(crate) struct Engine {
     peers: BTreeMap<ed25519::Public, Peer>,
     dialer: Dialer,
     prober: Prober,
-    outsiders: Outsiders,
+    outsiders: BTreeSet<ConnectionKey>,
+    /// The sums of the connections' accounts: of validators, then of outsiders.
+    buffered_bytes: [usize; 2],
+    /// The deadlines of streams that no caller holds, in ascending order.
+    unowned_streams: VecDeque<(Instant, StreamKey)>,
     streams: SlotMap<StreamKey, StreamState>,
     /// Streams with new data that the driver has not classified as small or scheduled yet.
     written_streams: Vec<StreamKey>,
@@ -91,7 +95,9 @@ impl Engine {
             peers: BTreeMap::new(),
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
             prober: Prober::new(now),
-            outsiders: Outsiders::default(),
+            outsiders: BTreeSet::new(),
+            buffered_bytes: [0; 2],
+            unowned_streams: VecDeque::new(),
             streams: SlotMap::default(),
             written_streams: Vec::new(),
             accepted_streams: VecDeque::new(),
@@ -127,7 +133,7 @@ impl Engine {
         EndpointStats {
             connected_validators: states.clone().filter(|state| state.is_connected).count(),
             unreachable_validators: states.filter(|state| state.is_unreachable).count(),
-            outsider_connections: self.outsiders.get_connection_count(),
+            outsider_connections: self.outsiders.len(),
             connection_count: self.connections.len(),
             stream_count: self.streams.len(),
             send_rate_mbit: (self.pacer.get_rate() / 125_000.0) as u64,

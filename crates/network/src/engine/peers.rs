@@ -182,7 +182,8 @@ impl Engine {
             && id != self.settings.get_local_id()
             && !tls::has_builder_protocol(connection.quic.crypto_session());
         if is_mesh_connection {
-            self.outsiders.remove(key);
+            self.outsiders.remove(&key);
+            self.set_account_kind(key, false);
             self.attach_accepted(id, key, now);
         } else {
             self.admit_outsider(key, now);

@@ -51,7 +51,7 @@ impl Engine {
         let stream = &mut self.streams[key];
         let connection_key = stream.connection;
         let mut result = Err(ReadError::Blocked);
-        let mut has_credit_to_send = false;
+        let (mut has_credit_to_send, mut read_len) = (false, 0);
         if stream.receive.outcome.is_none()
             && let Ok(mut chunks) =
                 self.connections[connection_key].quic.recv_stream(stream.id).read(true)
@@ -60,9 +60,10 @@ impl Engine {
             result = fill_from_chunks(&mut chunks, len, partial);
             has_credit_to_send = chunks.finalize().should_transmit();
             let filled_len = if matches!(result, Ok(Some(_))) { len } else { partial.len() };
-            self.outsiders.credit(connection_key, filled_len - previous_len);
+            read_len = filled_len - previous_len;
         }
-        let state = &mut stream.receive;
+        self.credit_unread(connection_key, read_len);
+        let state = &mut self.streams[key].receive;
         match result {
             Ok(None) => state.outcome = Some(Ok(())),
             Err(ReadError::Reset(code)) => state.outcome = Some(Err(Error::Reset(code.into()))),

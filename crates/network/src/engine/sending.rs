@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use quinn_proto::{Dir, Transmit, WriteError};
+use quinn_proto::{Transmit, WriteError};
 
 use super::{ConnectionKey, Engine, StreamKey, streams::encode_varint, wake};
 use crate::{CANCELLED, Error, Result, TrafficClass, scheduler::Position};
@@ -36,7 +36,7 @@ pub(super) struct SendState {
     has_started: bool,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
-    /// The bytes charged to an outsider when the caller dropped the stream.
+    /// The bytes charged to the connection when the caller dropped the stream.
     charged_bytes: usize,
     phase: Phase,
     /// Set while the stream is in the scheduler or blocked.
@@ -148,6 +148,7 @@ impl Engine {
         if stream.send.is_delivering() {
             stream.send.charged_bytes = stream.send.queued_bytes;
             let (connection_key, len) = (stream.connection, stream.send.charged_bytes);
+            self.start_unowned_timeout(key);
             self.charge_undelivered(connection_key, len);
         } else {
             self.reset_sending(key, CANCELLED);
@@ -184,10 +185,11 @@ impl Engine {
             self.scheduler.remove(state.class, position);
             self.connections[stream.connection].parked_streams.retain(|parked| *parked != key);
         }
-        self.outsiders.credit_undelivered(stream.connection, state.charged_bytes);
+        let (connection_key, charged_bytes) = (stream.connection, state.charged_bytes);
         (state.queue, state.queued_bytes, state.charged_bytes) = Default::default();
         state.phase = Phase::Ended(error);
         wake(&mut state.waker);
+        self.credit_undelivered(connection_key, charged_bytes);
         self.delivery_wakers.wake_all();
     }
 
@@ -276,12 +278,7 @@ impl Engine {
         let is_complete = state.queue.is_empty();
         let has_sent_end = is_complete && state.is_delivering() && quic_stream.finish().is_ok();
         if has_sent_end && stream.id.initiator() != connection.quic.side() {
-            // Returns the stream's credit now, in the reply's packet. quinn would wait for the reply's
-            // acknowledgement and then need a packet of its own.
-            let limit = connection.quic.max_concurrent_streams(Dir::Bi);
-            for count in [limit + 1, limit] {
-                connection.quic.set_max_concurrent_streams(Dir::Bi, encode_varint(count));
-            }
+            connection.return_stream_credit();
         }
         if len > 0 || has_sent_end {
             connection.backlog_bytes += len;

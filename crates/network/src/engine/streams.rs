@@ -22,6 +22,8 @@ pub(super) struct StreamState {
     pub receive: ReceiveState,
     /// Whether the peer opened the stream and its kind byte has not arrived yet.
     pub is_awaiting_kind: bool,
+    /// Set while the stream awaits its kind byte, and once its caller has left it to deliver.
+    pub unowned_deadline: Option<Instant>,
     /// The halves that callers have not dropped.
     pub half_count: u8,
 }
@@ -104,6 +106,7 @@ impl Engine {
             send,
             receive: ReceiveState::default(),
             is_awaiting_kind: id.initiator() != connection.quic.side(),
+            unowned_deadline: None,
             half_count: 2,
         });
         connection.streams.push((id, key));
@@ -124,7 +127,8 @@ impl Engine {
             return;
         }
         connection.liveness.used_at = get_now();
-        self.outsiders.credit(connection_key, usize::MAX);
+        self.credit_unread(connection_key, usize::MAX);
+        let connection = &self.connections[connection_key];
         if connection.error.is_some() {
             self.mark_dirty(connection_key);
         } else if !connection.is_dirty {
@@ -153,6 +157,16 @@ impl Engine {
             let id = self.streams[key].id;
             // Fails only for a stream that holds no data any more.
             let _ = self.connections[connection_key].quic.recv_stream(id).stop(VarInt::default());
+        }
+    }
+
+    /// Ends a stream that awaits its kind byte, or whose sending half was dropped undelivered.
+    pub(super) fn cancel_unowned_stream(&mut self, key: StreamKey) {
+        if self.streams[key].is_awaiting_kind {
+            self.discard_stream(key);
+        } else {
+            self.reset_sending(key, CANCELLED);
+            self.remove_if_unused(key);
         }
     }
 
@@ -202,16 +216,17 @@ impl Engine {
         while let Some(id) = self.connections[connection_key].quic.streams().accept(Dir::Bi) {
             let send = SendState::new(TrafficClass::Reads, None);
             let key = self.insert_stream(connection_key, id, send, now);
+            self.start_unowned_timeout(key);
             self.read_kind(key);
         }
-        let quic = &mut self.connections[connection_key].quic;
-        let limit = quic.max_concurrent_streams(Dir::Bi);
-        if quic.streams().remote_open_streams(Dir::Bi) > limit / 2 {
-            let max_streams = match self.outsiders.contains(connection_key) {
+        let connection = &mut self.connections[connection_key];
+        if connection.quic.streams().remote_open_streams(Dir::Bi) > connection.stream_limit / 2 {
+            let max_streams = match self.outsiders.contains(&connection_key) {
                 true => self.settings.get_config().outsider_limits.max_streams,
                 false => MAX_VALIDATOR_STREAMS,
             };
-            quic.set_max_concurrent_streams(Dir::Bi, max_streams.into());
+            connection.stream_limit = max_streams.into();
+            connection.quic.set_max_concurrent_streams(Dir::Bi, max_streams.into());
         }
     }
 
@@ -221,6 +236,7 @@ impl Engine {
             (Poll::Pending, _) => {}
             (Poll::Ready(Ok(Some(kind))), Some(peer)) => {
                 self.streams[key].is_awaiting_kind = false;
+                self.streams[key].unowned_deadline = None;
                 let is_validator = self.is_validator(&peer);
                 self.accepted_streams.push_back(Accepted {
                     key,

@@ -69,6 +69,24 @@ async fn outsider_streams_are_limited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn overlapping_replies_do_not_raise_the_stream_limit() {
+    let network = Network::new(1);
+    let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));
+    spawn_server(&server);
+    for _ in 0..20 {
+        try_join_all((0..2).map(|_| send_small_request(&client, &server))).await.unwrap();
+        sleep(millis(1_000)).await;
+    }
+    let (details, mut streams) = (get_details(&server), Vec::new());
+    while let Ok(opened) =
+        timeout(millis(500), client.open(&details, KIND, TrafficClass::Reads)).await
+    {
+        streams.push(opened.unwrap());
+    }
+    assert_eq!(streams.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn unread_bytes_are_limited_and_read_bytes_are_not() {
     let network = Network::new(1);
     let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));

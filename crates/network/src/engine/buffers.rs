@@ -1,0 +1,136 @@
+//! Limits on the stream data that peers make this endpoint hold.
+//!
+//! QUIC cannot retract flow-control credit, and an upload needs a large window from its first
+//! byte. So every peer gets the full window, and the limits apply to what is actually buffered.
+//! Outsiders have a limit of their own, so that they cannot displace validators.
+
+use std::time::{Duration, Instant};
+
+use super::{ConnectionKey, Engine, StreamKey, connection::CloseReason, get_now};
+
+/// Datagrams are charged whole, so reads are credited with an allowance for packet overhead.
+const OVERHEAD_DIVISOR: usize = 16;
+/// The lifetime of a stream that no caller holds, and that no caller's timeout therefore covers.
+const UNOWNED_STREAM_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The bytes that one connection buffers.
+#[derive(Default)]
+pub(super) struct Account {
+    is_outsider: bool,
+    /// An estimate of the stream data that quinn holds for this connection.
+    unread_bytes: usize,
+    /// Data of finished streams that their callers have dropped, and so no longer account for.
+    undelivered_bytes: usize,
+    /// Since when the sum of both is above zero.
+    buffering_since: Option<Instant>,
+    stream_frame_count: u64,
+}
+
+impl Account {
+    fn get_buffered_bytes(&self) -> usize {
+        self.unread_bytes + self.undelivered_bytes
+    }
+
+    /// A large transfer in progress ranks below many small ones that are stalled.
+    fn get_eviction_rank(&self, now: Instant) -> (u128, usize) {
+        let age = self.buffering_since.map_or(0, |since| (now - since).as_millis());
+        (age * self.get_buffered_bytes() as u128, self.get_buffered_bytes())
+    }
+}
+
+impl Engine {
+    /// Charges a received datagram of `len` bytes if it carried stream data.
+    pub(super) fn charge_unread(&mut self, key: ConnectionKey, len: usize, now: Instant) {
+        let connection = &mut self.connections[key];
+        let frame_count = connection.quic.stats().frame_rx.stream;
+        let old_count = std::mem::replace(&mut connection.account.stream_frame_count, frame_count);
+        // quinn also counts the frames that a closed connection discards.
+        if frame_count != old_count && connection.error.is_none() {
+            self.update_account(key, |account| account.unread_bytes += len);
+            self.enforce_buffer_limit(key, now);
+        }
+    }
+
+    /// Credits `len` bytes of stream data that were read or discarded.
+    pub(super) fn credit_unread(&mut self, key: ConnectionKey, len: usize) {
+        let credit = len.saturating_add(len / OVERHEAD_DIVISOR);
+        self.update_account(key, |account| {
+            account.unread_bytes -= credit.min(account.unread_bytes)
+        });
+    }
+
+    /// Charges `len` bytes that a dropped stream still has to deliver.
+    pub(super) fn charge_undelivered(&mut self, key: ConnectionKey, len: usize) {
+        self.update_account(key, |account| account.undelivered_bytes += len);
+        self.enforce_buffer_limit(key, get_now());
+    }
+
+    /// Credits `len` bytes that [`Self::charge_undelivered`] charged.
+    pub(super) fn credit_undelivered(&mut self, key: ConnectionKey, len: usize) {
+        self.update_account(key, |account| {
+            account.undelivered_bytes -= len.min(account.undelivered_bytes);
+        });
+    }
+
+    /// Selects the limit that the connection's bytes count against.
+    pub(super) fn set_account_kind(&mut self, key: ConnectionKey, is_outsider: bool) {
+        self.update_account(key, |account| account.is_outsider = is_outsider);
+    }
+
+    /// Credits all bytes of a connection that has ended.
+    pub(super) fn clear_account(&mut self, key: ConnectionKey) {
+        self.update_account(key, |account| {
+            (account.unread_bytes, account.undelivered_bytes) = (0, 0);
+        });
+    }
+
+    fn update_account(&mut self, key: ConnectionKey, update: impl FnOnce(&mut Account)) {
+        let account = &mut self.connections[key].account;
+        self.buffered_bytes[usize::from(account.is_outsider)] -= account.get_buffered_bytes();
+        update(account);
+        self.buffered_bytes[usize::from(account.is_outsider)] += account.get_buffered_bytes();
+        account.buffering_since = (account.get_buffered_bytes() > 0)
+            .then(|| account.buffering_since.unwrap_or_else(get_now));
+    }
+
+    /// Closes connections until the limit that `charged_key` counts against holds.
+    fn enforce_buffer_limit(&mut self, charged_key: ConnectionKey, now: Instant) {
+        let (config, is_outsider) =
+            (self.settings.get_config(), self.connections[charged_key].account.is_outsider);
+        let max_bytes = match is_outsider {
+            true => config.outsider_limits.max_buffered_bytes,
+            false => config.max_validator_buffered_bytes,
+        };
+        while self.buffered_bytes[usize::from(is_outsider)] > max_bytes
+            && let Some((key, _)) = (self.connections.iter())
+                .filter(|(_, connection)| connection.account.is_outsider == is_outsider)
+                .max_by_key(|(_, connection)| connection.account.get_eviction_rank(now))
+        {
+            self.clear_account(key);
+            self.discard_unread(key);
+            self.close_connection(key, CloseReason::OverLimit, now);
+        }
+    }
+
+    /// Limits the time for which the stream may await its kind byte, or deliver after its release.
+    pub(super) fn start_unowned_timeout(&mut self, key: StreamKey) {
+        let deadline = get_now() + UNOWNED_STREAM_TIMEOUT;
+        self.streams[key].unowned_deadline = Some(deadline);
+        self.unowned_streams.push_back((deadline, key));
+    }
+
+    /// Resets the unowned streams that have timed out. They need no timer, because a connection
+    /// with streams is pinged.
+    pub(super) fn expire_unowned_streams(&mut self, now: Instant) {
+        while let Some(&(deadline, key)) = self.unowned_streams.front() {
+            let stream = self.streams.get(key);
+            if stream.is_some_and(|stream| stream.unowned_deadline == Some(deadline)) {
+                if now < deadline {
+                    return;
+                }
+                self.cancel_unowned_stream(key);
+            }
+            self.unowned_streams.pop_front();
+        }
+    }
+}
