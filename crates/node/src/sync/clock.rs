@@ -1,6 +1,6 @@
 //! Compares the clock and the schedule with those of peers.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     MAX_CLOCK_SKEW, PeerDetails, Public,
@@ -46,6 +46,41 @@ impl Synchronizer {
         }
     }
 
+    /// Keeps the time by which data expires confirmed by two thirds of the validators. The R peers
+    /// that suffice for signing may be cut off together and share a wrong time source.
+    pub(super) async fn follow_expiry_time(self: Arc<Self>) {
+        let (context, parameters) = (&self.context, self.context.parameters());
+        let (mut rng, required_count) = (context.create_rng("expiry"), parameters.quorum() - 2);
+        loop {
+            sleep(parameters.slot_duration()).await;
+            let (Some(time), instant) = (context.sync.get_agreed_time(), Instant::now()) else {
+                continue;
+            };
+            let is_confirmed = (context.sync.get_expiry_time())
+                .is_some_and(|confirmed| time <= confirmed + MAX_CLOCK_SKEW);
+            let can_expire = parameters.get_oldest_retained_anchor(parameters.get_slot(time)) > 0;
+            if is_confirmed || !can_expire || !self.is_connected_to_two_thirds() {
+                continue;
+            }
+            let this = &self;
+            let agreeing_count = stream::iter(self.sample_peers(&mut rng).collect::<Vec<_>>())
+                .map(|peer| async move { this.compare_with(&peer).await })
+                .buffer_unordered(CONCURRENT_QUERY_COUNT)
+                .filter(|&comparison| ready(comparison == Some(true)))
+                .take(required_count)
+                .count()
+                .await;
+            if agreeing_count == required_count && !self.has_clock_jumped(time, instant) {
+                context.sync.confirm_expiry_time(time, instant);
+            }
+        }
+    }
+
+    /// Returns whether the clock has been set since it read `time` at `instant`.
+    fn has_clock_jumped(&self, time: Duration, instant: Instant) -> bool {
+        self.context.clock.now().abs_diff(time + instant.elapsed()) > MAX_CLOCK_SKEW
+    }
+
     /// Returns once R peers agree with the clock and no more disagree. Meanwhile it is distrusted
     /// if R peers disagree.
     async fn confirm_clock(&self, rng: &mut impl Rng) {
@@ -76,7 +111,7 @@ impl Synchronizer {
             }
             drop(comparisons);
 
-            if context.clock.now().abs_diff(time + instant.elapsed()) > MAX_CLOCK_SKEW {
+            if self.has_clock_jumped(time, instant) {
                 // The clock jumped, so the peers so far agreed with another one.
                 (time, instant) = (context.clock.now(), Instant::now());
                 agreeing.clear();

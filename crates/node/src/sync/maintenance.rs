@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_protocol::{MAX_CLOCK_SKEW, WorkReportHash};
+use coreguard_protocol::{MAX_CLOCK_SKEW, Slot, WorkReportHash};
 use coreguard_runtime::{Pool, run_blocking};
 use rand::Rng;
 use tokio::time::sleep;
@@ -43,8 +43,8 @@ fn maintain(context: &Context) -> Vec<WorkReportHash> {
     let scrub_bytes =
         (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
     let results = [
-        // Only a time that peers confirmed may delete anything.
-        context.sync.get_agreed_time().map_or(Ok(()), |time| expire(context, time)),
+        expire_shards(context),
+        prune_signing_log(context),
         store.maintain(),
         store.scrub(scrub_bytes as usize).map(drop),
     ];
@@ -54,10 +54,21 @@ fn maintain(context: &Context) -> Vec<WorkReportHash> {
     store.take_damaged().into_iter().map(Into::into).collect()
 }
 
-fn expire(context: &Context, time: Duration) -> Result<(), coreguard_store::Error> {
-    let (parameters, store) = (context.parameters(), &context.catalog.store);
-    // A confirmed clock can still be ahead by the allowed skew plus the confirmation's round trip.
-    let slot = parameters.get_slot(time.saturating_sub(REQUEST_TIMEOUT + MAX_CLOCK_SKEW));
-    store.expire(parameters.get_oldest_retained_anchor(slot))?;
-    store.signing_log().prune(slot.saturating_sub(parameters.window_slots() + 1))
+fn expire_shards(context: &Context) -> Result<(), coreguard_store::Error> {
+    let Some(time) = context.sync.get_expiry_time() else { return Ok(()) };
+    let slot = get_earliest_slot(context, time);
+    context.catalog.store.expire(context.parameters().get_oldest_retained_anchor(slot))
+}
+
+/// A wrong time only makes the log refuse more, so the agreement of R peers suffices.
+fn prune_signing_log(context: &Context) -> Result<(), coreguard_store::Error> {
+    let Some(time) = context.sync.get_agreed_time() else { return Ok(()) };
+    let (slot, window_slots) =
+        (get_earliest_slot(context, time), context.parameters().window_slots());
+    context.catalog.store.signing_log().prune(slot.saturating_sub(window_slots + 1))
+}
+
+/// A confirmed `time` can still be ahead by the allowed skew plus the confirmation's round trip.
+fn get_earliest_slot(context: &Context, time: Duration) -> Slot {
+    context.parameters().get_slot(time.saturating_sub(REQUEST_TIMEOUT + MAX_CLOCK_SKEW))
 }

@@ -89,6 +89,7 @@ impl Synchronizer {
             context.spawn(this.clone().follow_bootstrap_peers());
         }
         context.spawn(this.clone().follow_peers());
+        context.spawn(this.clone().follow_expiry_time());
         context.spawn(this.clone().follow_history());
         context.spawn(this.clone().repair_shards());
         context.spawn(this.clone().maintain_store());

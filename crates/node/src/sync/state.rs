@@ -22,6 +22,8 @@ pub struct SyncState {
 struct Progress {
     /// A reading of the clock that R peers agreed with, and when it was taken.
     agreement: Option<(Duration, Instant)>,
+    /// The same for two thirds of the validators, this one included.
+    expiry_agreement: Option<(Duration, Instant)>,
     /// Set once per start. The disk may lack signatures of packages anchored earlier.
     first_signable_anchor: Option<Slot>,
     /// Whether recent guarantees were fetched from R peers, or from a few that had synced them.
@@ -45,6 +47,12 @@ impl SyncState {
         let (agreed_time, instant) = self.progress.borrow().agreement?;
         let (expected_time, time) = (agreed_time + instant.elapsed(), self.clock.now());
         (time.abs_diff(expected_time) <= MAX_CLOCK_SKEW).then_some(time.min(expected_time))
+    }
+
+    /// Returns the agreed time, but no later one than two thirds of the validators have confirmed.
+    pub(super) fn get_expiry_time(&self) -> Option<Duration> {
+        let (confirmed_time, instant) = self.progress.borrow().expiry_agreement?;
+        Some(self.get_agreed_time()?.min(confirmed_time + instant.elapsed()))
     }
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
@@ -105,6 +113,11 @@ impl SyncState {
             progress.agreement = Some((time, instant));
             progress.first_signable_anchor.get_or_insert(first_signable_anchor);
         });
+    }
+
+    /// Notes that two thirds agree with the clock reading `time`, which was taken at `instant`.
+    pub(super) fn confirm_expiry_time(&self, time: Duration, instant: Instant) {
+        self.progress.send_modify(|progress| progress.expiry_agreement = Some((time, instant)));
     }
 
     pub(super) fn distrust_clock(&self) {

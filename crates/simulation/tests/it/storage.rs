@@ -105,6 +105,33 @@ fn minority_whose_clocks_jump_together_deletes_nothing() {
 }
 
 #[test]
+fn partition_that_confirms_its_own_wrong_clock_deletes_nothing() {
+    let mut config = ClusterConfig::new(1, 15);
+    config.parameters.retention_slots = 100;
+    run_with(config, async |cluster| {
+        let packages = certify_series(cluster, 1).await;
+        // One short of two thirds. Six shards are needed, and the other side has only those.
+        let hosts = Vec::from_iter(0..9);
+        cluster.isolate(&hosts);
+        hosts.iter().for_each(|&host| cluster.get_host(host).set_clock_offset(86_400_000));
+        cluster.wait_slots(20).await;
+        assert!(cluster.list_hosts().all(|host| cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
+fn data_expires_while_a_third_of_the_validators_is_down() {
+    run_with(build_config(16), async |cluster| {
+        let packages = certify_series(cluster, 1).await;
+        cluster.kill(4..6);
+        cluster.restart(0..4).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 3).await;
+        assert!((0..4).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
 fn data_expires_at_the_end_of_retention_and_not_before() {
     run_with(build_config(16), async |cluster| {
         let (client, packages) = (cluster.create_client(), [prepare_small(cluster, 0)]);
