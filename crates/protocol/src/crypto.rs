@@ -130,6 +130,15 @@ impl SignedMessage {
     }
 }
 
+/// Returns whether anyone can sign for `key`. ZIP 215 accepts keys of small order, such as zero.
+pub fn is_weak_key(key: Public) -> bool {
+    // With R the identity and s zero, the verification equation reduces to `8 k A = 0`.
+    let mut signature = [0; 64];
+    signature[0] = 1;
+    SignedMessage { signer: key, message: Vec::new(), signature: Signature(signature.into()) }
+        .is_valid()
+}
+
 /// Returns whether each claim is valid. A batch costs less than half as much per signature.
 pub fn verify_signatures(claims: &[SignedMessage]) -> Vec<bool> {
     if claims.len() > 1 && is_valid_batch(claims) {

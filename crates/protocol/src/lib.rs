@@ -29,7 +29,7 @@ pub use assignment::{Group, shuffle};
 pub use bundle::{Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};
-pub use crypto::{Seed, SignedMessage, SigningKey, verify_signatures};
+pub use crypto::{Seed, SignedMessage, SigningKey, is_weak_key, verify_signatures};
 pub use guarantee::{
     GuaranteeError, VerifiedGuarantee, get_commitment, get_guarantee_message, is_within_limits,
 };

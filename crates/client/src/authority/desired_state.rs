@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt, net::SocketAddr, str::FromStr};
 use coreguard_protocol::{
     CodeHash, CoreIndex, Parameters, Public, Roster, RosterError, Validator,
     hex::{Hex, parse_hex, to_hex},
+    is_weak_key,
 };
 use coreguard_refine::{BuilderAuthorizer, Program};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub enum DesiredStateError {
     UnspecifiedAddress { index: usize, address: SocketAddr },
     #[error("validators {first_index} and {index} both have address {address}")]
     DuplicateAddress { first_index: usize, index: usize, address: SocketAddr },
+    #[error("anyone can sign for key {}; use a key from `coreguard keygen`", to_hex(.0))]
+    WeakKey(Public),
     #[error(transparent)]
     Roster(#[from] RosterError),
 }
@@ -94,7 +97,13 @@ impl DesiredState {
         };
         roster.validate(parameters)?;
         self.check_addresses()?;
-        Ok(roster)
+        let mut keys = (self.validators.iter().map(|validator| validator.ed25519))
+            .chain(self.rollups.iter().map(|rollup| rollup.builder))
+            .chain(self.next_authority);
+        match keys.find(|&key| is_weak_key(key)) {
+            Some(key) => Err(DesiredStateError::WeakKey(key)),
+            None => Ok(roster),
+        }
     }
 
     /// A wrong address cannot be corrected for the epochs that are already signed.

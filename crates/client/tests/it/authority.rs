@@ -8,7 +8,7 @@ use coreguard_client::{
     authority::{Authority, AuthorityError, DesiredState, Planner, Rollup, Target},
 };
 use coreguard_protocol::{
-    ChainView, Parameters, RecordList, RosterError, Schedule, Validator, development,
+    ChainView, Parameters, RecordList, RosterError, Schedule, Validator, development, hex::to_hex,
 };
 
 use crate::cluster::{Cluster, Genesis, get_parameters, get_planner};
@@ -56,7 +56,9 @@ async fn desired_state_round_trips_and_names_its_errors() {
     );
     let [first_address, second_address] =
         [0, 1].map(|index| state.validators[index].address.to_string());
+    let (builder, zero_key) = (to_hex(&state.rollups[0].builder), to_hex(&[0u8; 32]));
     for (old, new, expected) in [
+        (&*builder, &*zero_key, "anyone can sign for key 0x0000"),
         (&*second_address, &*first_address, "validators 0 and 1 both have address"),
         ("127.0.0.1", "0.0.0.0", "validator 0 has address 0.0.0.0"),
         ("cores = [0, 1]", "cores = [2]", "lists core 2, but the core count is 2"),

@@ -5,4 +5,5 @@ mod fixture;
 mod network;
 mod receipt;
 mod schedule;
+mod signatures;
 mod vectors;
