@@ -8,8 +8,9 @@ from dataclasses import replace
 import pytest
 from harness import Deployment, generate_data, run_cli, start_cli
 
-from coreguard import Client, InvalidDataError, verify_receipt
+from coreguard import Client, InvalidDataError, load_key, verify_receipt
 from coreguard.crypto import compute_hash
+from coreguard.network import Record
 
 
 def test_verifies_receipt_of_cli(devnet):
@@ -94,7 +95,8 @@ async def test_receipts_after_change_of_authority(tmp_path):
 
         async with Client(network) as client:
             await client._fetch_schedule(50)
-            [handover] = [record for record in client.network.records if record.next_authority]
+            known_network = client.network
+            [handover] = [record for record in known_network.records if record.next_authority]
         while network.parameters.get_current_slot() < handover.epochs.stop * 2:
             await asyncio.sleep(0.1)
         async with Client(network) as client:
@@ -108,3 +110,13 @@ async def test_receipts_after_change_of_authority(tmp_path):
     assert cli_receipt.records[0] == handover
     with pytest.raises(InvalidDataError, match=r"record of epoch \d+ has a bad signature"):
         verify_receipt(network, replace(receipt, records=receipt.records[1:]).encode())
+
+    def sign_with_retired_key(record: Record) -> Record:
+        message = b"coreguard_schedule" + network.id + compute_hash(record.encode())
+        return replace(record, signature=load_key(old_key).sign(message))
+
+    forged = replace(receipt, records=tuple(map(sign_with_retired_key, receipt.records[1:])))
+    verify_receipt(network, forged.encode())
+    verify_receipt(known_network, cli_contents)
+    with pytest.raises(InvalidDataError, match="record of epoch"):
+        verify_receipt(known_network, forged.encode())

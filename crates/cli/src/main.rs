@@ -91,7 +91,7 @@ fn run_command(command: Command) -> Result<Report> {
             run_until_shutdown(submit::run(args))?.context(submit::INTERRUPTION_MESSAGE)
         }
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
-        Command::Verify(args) => verify::run(args),
+        Command::Verify(args) => run_interruptible(verify::run(args)),
         Command::List(args) => run_interruptible(list::run(args)),
         Command::Receipt(args) => run_interruptible(receipt::run(args)),
         Command::Audit(args) => run_interruptible(audit::run(args)),

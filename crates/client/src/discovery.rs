@@ -39,6 +39,13 @@ impl Client {
         }
     }
 
+    /// Fetches every record that validators hold, including those of future epochs.
+    pub async fn fetch_schedule(&self) -> Result<(), Error> {
+        let _guard = self.schedule_fetch_lock.lock().await;
+        while self.search_new_records().await? {}
+        Ok(())
+    }
+
     /// Returns once any validator answers, or fails with [`Error::NoValidatorAnswered`].
     pub async fn check_reachable(&self) -> Result<(), Error> {
         self.search_new_records().await.map(drop)

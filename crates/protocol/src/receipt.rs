@@ -72,14 +72,23 @@ impl Receipt {
     }
 
     /// Verifies the receipt against `network` and the records that it embeds.
+    ///
+    /// A retired authority key can forge records that omit its handover, which only
+    /// [`verify_with_schedule`](Self::verify_with_schedule) detects.
     pub fn verify(self, network: &Network) -> Result<VerifiedReceipt, ReceiptError> {
+        self.verify_with_schedule(&Schedule::new(network.clone()))
+    }
+
+    /// Verifies the receipt. Each record that it embeds must be in `known`, or follow its last.
+    pub fn verify_with_schedule(self, known: &Schedule) -> Result<VerifiedReceipt, ReceiptError> {
+        let network = known.network();
         if self.network_id != network.id() {
             return Err(ReceiptError::WrongNetwork {
                 expected: network.id(),
                 actual: self.network_id,
             });
         }
-        let schedule = Schedule::from_excerpt(network.clone(), &self.records)?;
+        let schedule = known.merge_excerpt(&self.records)?;
         let guarantee = VerifiedGuarantee::verify(&schedule, self.guarantee)?;
         Ok(VerifiedReceipt::new(&schedule, guarantee, self.certificate)?)
     }

@@ -35,7 +35,7 @@ pub struct Schedule {
     epoch_cache: Mutex<VecDeque<Arc<Epoch>>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct History {
     records: Vec<SignedRecord>,
     /// The key that signs the next record.
@@ -50,16 +50,15 @@ impl Schedule {
         Self { network, history, epoch_cache: Mutex::default() }
     }
 
-    /// Creates a schedule from a receipt's records, which may have gaps between them.
-    pub(crate) fn from_excerpt(
-        network: Network,
-        excerpt: &RecordList,
-    ) -> Result<Self, ScheduleError> {
-        let schedule = Self::new(network);
-        for record in &excerpt.0 {
-            schedule.push(&mut schedule.history.write(), record.clone())?;
+    /// Returns a copy that also has a receipt's records, which may have gaps between them.
+    pub(crate) fn merge_excerpt(&self, excerpt: &RecordList) -> Result<Self, ScheduleError> {
+        let mut history = self.history.read().clone();
+        for signed in &excerpt.0 {
+            if self.find(&history, signed.record.first_epoch) != Some(&signed.record) {
+                self.push(&mut history, signed.clone())?;
+            }
         }
-        Ok(schedule)
+        Ok(Self { history: RwLock::new(history), ..Self::new(self.network.clone()) })
     }
 
     /// Appends each record of `list` that is new, and returns their count. Records before an

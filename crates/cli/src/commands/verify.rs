@@ -1,35 +1,66 @@
 //! `coreguard verify`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use coreguard_client::{PackageBuilder, is_published_file};
-use coreguard_protocol::{Receipt, messages::MAX_RECORD_LIST_LEN};
+use coreguard_client::{Client, PackageBuilder, is_published_file};
+use coreguard_protocol::{ChainView, Receipt, Schedule, codec, messages::MAX_RECORD_LIST_LEN};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
-    inputs::{NetworkFileArg, read_bytes},
+    inputs::{NetworkArg, read_bytes},
     output::Report,
 };
 
 /// Its schedule records are all of a receipt that can be large.
 const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
+/// About 10,000 changes of the roster at 1,023 validators.
+const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    network: NetworkFileArg,
+    network: NetworkArg,
     /// The receipt file
     receipt: PathBuf,
     /// Also check that the package published this file
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
+    /// Also check it against a copy of the authority's records file, which rejects retired keys
+    #[arg(long, value_name = "FILE")]
+    records: Option<PathBuf>,
+    /// Also check it against the validators' schedule records, which rejects retired keys
+    #[arg(long)]
+    online: bool,
 }
 
-pub fn run(args: Args) -> Result<Report> {
-    let network = args.network.load()?;
+/// Returns the records that the receipt's must agree with.
+async fn load_schedule(args: &Args) -> Result<Arc<Schedule>> {
+    let extend = |schedule: &Schedule| -> Result<()> {
+        let Some(path) = &args.records else { return Ok(()) };
+        let describe_error = || format!("{} is not this network's records file", path.display());
+        let records = codec::decode(&read_bytes(path, MAX_RECORDS_FILE_LEN)?);
+        schedule.extend(records.with_context(describe_error)?).with_context(describe_error)?;
+        Ok(())
+    };
+    if !args.online {
+        let schedule = Schedule::new(args.network.network_file.load()?);
+        extend(&schedule)?;
+        return Ok(Arc::new(schedule));
+    }
+    let fetch = async |client: &Client| {
+        // The file comes first, so that validators that a retired key controls cannot replace it.
+        extend(client.schedule())?;
+        client.fetch_schedule().await?;
+        Ok(client.schedule().clone())
+    };
+    args.network.run_with_client(fetch).await
+}
+
+pub async fn run(args: Args) -> Result<Report> {
+    let schedule = load_schedule(&args).await?;
     let receipt = Receipt::from_bytes(&read_bytes(&args.receipt, MAX_RECEIPT_LEN)?)
-        .and_then(|receipt| receipt.verify(&network))
+        .and_then(|receipt| receipt.verify_with_schedule(&schedule))
         .with_context(|| format!("{} is not a valid receipt", args.receipt.display()))?;
     if let Some(path) = &args.file {
         let file = read_bytes(path, PackageBuilder::max_file_len())?;
@@ -39,7 +70,7 @@ pub fn run(args: Args) -> Result<Report> {
             path.display()
         );
     }
-    let parameters = network.parameters();
+    let parameters = schedule.parameters();
     let is_expired =
         receipt.guarantee().is_expired(parameters, parameters.get_slot(SystemClock.now()));
     Ok(Report::from_receipt(parameters, &receipt)

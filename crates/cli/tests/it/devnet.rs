@@ -6,7 +6,9 @@ use std::{
     os::unix::fs::PermissionsExt,
 };
 
-use coreguard_protocol::{ChainView, Network, Receipt, SEGMENT_LEN, Schedule};
+use coreguard_protocol::{
+    ChainView, Network, Receipt, Record, RecordList, SEGMENT_LEN, Schedule, codec, development,
+};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -94,6 +96,7 @@ fn verify_rejects_every_altered_receipt() {
     let devnet = workspace.start_devnet("");
     let file = workspace.generate_file("file", 10_000);
     let package = workspace.run_json(&format!("{SUBMIT} --core 1 --file file --receipt receipt"));
+    workspace.run_json(&format!("verify {NETWORK} receipt --online"));
     assert!(devnet.stop(Signal::INT));
 
     let verified = workspace.run_json(&format!("verify {NETWORK} receipt --file file"));
@@ -135,6 +138,26 @@ fn verify_rejects_every_altered_receipt() {
     assert_rejected(
         alter(|receipt| receipt.certificate.assurances[1] = receipt.certificate.assurances[0]),
         "repeated",
+    );
+
+    // The authority signs a handover, and then another record for the same epochs.
+    let schedule = Schedule::new(load_network(&workspace));
+    let authority = development::get_authority_seed().derive_signing_key();
+    let sign_record = |next_authority| {
+        let first_epoch = schedule.end_epoch();
+        let record = Record { first_epoch, next_authority, ..schedule.get_last_record() };
+        RecordList(vec![record.sign(&schedule.network().id(), &authority)])
+    };
+    let successor = development::get_seed(500).derive_signing_key().public();
+    workspace.write_file("records", codec::encode(&sign_record(Some(successor))));
+    let forged = Receipt { records: sign_record(None), ..Receipt::from_bytes(&bytes).unwrap() };
+    workspace.write_file("forged", forged.to_bytes());
+    workspace.run_json(&format!("verify {NETWORK} receipt --records records"));
+    workspace.run_json(&format!("verify {NETWORK} forged"));
+    workspace.assert_failure(
+        &format!("verify {NETWORK} forged --records records"),
+        1,
+        "not signed by the current authority",
     );
 }
 

@@ -2,7 +2,7 @@
 
 use coreguard_protocol::{
     Assurance, Certificate, CertificateError, ChainView, GuaranteeError, Receipt, ReceiptError,
-    Record, VerifiedGuarantee, VerifiedReceipt,
+    Record, Schedule, VerifiedGuarantee, VerifiedReceipt,
 };
 
 use crate::fixture::*;
@@ -107,6 +107,37 @@ fn receipt_verifies_with_the_network_alone_across_a_change_of_authority() {
     assert!(Receipt::from_bytes(&receipt.to_bytes()).unwrap().verify(schedule.network()).is_ok());
     receipt.records.0.remove(0);
     assert!(matches!(receipt.verify(schedule.network()), Err(ReceiptError::Schedule(_))));
+}
+
+#[test]
+fn receipt_of_a_retired_authority_is_rejected_by_a_verifier_that_knows_the_handover() {
+    let (known, forged, successor) = (build_schedule(), build_schedule(), get_key(500u32));
+    let handover =
+        Record { next_authority: Some(successor.public()), ..build_next_record(&known, &[]) };
+    known.extend(sign_record(&known, handover, &get_authority())).unwrap();
+    let extend = |schedule: &Schedule, authority| {
+        let record = Record { epoch_count: 3, ..build_next_record(schedule, &[]) };
+        schedule.extend(sign_record(schedule, record, &authority)).unwrap();
+    };
+    let build_receipt = |schedule: &Schedule, epoch| {
+        let guarantee = build_guarantee(schedule, epoch * EPOCH_SLOTS);
+        let certificate = build_certificate(schedule, &guarantee);
+        VerifiedReceipt::new(schedule, guarantee, certificate).unwrap().to_receipt()
+    };
+    (0..2).for_each(|_| extend(&forged, get_authority()));
+    // The first forged record overlaps the handover, and the second is past the known records.
+    for receipt in [1, 4].map(|epoch| build_receipt(&forged, epoch)) {
+        assert!(receipt.clone().verify(known.network()).is_ok());
+        assert!(matches!(receipt.verify_with_schedule(&known), Err(ReceiptError::Schedule(_))));
+    }
+
+    let newer = build_schedule();
+    newer.extend(known.get_records(0, usize::MAX)).unwrap();
+    extend(&newer, successor);
+    for epoch in 0..4 {
+        assert!(build_receipt(&newer, epoch).verify_with_schedule(&known).is_ok());
+    }
+    assert_eq!(known.end_epoch(), 2);
 }
 
 #[test]
