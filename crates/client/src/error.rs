@@ -29,7 +29,7 @@ pub enum Error {
     UnknownCore { core: CoreIndex, core_count: CoreIndex },
     #[error("validator is {validator}, but must be below the validator count, {validator_count}")]
     UnknownValidator { validator: ValIndex, validator_count: ValIndex },
-    #[error("no validator knows {}: it was never guaranteed, or its retention has ended", format_key(.0))]
+    #[error("no validator knows {0}: it was never guaranteed, or its retention has ended")]
     NotFound(GuaranteeKey),
     #[error("guarantors signed different reports for package {}", to_hex(.0))]
     Disputed(WorkPackageHash),
@@ -46,6 +46,10 @@ pub enum Error {
     WrongPackage { expected: WorkPackageHash, actual: WorkPackageHash },
     #[error("the report maps package {} to a segments root that its guarantee contradicts", to_hex(.0))]
     FalseMapping(WorkPackageHash),
+    #[error("the package depends on {0}, which no validator knows and which cannot have expired")]
+    UnknownDependency(GuaranteeKey),
+    #[error("the schedule does not list the builder or a program of package {}", to_hex(.0))]
+    Unauthorized(WorkPackageHash),
     #[error("the guarantors signed report {}, but refine gives report {}", to_hex(.signed), to_hex(.computed))]
     FalseReport { signed: WorkReportHash, computed: WorkReportHash },
     #[error("cannot recompute the report: {0}")]
@@ -75,13 +79,5 @@ pub enum RequestError {
 impl From<coreguard_network::Error> for RequestError {
     fn from(error: coreguard_network::Error) -> Self {
         find_refusal(&error).map_or(Self::Transport(error), Self::Refused)
-    }
-}
-
-fn format_key(key: &GuaranteeKey) -> String {
-    match key {
-        GuaranteeKey::Report(hash) => format!("report {}", to_hex(hash)),
-        GuaranteeKey::Package(hash) => format!("package {}", to_hex(hash)),
-        GuaranteeKey::SegmentsRoot(root) => format!("segments root {}", to_hex(root)),
     }
 }

@@ -26,6 +26,7 @@
 //! }
 //! ```
 
+mod audit;
 pub mod authority;
 mod client;
 mod discovery;
@@ -37,6 +38,7 @@ mod status;
 mod submit;
 mod work;
 
+pub use audit::Audit;
 pub use client::{Client, ClientConfig};
 pub use coreguard_recovery::Source;
 pub use error::{Error, RequestError};

@@ -1,6 +1,6 @@
-//! Reading packages back: guarantees, bundles, segments, files, audits and fresh receipts.
+//! Reading packages back: guarantees, bundles, segments, files and fresh receipts.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
@@ -10,7 +10,7 @@ use coreguard_protocol::{
     messages::GuaranteeKey,
 };
 use coreguard_recovery::{FetchOptions, SegmentSelection, Source};
-use coreguard_refine::{Program, Refiner, compute_report};
+use coreguard_refine::Program;
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error};
@@ -108,25 +108,6 @@ impl Client {
         Ok(self.fetch_segments(guarantee, &indices, source).await?.slice(..file_len))
     }
 
-    /// Rebuilds the bundle from shards, reruns refine, and returns the bundle if the report is the
-    /// same and no retained guarantee contradicts its mappings.
-    pub async fn audit(
-        &self,
-        guarantee: &VerifiedGuarantee,
-        refiner: Arc<dyn Refiner>,
-    ) -> Result<VerifiedBundle, Error> {
-        let bundle = self.fetch_bundle(guarantee, Source::Shards).await?;
-        self.audit_mappings(&bundle).await?;
-        let (code, input) = (self.parameters().code(), bundle.clone());
-        let compute_hash =
-            move || compute_report(&*refiner, code, &input).map(|computed| computed.report.hash());
-        let (signed, computed) = (
-            guarantee.report_hash(),
-            run_blocking(Pool::Long, compute_hash).await.map_err(Error::Report)?,
-        );
-        if signed == computed { Ok(bundle) } else { Err(Error::FalseReport { signed, computed }) }
-    }
-
     /// Asks the validators that now hold the shards of `guarantee` for a fresh receipt.
     pub async fn collect_receipt(
         &self,
@@ -140,19 +121,6 @@ impl Client {
             VerifiedReceipt::new(&schedule, guarantee, certificate)
         })
         .await?)
-    }
-
-    /// A report takes its mappings from its guarantors, so refine alone would reproduce a false one.
-    async fn audit_mappings(&self, bundle: &VerifiedBundle) -> Result<(), Error> {
-        let keys: Vec<_> =
-            bundle.mappings().keys().map(|hash| GuaranteeKey::Package(*hash)).collect();
-        let exporters = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await?;
-        for ((package_hash, root), guarantees) in bundle.mappings().iter().zip(exporters) {
-            if guarantees.iter().any(|guarantee| guarantee.segments_root() != *root) {
-                return Err(Error::FalseMapping(*package_hash));
-            }
-        }
-        Ok(())
     }
 
     async fn prepare_read(&self, source: Source) -> Result<FetchOptions, Error> {

@@ -65,7 +65,7 @@ pub async fn run(Args { validators }: Args) -> Result<Report> {
             reader.find_guarantee(GuaranteeKey::Package(guarantee.package_hash())).await?;
         let rebuilt_file = reader.fetch_file(&guarantee, Source::Shards).await?;
         ensure!(rebuilt_file == file, "the rebuilt file differs from the submitted one");
-        let bundle = reader.audit(&guarantee, Arc::new(BuiltinRefiner)).await?;
+        let bundle = reader.audit(&guarantee, Arc::new(BuiltinRefiner)).await?.bundle;
         imports.extend_from_slice(bundle.imports().as_flattened());
         let (core, file_len) = (guarantee.core(), file.len());
         print_step(

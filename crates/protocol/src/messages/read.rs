@@ -1,9 +1,12 @@
 //! Requests for guarantees, shards and segments.
 
+use std::fmt;
+
 use crate::{
     ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
     WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
+    hex::to_hex,
 };
 
 /// The most segment shards in one request: each of 3,072 imports and its proof page.
@@ -61,6 +64,16 @@ impl GuaranteeKey {
             Self::Report(hash) => hash == guarantee.report_hash(),
             Self::Package(hash) => hash == guarantee.package_hash(),
             Self::SegmentsRoot(root) => root == guarantee.segments_root(),
+        }
+    }
+}
+
+impl fmt::Display for GuaranteeKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Report(hash) => write!(formatter, "report {}", to_hex(hash)),
+            Self::Package(hash) => write!(formatter, "package {}", to_hex(hash)),
+            Self::SegmentsRoot(root) => write!(formatter, "segments root {}", to_hex(root)),
         }
     }
 }

@@ -1,0 +1,98 @@
+//! Audits: repeating what a package's guarantors had to check and compute.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{ChainView, VerifiedBundle, VerifiedGuarantee, messages::GuaranteeKey};
+use coreguard_recovery::Source;
+use coreguard_refine::{Refiner, compute_report};
+use coreguard_runtime::{Pool, run_blocking};
+
+use crate::{Client, Error};
+
+/// The result of an audit that found no fault.
+#[derive(Clone, Debug)]
+pub struct Audit {
+    /// The bundle, as rebuilt from shards.
+    pub bundle: VerifiedBundle,
+    /// The imported roots, imported packages and prerequisites whose guarantee was not found. Each
+    /// has either expired or was never guaranteed, and validators keep nothing that tells which.
+    pub unverified_dependencies: Vec<GuaranteeKey>,
+}
+
+impl Client {
+    /// Rebuilds the bundle from shards, checks its authorization and its dependencies, reruns
+    /// refine and compares the report.
+    pub async fn audit(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        refiner: Arc<dyn Refiner>,
+    ) -> Result<Audit, Error> {
+        let bundle = self.fetch_bundle(guarantee, Source::Shards).await?;
+        let (code, input) = (self.parameters().code(), bundle.clone());
+        let compute_hash =
+            move || compute_report(&*refiner, code, &input).map(|computed| computed.report.hash());
+        let computed = run_blocking(Pool::Long, compute_hash).await.map_err(Error::Report)?;
+        if computed != guarantee.report_hash() {
+            return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
+        }
+        self.audit_authorization(guarantee)?;
+        let unverified_dependencies = self.audit_dependencies(&bundle).await?;
+        Ok(Audit { bundle, unverified_dependencies })
+    }
+
+    /// The guarantee's slot is not signed, so the roster of any slot in the signing window counts.
+    fn audit_authorization(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
+        let report = guarantee.report();
+        let window = self.parameters().get_signing_window(guarantee.anchor_slot());
+        let is_authorized =
+            window.filter_map(|slot| self.schedule.get_epoch_at(slot)).any(|epoch| {
+                let roster = epoch.roster();
+                roster.authorizers[usize::from(guarantee.core())].contains(&report.authorizer_hash)
+                    && report
+                        .results
+                        .iter()
+                        .all(|item| roster.code_hashes.contains(&item.code_hash))
+            });
+        if is_authorized { Ok(()) } else { Err(Error::Unauthorized(guarantee.package_hash())) }
+    }
+
+    /// Returns the dependencies that may have expired. A report takes its mappings from its
+    /// guarantors, so refine alone would reproduce a false one.
+    async fn audit_dependencies(
+        &self,
+        bundle: &VerifiedBundle,
+    ) -> Result<Vec<GuaranteeKey>, Error> {
+        let package = bundle.package().contents();
+        let prerequisites =
+            package.context.prerequisites.iter().copied().map(GuaranteeKey::Package);
+        let imports = package.import_specs().map(|import| import.root.into());
+        let keys = Vec::from_iter(imports.chain(prerequisites).collect::<BTreeSet<_>>());
+        let found = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await;
+
+        // Guarantors accept only retained dependencies. The extra slot covers clock skew.
+        let [oldest_accepted, oldest_retained] =
+            [package.context.anchor_slot, self.get_current_slot().saturating_add(1)]
+                .map(|slot| self.parameters().get_oldest_retained_anchor(slot));
+        let may_have_expired = oldest_accepted < oldest_retained;
+        let found = match found {
+            // Too few validators denied a key, and their denial would not be conclusive either.
+            Err(_) if may_have_expired => return Ok(keys),
+            found => found?,
+        };
+        let mut unverified = Vec::new();
+        for (key, guarantees) in keys.into_iter().zip(found) {
+            if guarantees.is_empty() && !may_have_expired {
+                return Err(Error::UnknownDependency(key));
+            }
+            if let GuaranteeKey::Package(package_hash) = key
+                && let Some(root) = bundle.mappings().get(&package_hash)
+                && guarantees.iter().any(|guarantee| guarantee.segments_root() != *root)
+            {
+                return Err(Error::FalseMapping(package_hash));
+            }
+            unverified.extend(guarantees.is_empty().then_some(key));
+        }
+        Ok(unverified)
+    }
+}
