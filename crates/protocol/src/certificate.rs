@@ -1,8 +1,8 @@
 //! Assurances, and the availability certificate that a quorum of them makes.
 
 use crate::{
-    ChainView, EpochIndex, Network, Signature, SignedMessage, SigningKey, ValIndex,
-    VerifiedGuarantee,
+    ChainView, CoreIndex, EpochIndex, Network, Public, Signature, SignedMessage, SigningKey,
+    ValIndex, VerifiedGuarantee, WorkReportHash,
     codec::{Decode, Encode},
     verify_signatures,
 };
@@ -24,7 +24,20 @@ impl Assurance {
         validator: ValIndex,
         key: &SigningKey,
     ) -> Self {
-        Self { validator, signature: key.sign(&get_message(network, guarantee, validator)) }
+        let message = get_message(network, guarantee.core(), guarantee.report_hash(), validator);
+        Self { validator, signature: key.sign(&message) }
+    }
+
+    /// Returns whether `signer` signed this for the report `report_hash` of `core`.
+    pub fn is_signed_by(
+        &self,
+        network: &Network,
+        core: CoreIndex,
+        report_hash: WorkReportHash,
+        signer: Public,
+    ) -> bool {
+        let message = get_message(network, core, report_hash, self.validator);
+        SignedMessage { signer, message, signature: self.signature }.is_valid()
     }
 
     /// Returns whether each assurance is signed by its index's holder in `epoch` or the next one.
@@ -34,6 +47,7 @@ impl Assurance {
         epoch: EpochIndex,
         assurances: &[Self],
     ) -> Vec<bool> {
+        let (core, report_hash) = (guarantee.core(), guarantee.report_hash());
         let mut validity = vec![false; assurances.len()];
         let epochs = [epoch, epoch.saturating_add(1)].map(|index| chain.get_epoch(index));
         for epoch in epochs.into_iter().flatten() {
@@ -42,7 +56,7 @@ impl Assurance {
                     .filter(|&(position, _)| !validity[position])
                     .filter_map(|(position, &Self { validator, signature })| {
                         let signer = epoch.roster().validators.get(usize::from(validator))?.ed25519;
-                        let message = get_message(chain.network(), guarantee, validator);
+                        let message = get_message(chain.network(), core, report_hash, validator);
                         Some((position, SignedMessage { signer, message, signature }))
                     })
                     .unzip();
@@ -54,9 +68,14 @@ impl Assurance {
     }
 }
 
-fn get_message(network: &Network, guarantee: &VerifiedGuarantee, validator: ValIndex) -> Vec<u8> {
-    let shard_index = network.parameters().get_shard_index(guarantee.core(), validator);
-    (b"coreguard_assurance", network.id(), guarantee.report_hash(), shard_index).encode()
+fn get_message(
+    network: &Network,
+    core: CoreIndex,
+    report_hash: WorkReportHash,
+    validator: ValIndex,
+) -> Vec<u8> {
+    let shard_index = network.parameters().get_shard_index(core, validator);
+    (b"coreguard_assurance", network.id(), report_hash, shard_index).encode()
 }
 
 /// Proof that a quorum of validators holds the shards of one report.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use coreguard_client::SignedPackage;
 use coreguard_network::{Interceptor, MessageContext};
 use coreguard_protocol::{
-    Assurance, ChainView, CodeHash, Hash, Public, ReportGuarantee, Schedule, SignedMessage,
-    ValIndex, WorkPackageHash, WorkReportHash,
+    Assurance, ChainView, CodeHash, Hash, Public, ReportGuarantee, Schedule, ValIndex,
+    WorkPackageHash, WorkReportHash,
     codec::{self, Encode},
     messages::{GroupUpdate, ReportSignature, kind},
 };
@@ -147,13 +147,12 @@ impl Probe {
         assurance.validator == self.validator
             && package.is_some_and(|package| {
                 let network = self.observer.schedule.network();
-                let shard_index =
-                    network.parameters().get_shard_index(package.signed.core, self.validator);
-                let message =
-                    (b"coreguard_assurance", network.id(), package.report.hash(), shard_index)
-                        .encode();
-                SignedMessage { signer: self.key, message, signature: assurance.signature }
-                    .is_valid()
+                assurance.is_signed_by(
+                    network,
+                    package.signed.core,
+                    package.report.hash(),
+                    self.key,
+                )
             })
     }
 

@@ -191,6 +191,8 @@ impl Supervisor {
             node,
             index: spec.index,
             first_held_slot: layout.timebase.get_network_slot(tenure_start),
+            is_index_shared: layout.nodes.iter().filter(|other| other.index == spec.index).count()
+                > 1,
             address: spec.address,
             network_path: layout.get_network_path(),
             history_path: layout.get_history_path(node),

@@ -23,6 +23,8 @@ pub(crate) struct ValidatorConfig {
     pub index: ValIndex,
     /// Signatures of `index` in earlier slots are a predecessor's.
     pub first_held_slot: Slot,
+    /// Whether another node holds `index` earlier or later in the run.
+    pub is_index_shared: bool,
     pub address: SocketAddr,
     pub network_path: PathBuf,
     pub history_path: PathBuf,

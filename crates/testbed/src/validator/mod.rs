@@ -6,6 +6,7 @@ mod fault_state;
 mod messages;
 mod recorder;
 mod sabotage;
+mod shared_index;
 #[cfg(test)]
 mod tests;
 mod wrappers;
@@ -38,6 +39,7 @@ use self::{
     messages::FaultyInterceptor,
     recorder::Recorder,
     sabotage::Forger,
+    shared_index::SharedIndex,
     wrappers::{FaultyClock, FaultyDisk, FaultyRefiner},
 };
 use crate::{
@@ -152,7 +154,11 @@ fn build_environment(
         .then(|| Link::new(socket.clone(), config.link.clone()));
     let faults =
         Arc::new(FaultState::new(config.timebase, config.injections.clone(), link.clone()));
-    let recorder = Recorder::open(&config.history_path, index, first_held_slot, faults.clone());
+    let derive_key = || get_seed(config.node as u32).derive_signing_key();
+    let shared_index =
+        config.is_index_shared.then(|| SharedIndex::new(network.clone(), derive_key().public()));
+    let recorder =
+        Recorder::open(&config.history_path, index, first_held_slot, shared_index, faults.clone());
     let recorder = Arc::new(recorder.context("cannot open the history")?);
     let file_system: Arc<dyn FileSystem> = match config.journal_directory.clone() {
         Some(directory) => {
@@ -161,7 +167,6 @@ fn build_environment(
         }
         None => Arc::new(OsFileSystem),
     };
-    let derive_key = || get_seed(config.node as u32).derive_signing_key();
     let interceptor = FaultyInterceptor {
         faults: faults.clone(),
         recorder: recorder.clone(),

@@ -15,13 +15,13 @@ use std::{
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
     Assurance, Hash, ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
-    codec::{Decode, Encode, encode_sequence},
-    messages::{GroupUpdate, GuaranteeLookup, ReportSignature, Status, kind},
+    codec::{Decode, Encode, decode_sequence, encode_sequence},
+    messages::{GroupUpdate, GuaranteeLookup, ReportSignature, ShardParts, Status, kind},
 };
 use jam_std_common::hash_encoded;
 use parking_lot::Mutex;
 
-use super::fault_state::FaultState;
+use super::{fault_state::FaultState, shared_index::SharedIndex};
 use crate::{
     history::{HistoryReader, ValidatorEvent, ValidatorRecord},
     tickets::TicketEvent,
@@ -35,6 +35,8 @@ pub(super) struct Recorder {
     file: File,
     index: ValIndex,
     first_held_slot: Slot,
+    /// Present if another key holds `index` earlier or later in the run.
+    pub shared_index: Option<SharedIndex>,
     faults: Arc<FaultState>,
     /// The packages that earlier processes of this node refined, and so may have signed.
     earlier_packages: HashSet<WorkPackageHash>,
@@ -62,6 +64,7 @@ impl Recorder {
         path: &Path,
         index: ValIndex,
         first_held_slot: Slot,
+        shared_index: Option<SharedIndex>,
         faults: Arc<FaultState>,
     ) -> io::Result<Self> {
         let (mut earlier_packages, mut departures, mut len) =
@@ -83,7 +86,15 @@ impl Recorder {
         // A kill may have truncated the last record, whose message then never left.
         file.set_len(len)?;
         let departures = Mutex::new(departures);
-        Ok(Self { file, index, first_held_slot, faults, earlier_packages, departures })
+        Ok(Self {
+            file,
+            index,
+            first_held_slot,
+            shared_index,
+            faults,
+            earlier_packages,
+            departures,
+        })
     }
 
     /// Appends `event`. A failure ends the process, because an incomplete history proves nothing.
@@ -116,9 +127,17 @@ impl Recorder {
                 let replies: Vec<(WorkReportHash, Assurance)> = decode(message).unwrap_or_default();
                 self.record_assurances(replies.into_iter().map(|(report_hash, _)| report_hash.0));
             }
+            (kind::PUSH_SHARDS, true, _) => {
+                if let Some(shared_index) = &self.shared_index {
+                    let batch = decode_sequence::<(ReportGuarantee, ShardParts)>(message);
+                    for (guarantee, _) in batch.unwrap_or_default() {
+                        shared_index.set_report(&guarantee.report);
+                    }
+                }
+            }
             (kind::RELAY_SHARDS, false, _) => {
                 let assurances: Vec<Assurance> = decode(message).unwrap_or_default();
-                if assurances.iter().any(|assurance| assurance.validator == self.index) {
+                if self.has_own_assurance(&assurances, subject) {
                     self.record_assurances([subject.unwrap_or_default()]);
                 }
             }
@@ -138,7 +157,7 @@ impl Recorder {
                 }
                 Some(GroupUpdate::Guaranteed(guarantee)) => self.record_guarantee(*guarantee),
                 Some(GroupUpdate::Assured(assurances))
-                    if assurances.iter().any(|assurance| assurance.validator == self.index) =>
+                    if self.has_own_assurance(&assurances, subject) =>
                 {
                     self.record_assurances([subject.unwrap_or_default()]);
                 }
@@ -161,6 +180,17 @@ impl Recorder {
         }
     }
 
+    fn has_own_assurance(&self, assurances: &[Assurance], package_hash: Option<Hash>) -> bool {
+        let package_hash = package_hash.unwrap_or_default().into();
+        assurances.iter().any(|assurance| {
+            assurance.validator == self.index
+                && self
+                    .shared_index
+                    .as_ref()
+                    .is_none_or(|shared| shared.is_own(assurance, package_hash))
+        })
+    }
+
     fn is_new(&self, message: &[u8]) -> bool {
         let Departures { seen_messages, hasher, .. } = &mut *self.departures.lock();
         if seen_messages.len() == MAX_SEEN_MESSAGES {
@@ -177,6 +207,9 @@ impl Recorder {
     }
 
     fn record_signature(&self, package_hash: Option<WorkPackageHash>, report_hash: WorkReportHash) {
+        if let Some((shared_index, package_hash)) = self.shared_index.as_ref().zip(package_hash) {
+            shared_index.set_report_hash(package_hash, report_hash);
+        }
         self.append(ValidatorEvent::ReportSigned { package_hash, report_hash });
         self.departures.lock().signed_reports.insert(report_hash);
         self.faults.trigger();
@@ -184,6 +217,9 @@ impl Recorder {
 
     /// A guarantee is served for its whole retention, so only a signature's first departure counts.
     fn record_guarantee(&self, guarantee: ReportGuarantee) {
+        if let Some(shared_index) = &self.shared_index {
+            shared_index.set_report(&guarantee.report);
+        }
         let is_signer = guarantee.signatures.iter().any(|entry| entry.val_index == self.index);
         if !is_signer || guarantee.slot < self.first_held_slot {
             return;

@@ -5,7 +5,7 @@ use std::{io::Write, path::Path};
 use bytes::Bytes;
 use coreguard_network::{Interceptor, MessageContext, PeerId};
 use coreguard_protocol::{
-    Mappings, SEGMENT_LEN, codec,
+    Assurance, Mappings, Parameters, SEGMENT_LEN, codec, development,
     messages::{GroupUpdate, ReportSignature, ShareHeader, kind},
 };
 use coreguard_runtime::{Clock, SystemClock};
@@ -35,7 +35,7 @@ fn build_faults(
 }
 
 fn build_interceptor(faults: Arc<FaultState>, history_path: &Path) -> FaultyInterceptor {
-    let recorder = Arc::new(Recorder::open(history_path, 0, 0, faults.clone()).unwrap());
+    let recorder = Arc::new(Recorder::open(history_path, 0, 0, None, faults.clone()).unwrap());
     let rng = Mutex::new(SmallRng::seed_from_u64(1));
     FaultyInterceptor { faults, recorder, forger: None, segment_shard_len: 12, rng }
 }
@@ -136,4 +136,34 @@ async fn signature_is_recorded_and_triggers_its_fault_after_a_truncated_record()
         ValidatorEvent::ReportSigned { package_hash: Some(SUBJECT.into()), report_hash },
     ];
     assert_eq!(records.map(|record| record.event).collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn forwarded_assurance_of_a_successor_is_not_recorded() {
+    let addresses = (1..=6).map(|port| ([127, 0, 0, 1], port).into());
+    let roster = development::build_roster(addresses, vec![Vec::new(); 2], Vec::new());
+    let parameters = Parameters::new(6, Default::default());
+    let network = development::build_network(parameters, roster, 1).unwrap();
+    let [own_key, successor_key] = [0, 6].map(|id| get_seed(id).derive_signing_key());
+    let shared_index = SharedIndex::new(network.clone(), own_key.public());
+    shared_index.set_core(SUBJECT.into(), 0);
+    let (history, faults) =
+        (NamedTempFile::new().unwrap(), build_faults(FaultKind::Mute, 0.0, 1.0, false));
+    let recorder = Recorder::open(history.path(), 0, 0, Some(shared_index), faults).unwrap();
+    let send_update = |update: GroupUpdate| {
+        recorder
+            .record_message(&build_context(kind::UPDATE_GROUP, true, 1), &codec::encode(&update));
+        let records = HistoryReader::<ValidatorRecord>::open(history.path()).unwrap();
+        records.filter(|record| matches!(record.event, ValidatorEvent::Assured { .. })).count()
+    };
+    let report_hash = [9; 32].into();
+    send_update(GroupUpdate::Signed(ReportSignature { report_hash, signature: own_key.sign(b"") }));
+    let message = codec::encode(&(b"coreguard_assurance", network.id(), report_hash, 0u16));
+    let assured_counts = [successor_key, own_key].map(|key| {
+        send_update(GroupUpdate::Assured(vec![Assurance {
+            validator: 0,
+            signature: key.sign(&message),
+        }]))
+    });
+    assert_eq!(assured_counts, [0, 1]);
 }

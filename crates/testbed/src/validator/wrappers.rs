@@ -3,7 +3,9 @@
 use std::{hint::black_box, io, path::Path, sync::Arc, thread, time::Duration};
 
 use coreguard_protocol::{CodeHash, ValIndex};
-use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, Program, RefineFailure, Refiner};
+use coreguard_refine::{
+    BuilderAuthorizer, BuiltinRefiner, ItemInput, ItemOutput, Program, RefineFailure, Refiner,
+};
 use coreguard_runtime::{Clock, SystemClock};
 use coreguard_store::{File, FileLock, FileSystem};
 use rustix::{
@@ -71,6 +73,11 @@ impl Refiner for FaultyRefiner {
             self.sabotage == Some(Sabotage::UsesUnverifiedImports) && !input.imports.is_empty();
         let masks = [low, high, is_resent.into(), has_false_imports.into()];
         output.result.iter_mut().flatten().zip(masks).for_each(|(byte, mask)| *byte ^= mask);
+        if let Some(shared_index) = &self.recorder.shared_index
+            && let Ok(authorizer) = BuilderAuthorizer::parse(input.package.contents())
+        {
+            shared_index.set_core(package_hash, authorizer.core);
+        }
         self.recorder.append(ValidatorEvent::Refined { package_hash });
         Ok(output)
     }
