@@ -19,7 +19,9 @@ pub enum Provenance {
 }
 
 pub struct AssuranceSet {
-    entries: Vec<Option<(Signature, Provenance)>>,
+    /// By validator. Apart from the signatures, because the scatter scans it at every poll.
+    provenances: Vec<Option<Provenance>>,
+    signatures: Vec<Signature>,
     len: usize,
     /// What this guarantor collected itself, in order of arrival, for forwarding.
     collected: Vec<Assurance>,
@@ -30,7 +32,8 @@ pub struct AssuranceSet {
 impl AssuranceSet {
     pub fn new(validator_count: ValIndex) -> Self {
         Self {
-            entries: vec![None; validator_count.into()],
+            provenances: vec![None; validator_count.into()],
+            signatures: vec![Signature([0; 64].into()); validator_count.into()],
             len: 0,
             collected: Vec::new(),
             distrusted: Vec::new(),
@@ -42,7 +45,7 @@ impl AssuranceSet {
     }
 
     pub fn contains(&self, validator: ValIndex) -> bool {
-        self.entries[usize::from(validator)].is_some()
+        self.provenances[usize::from(validator)].is_some()
     }
 
     pub fn collected(&self) -> &[Assurance] {
@@ -50,15 +53,17 @@ impl AssuranceSet {
     }
 
     fn insert(&mut self, assurance: Assurance, provenance: Provenance) {
-        let Some(entry) = self.entries.get_mut(usize::from(assurance.validator)) else { return };
+        let index = usize::from(assurance.validator);
+        let Some(existing) = self.provenances.get_mut(index) else { return };
         let is_distrusted = matches!(
             provenance,
             Provenance::Forwarded(sender) if self.distrusted.contains(&sender)
         );
-        if is_distrusted || entry.is_some_and(|(_, existing)| existing >= provenance) {
+        if is_distrusted || *existing >= Some(provenance) {
             return;
         }
-        self.len += usize::from(entry.replace((assurance.signature, provenance)).is_none());
+        self.len += usize::from(existing.replace(provenance).is_none());
+        self.signatures[index] = assurance.signature;
         if provenance == Provenance::Collected {
             self.collected.push(assurance);
         }
@@ -66,10 +71,9 @@ impl AssuranceSet {
 
     /// Returns the `count` most trusted assurances in index order, with their provenance.
     pub fn select(&self, count: usize) -> Vec<(Assurance, Provenance)> {
-        let mut selected: Vec<_> = ((0..).zip(&self.entries))
-            .filter_map(|(validator, entry)| {
-                entry
-                    .map(|(signature, provenance)| (Assurance { validator, signature }, provenance))
+        let mut selected: Vec<_> = ((0..).zip(&self.signatures).zip(&self.provenances))
+            .filter_map(|((validator, &signature), &provenance)| {
+                Some((Assurance { validator, signature }, provenance?))
             })
             .collect();
         selected.sort_by_key(|&(_, provenance)| std::cmp::Reverse(provenance));
@@ -83,14 +87,19 @@ impl AssuranceSet {
         if is_valid {
             return self.insert(assurance, Provenance::Verified);
         }
-        let entry = &mut self.entries[usize::from(assurance.validator)];
-        self.len -= entry.take_if(|entry| *entry == (assurance.signature, provenance)).iter().len();
+        let index = usize::from(assurance.validator);
+        if (self.signatures[index], self.provenances[index])
+            == (assurance.signature, Some(provenance))
+        {
+            self.provenances[index] = None;
+            self.len -= 1;
+        }
         if let Provenance::Forwarded(sender) = provenance
             && !self.distrusted.contains(&sender)
         {
             self.distrusted.push(sender);
-            for entry in &mut self.entries {
-                self.len -= entry.take_if(|(_, other)| *other == provenance).iter().len();
+            for entry in &mut self.provenances {
+                self.len -= entry.take_if(|other| *other == provenance).iter().len();
             }
         }
     }
