@@ -1,6 +1,12 @@
 //! Catching up: missed shards, old and empty disks, restarts and new validators.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use coreguard_client::{Error, PackageBuilder};
 use coreguard_protocol::{
@@ -57,6 +63,46 @@ fn empty_and_old_disks_are_backfilled_by_reconstruction() {
         }
         cluster.kill(4..9);
         check_readable(cluster, &packages).await;
+    });
+}
+
+#[test]
+fn backfill_requests_each_guarantee_once() {
+    run(async |cluster| {
+        let packages = certify_series(cluster, 3).await;
+        cluster.wait_slots(30).await;
+        cluster.wipe_disk(0);
+        let key_count = Arc::new(AtomicUsize::new(0));
+        let counter = key_count.clone();
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            if (context.kind, context.is_initiator) == (kind::FIND_GUARANTEES, true) {
+                let keys: Vec<GuaranteeKey> = codec::decode_sequence(&message).unwrap();
+                counter.fetch_add(keys.len(), Ordering::Relaxed);
+            }
+            Some(message)
+        }));
+        cluster.restart([0]).await;
+        wait_for_shards(cluster, 0, &packages, 4).await;
+        assert_eq!(key_count.load(Ordering::Relaxed), packages.len());
+    });
+}
+
+#[test]
+fn backfill_survives_peers_that_list_guarantees_and_withhold_them() {
+    run(async |cluster| {
+        let packages = certify_series(cluster, 3).await;
+        cluster.wait_slots(30).await;
+        for host in 1..8 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                Some(match (context.kind, context.is_initiator) {
+                    (kind::FIND_GUARANTEES, false) => codec::encode(&GuaranteeLookup::NotSynced),
+                    _ => message,
+                })
+            }));
+        }
+        cluster.wipe_disk(0);
+        cluster.restart([0]).await;
+        wait_for_shards(cluster, 0, &packages, 4).await;
     });
 }
 
