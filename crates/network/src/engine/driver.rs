@@ -210,6 +210,10 @@ impl Driver {
             self.unsent = Some(transmit);
             ready!(self.flush(context))?;
         }
+        // `poll_transmit` can end a connection, as it does after an oversized Retry token.
+        if engine.connections[key].quic.is_drained() {
+            engine.handle_events(key, now);
+        }
         engine.dirty_connections.pop_front();
         engine.connections[key].is_dirty = false;
         engine.update_deadline(key);

@@ -4,6 +4,7 @@ mod buffers;
 mod echo;
 mod failures;
 mod fixtures;
+mod handshakes;
 mod outsiders;
 mod scheduling;
 mod sockets;
