@@ -12,7 +12,7 @@ use coreguard_protocol::{
     ChainView, CoreIndex, Group, Parameters, Record, RecordList, Roster, Schedule, SigningKey,
     Slot, ValIndex, Validator, development,
 };
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::build_development_network;
 use coreguard_runtime::{Clock, TokioClock};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -89,17 +89,11 @@ impl Cluster {
     pub async fn start(config: ClusterConfig) -> Self {
         let ClusterConfig { seed, parameters, epoch_count, link, settings } = config;
         let (validator_count, builder) = (parameters.validator_count, get_builder_key().public());
-        let authorizers = (0..parameters.core_count())
-            .map(|core| vec![BuilderAuthorizer { core, builder }.hash()]);
-        let roster = development::build_roster(
-            (0..validator_count).map(get_address),
-            authorizers.collect(),
-            Program::ALL.map(Program::code_hash).into(),
-        );
+        let addresses = (0..validator_count).map(get_address);
         // The genesis time is part of the network ID, and thus of every hash.
         let genesis_time_ms = parameters.genesis_time_ms + seed % (1 << 32);
         let parameters = Parameters { genesis_time_ms, ..parameters };
-        let specification = development::build_network(parameters, roster, epoch_count);
+        let specification = build_development_network(parameters, addresses, builder, epoch_count);
         let schedule = Arc::new(Schedule::new(specification.expect("the parameters are valid")));
         let clock = TokioClock::new(Duration::from_millis(genesis_time_ms));
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

@@ -1,4 +1,3 @@
-//! Integration tests of whole nodes.
+//! The configuration file. `coreguard-simulation` tests running nodes.
 
 mod config;
-mod tickets;

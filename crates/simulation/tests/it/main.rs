@@ -12,3 +12,4 @@ mod storage;
 mod support;
 mod sync;
 mod threads;
+mod tickets;

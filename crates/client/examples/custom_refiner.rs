@@ -1,4 +1,4 @@
-//! Plugs a program of one's own into validators: `cargo run -p coreguard-node --example custom_refiner`.
+//! Plugs a program of one's own into validators: `cargo run -p coreguard-client --example custom_refiner`.
 //!
 //! It starts six validators in this process, each with a [`Refiner`] that adds a word counter to
 //! the built-in programs, submits a package for that program, and audits the result.
