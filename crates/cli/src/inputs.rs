@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::Read,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -128,6 +129,17 @@ impl ParameterArgs {
 pub fn parse_validator_count(text: &str) -> Result<ValIndex, String> {
     let count = text.parse().map_err(|error| format!("{error}"))?;
     Parameters::new(count, Default::default()).validate().map(|()| count)
+}
+
+/// Parses `INDEX` or `FIRST-LAST`.
+pub fn parse_index_range(text: &str) -> Result<RangeInclusive<u16>, String> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.trim().parse(), last.trim().parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err(format!(
+            "{text:?} is not a segment index, or a range FIRST-LAST with FIRST <= LAST"
+        )),
+    }
 }
 
 pub fn load_network(path: &Path) -> Result<Network> {

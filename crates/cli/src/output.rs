@@ -10,9 +10,14 @@ use std::{
 use anyhow::{Context, Result, bail};
 use coreguard_client::files;
 use coreguard_protocol::{
-    Parameters, VerifiedGuarantee, VerifiedReceipt, codec::Encode, hex::to_hex,
+    Network, Parameters, Seed, VerifiedGuarantee, VerifiedReceipt, codec::Encode, hex::to_hex,
 };
 use serde_json::Value;
+
+use crate::inputs::read_bytes;
+
+/// The `network.json` of 1,023 validators has about 300 KB.
+const MAX_PROTECTED_FILE_LEN: usize = 4 << 20;
 
 /// A command's result: named values, printed as aligned lines or as one JSON object.
 #[derive(Default)]
@@ -113,14 +118,32 @@ pub fn format_time(time: Duration) -> String {
     jiff::Timestamp::from_second(time.as_secs() as i64).unwrap_or(jiff::Timestamp::MAX).to_string()
 }
 
-/// Checks, before any work is done, that `path` can be written and is none of `inputs`.
+/// Checks, before any work is done, that `path` can be written, and is not a key file, a network
+/// file or one of `inputs`.
 pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
     if let Ok(target) = path.canonicalize()
         && inputs.iter().any(|input| input.canonicalize().is_ok_and(|input| input == target))
     {
         bail!("cannot write {}: it is also an input of this command", path.display());
     }
-    files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))
+    files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))?;
+    if let Some(kind) = identify_protected_file(path) {
+        bail!(
+            "cannot write {}: it is a {kind}, which is never overwritten; choose another path",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+fn identify_protected_file(path: &Path) -> Option<&'static str> {
+    let contents = read_bytes(path, MAX_PROTECTED_FILE_LEN).ok()?;
+    let text = str::from_utf8(&contents).ok()?;
+    if text.parse::<Seed>().is_ok() {
+        Some("key file")
+    } else {
+        Network::from_json(text).is_ok().then_some("network file")
+    }
 }
 
 /// Replaces the file at `path` atomically.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use coreguard_client::Source;
 
 use crate::{
-    inputs::PackageArgs,
+    inputs::{PackageArgs, parse_index_range},
     output::{Report, check_output, write_output},
 };
 
@@ -62,17 +62,6 @@ pub async fn run(command: Command) -> Result<Report> {
             Ok(report.with("byte_count", contents.len()))
         })
         .await
-}
-
-/// Parses `INDEX` or `FIRST-LAST`.
-pub fn parse_index_range(text: &str) -> Result<RangeInclusive<u16>, String> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    match (first.trim().parse(), last.trim().parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err(format!(
-            "{text:?} is not a segment index, or a range FIRST-LAST with FIRST <= LAST"
-        )),
-    }
 }
 
 fn expand_ranges(ranges: &[RangeInclusive<u16>]) -> Result<Vec<u16>> {

@@ -1,6 +1,6 @@
 //! `coreguard list`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use coreguard_protocol::{CoreIndex, Slot, hex::to_hex};
 
 use crate::{inputs::NetworkArg, output::Report};
@@ -22,6 +22,12 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<Report> {
     let slots = args.from_slot..args.end_slot.unwrap_or(Slot::MAX);
+    ensure!(
+        slots.start <= slots.end,
+        "--from-slot is {}, but must be at most --end-slot, {}",
+        slots.start,
+        slots.end
+    );
     (args.network)
         .run_with_client(async |client| {
             let guarantees = client.list_guarantees(args.core, slots).await?;

@@ -8,7 +8,7 @@ use coreguard_client::{
     authority::{Authority, DesiredState, Planner},
     files::PUBLIC_MODE,
 };
-use coreguard_protocol::{Network, Parameters, ValIndex};
+use coreguard_protocol::{Network, Parameters, ValIndex, development};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
@@ -87,6 +87,11 @@ impl PlanArgs {
 
 fn create_network(args: CreateArgs) -> Result<Report> {
     let (planner, path) = (args.plan.load_planner()?, &args.plan.desired_state);
+    ensure!(
+        !development::is_well_known(&planner.seed),
+        "{} is a well-known development key; create the authority's key with `coreguard keygen`",
+        args.plan.key.display()
+    );
     let describe_error = || format!("{} is invalid", path.display());
     let state = DesiredState::from_toml(&read_text(path)?).with_context(describe_error)?;
     let validator_count = ValIndex::try_from(state.validators.len()).unwrap_or(ValIndex::MAX);

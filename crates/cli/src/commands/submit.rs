@@ -17,9 +17,8 @@ use coreguard_protocol::{
 };
 use tokio::sync::Notify;
 
-use super::fetch::parse_index_range;
 use crate::{
-    inputs::{NetworkArg, load_seed, read_bytes},
+    inputs::{NetworkArg, load_seed, parse_index_range, read_bytes},
     output::{Report, check_output, print_progress, write_output},
 };
 
@@ -52,7 +51,8 @@ pub struct Args {
     #[arg(long = "fallback-core", value_name = "CORE", value_delimiter = ',')]
     fallback_cores: Vec<CoreIndex>,
     /// When to give up
-    #[arg(long, value_name = "SECONDS", default_value_t = SubmitOptions::default().timeout.as_secs())]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(default_value_t = SubmitOptions::default().timeout.as_secs())]
     timeout_secs: u64,
     /// This host's link rate, at which sending starts [default: 500, or 10000 on loopback]
     #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, ClientConfig, Error};
 use coreguard_protocol::{
     EpochIndex, Public, ValIndex, Validator,
@@ -37,7 +37,15 @@ pub async fn run(args: Args) -> Result<Report> {
     let config = ClientConfig { connection_key: key, ..args.network.build_client_config()? };
     let client = Client::new(config)?;
     let result = async {
-        let (index, validator) = find_validator(&client, args.validator, public_key).await?;
+        let current_epoch = client.parameters().get_epoch_index(client.get_current_slot());
+        if let Some(epoch) = args.epoch {
+            ensure!(
+                (current_epoch..=current_epoch + 1).contains(&epoch),
+                "--epoch is {epoch}, but must be the current epoch, {current_epoch}, or the next"
+            );
+        }
+        let (index, validator) =
+            find_validator(&client, current_epoch, args.validator, public_key).await?;
         let status = (client.fetch_lottery_status(&validator, args.epoch).await)
             .with_context(|| format!("cannot get the tickets of validator {index}"))?;
         Ok(describe_lottery(index, &status, client.parameters().epoch_slots as usize))
@@ -47,13 +55,13 @@ pub async fn run(args: Args) -> Result<Report> {
     result
 }
 
-/// Returns the holder of `key` in this epoch or the next, or without a key the holder of `index`.
+/// Returns the holder of `key` in `epoch_index` or the next, or without a key that of `index`.
 async fn find_validator(
     client: &Client,
+    epoch_index: EpochIndex,
     index: ValIndex,
     key: Option<Public>,
 ) -> Result<(ValIndex, Validator)> {
-    let epoch_index = client.parameters().get_epoch_index(client.get_current_slot());
     let mut epoch = client.fetch_epoch(epoch_index).await?;
     let Some(key) = key else {
         let validator_count = client.parameters().validator_count;

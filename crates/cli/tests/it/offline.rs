@@ -24,10 +24,30 @@ fn keygen_writes_a_private_file_and_never_overwrites_it() {
 }
 
 #[test]
+fn output_never_replaces_a_key_file_or_a_network_file() {
+    let workspace = Workspace::new();
+    let entries = (1..=6).map(|port| {
+        workspace.run_text(&format!("keygen --output {port}.key --address 127.0.0.1:{port}"))
+    });
+    workspace.write_file("state.toml", entries.collect::<String>());
+    workspace.run_text("network create --key 1.key --desired-state state.toml --output other.json");
+    let package = format!("--network missing.json --package {}", "00".repeat(32));
+    for (name, expected_message) in
+        [("1.key", "is a key file"), ("other.json", "is a network file")]
+    {
+        for command in ["fetch file", "receipt"] {
+            let line = format!("{command} {package} --output {name}");
+            workspace.assert_failure(&line, 1, expected_message);
+        }
+    }
+}
+
+#[test]
 fn bad_arguments_and_files_are_named() {
     let workspace = Workspace::new();
     workspace.write_file("text", "not what is expected");
     workspace.write_file("empty", "");
+    workspace.write_file("development.key", "00".repeat(32));
     for (line, expected_code, expected_message) in [
         ("devnet --dir net --validators 7", 2, "multiple of 3"),
         ("devnet --dir net --slot-ms 5", 1, "slot_ms is 5"),
@@ -38,6 +58,12 @@ fn bad_arguments_and_files_are_named() {
         ("show-key --key text", 1, "text is not a key file"),
         ("node --config missing.toml", 1, "cannot read missing.toml"),
         ("fetch segments --network text --package 0x00 --output out", 2, "64 hexadecimal digits"),
+        ("list --network text --core 0 --from-slot 9 --end-slot 2", 1, "--from-slot is 9"),
+        (
+            "network create --key development.key --desired-state text --output out",
+            1,
+            "development.key is a well-known development key",
+        ),
     ] {
         workspace.assert_failure(line, expected_code, expected_message);
     }

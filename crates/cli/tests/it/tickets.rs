@@ -25,5 +25,5 @@ fn validator_shows_its_pool_to_anyone_and_its_own_tickets_to_its_key() {
 
     workspace.assert_failure(&format!("{TICKETS} --validator 6"), 1, "must be below");
     workspace.assert_failure(&format!("{TICKETS} --key net/builder.key"), 1, "not a validator's");
-    workspace.assert_failure(&format!("{TICKETS} --epoch 9999"), 1, "reason code 42");
+    workspace.assert_failure(&format!("{TICKETS} --epoch 9999"), 1, "--epoch is 9999");
 }
