@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use clap::{Args, Parser};
+use coreguard_client::files::check_writable;
 use coreguard_testbed::{
     NotRunnable, RunOptions,
     cluster::Deployment,
@@ -102,6 +103,11 @@ fn run(arguments: RunArguments) -> anyhow::Result<bool> {
         .map_err(|error| {
             NotRunnable(format!("cannot write to {}: {error}", directory.display()))
         })?;
+    // A mistyped output path would lose the result of a run that takes minutes.
+    for path in report.iter().chain(&summary).filter(|path| !path.exists()) {
+        check_writable(path)
+            .map_err(|error| NotRunnable(format!("cannot write {}: {error}", path.display())))?;
+    }
     let options = RunOptions { overrides, deployment, directory: directory.path().to_owned() };
     // The directory is kept unless the run passes or has written nothing.
     let keep_directory = |directory: tempfile::TempDir| {

@@ -85,3 +85,15 @@ fn exit_codes_tell_an_invalid_scenario_from_one_that_is_not_run() -> anyhow::Res
     }
     Ok(())
 }
+
+#[test]
+fn unwritable_output_is_refused_before_the_run() -> anyhow::Result<()> {
+    let (directory, scenario) = (tempfile::tempdir()?, format!("{SCENARIO_DIRECTORY}/smoke.toml"));
+    for option in ["--report", "--summary"] {
+        let arguments = ["run", &scenario, option, "missing/output.json"];
+        let output = create_command(directory.path(), &arguments).output()?;
+        assert_eq!(output.status.code(), Some(3));
+        assert!(describe_output(&output).contains("cannot write missing/output.json"));
+    }
+    Ok(())
+}
