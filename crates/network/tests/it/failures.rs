@@ -40,11 +40,11 @@ async fn mesh_dials_each_pair_once_and_is_silent_when_idle() {
 async fn wrong_key_or_network_or_role_fails_the_handshake() {
     let network = Network::new(1);
     let (server, client) = (start_server(&network, 0), start_host(&network, 1, Role::Builder));
-    let impostor = PeerDetails { id: PeerId([5; 32].into()), ..get_details(&server) };
-    assert_eq!(client.connect(&impostor).await, Err(Error::Unreachable(impostor.id)));
+    let wrong_key_peer = PeerDetails { id: PeerId([5; 32].into()), ..get_details(&server) };
+    assert_eq!(client.connect(&wrong_key_peer).await, Err(Error::Unreachable(wrong_key_peer.id)));
     let config = EndpointConfig { network_id: [8; 32], ..create_config(2, Role::Validator) };
-    let stranger = network.start_endpoint(2, config, create_link());
-    assert!(send_small_request(&stranger, &server).await.is_err());
+    let other_network_endpoint = network.start_endpoint(2, config, create_link());
+    assert!(send_small_request(&other_network_endpoint, &server).await.is_err());
     send_small_request(&client, &server).await.unwrap();
     assert!(send_small_request(&server, &client).await.is_err());
 }

@@ -176,11 +176,12 @@ impl Layout {
             Timebase { start_time, first_slot: cluster.epoch_slots, slot_ms: cluster.slot_ms };
         let rollups = scenario.list_rollups();
         let mut nodes: Vec<_> = (0..).zip(0..cluster.validators).map(describe_node).collect();
-        let unchanging = schedule::build_unchanging(scenario, timebase, &nodes, &rollups)?;
-        let plan = FaultPlan::draw(scenario, &unchanging, timebase.first_slot)?;
-        let successor_indices = plan.replacements().map(|injection| injection.index);
+        let base_schedule = schedule::build_base_schedule(scenario, timebase, &nodes, &rollups)?;
+        let plan = FaultPlan::draw(scenario, &base_schedule, timebase.first_slot)?;
+        let successor_indices = plan.list_replacements().map(|injection| injection.index);
         nodes.extend((nodes.len()..).zip(successor_indices).map(describe_node));
-        let schedule = Arc::new(schedule::add_replacements(&unchanging, timebase, &plan, &nodes)?);
+        let schedule =
+            Arc::new(schedule::add_replacements(&base_schedule, timebase, &plan, &nodes)?);
 
         let alias_counts = (0..host_count).map(|host| addresses.count_earlier_aliases(host));
         let reader_count = MAX_READERS * (1 + alias_counts.max().unwrap_or(0));

@@ -29,7 +29,7 @@ fn describe_error(error: impl Display) -> NotRunnable {
 
 /// Returns a schedule in which `nodes` hold their indices throughout. Its guarantor assignment is
 /// final, because entropy depends on the record's seed only.
-pub(super) fn build_unchanging(
+pub(super) fn build_base_schedule(
     scenario: &Scenario,
     timebase: Timebase,
     nodes: &[NodeSpec],
@@ -58,16 +58,18 @@ pub(super) fn build_unchanging(
     Network::new(parameters, authority, record).map(Schedule::new).map_err(describe_error)
 }
 
-/// Splits the one record of `unchanging` at each epoch in which `plan` replaces validators.
+/// Splits the one record of `base_schedule` at each epoch in which `plan` replaces validators.
 pub(super) fn add_replacements(
-    unchanging: &Schedule,
+    base_schedule: &Schedule,
     timebase: Timebase,
     plan: &FaultPlan,
     nodes: &[NodeSpec],
 ) -> Result<Schedule, NotRunnable> {
-    let (network, parameters) = (unchanging.network(), unchanging.parameters());
+    let (network, parameters) = (base_schedule.network(), base_schedule.parameters());
     let mut successors_by_epoch = BTreeMap::<EpochIndex, Vec<&NodeSpec>>::new();
-    for (injection, node) in plan.replacements().zip(&nodes[parameters.validator_count.into()..]) {
+    for (injection, node) in
+        plan.list_replacements().zip(&nodes[parameters.validator_count.into()..])
+    {
         let slot = timebase.get_network_slot(timebase.get_time(injection.slots.start));
         successors_by_epoch.entry(parameters.get_epoch_index(slot)).or_default().push(node);
     }

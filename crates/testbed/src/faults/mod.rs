@@ -46,7 +46,7 @@ pub struct FaultPlan {
 
 impl FaultPlan {
     /// Iterates over the `replace` injections. The `k`-th one's successor is node V + `k`.
-    pub fn replacements(&self) -> impl Iterator<Item = &Injection> {
+    pub fn list_replacements(&self) -> impl Iterator<Item = &Injection> {
         self.injections.iter().filter(|injection| injection.kind == FaultKind::Replace)
     }
 
@@ -57,7 +57,7 @@ impl FaultPlan {
 
     /// Returns the node that holds `index` in `run_slot`.
     pub fn get_holder(&self, index: ValIndex, run_slot: f64) -> NodeId {
-        (self.replacements().zip(self.validator_count.into()..))
+        (self.list_replacements().zip(self.validator_count.into()..))
             .filter(|(injection, _)| injection.index == index && injection.slots.start <= run_slot)
             .last()
             .map_or(index.into(), |(_, successor)| successor)
@@ -66,8 +66,8 @@ impl FaultPlan {
     /// Returns the slots in which `node` holds its index. Either bound may be infinite.
     pub fn get_tenure(&self, node: NodeId) -> Range<f64> {
         let ordinal = node.checked_sub(self.validator_count.into());
-        let arrival = ordinal.and_then(|ordinal| self.replacements().nth(ordinal));
-        let departure = self.replacements().find(|injection| injection.node == node);
+        let arrival = ordinal.and_then(|ordinal| self.list_replacements().nth(ordinal));
+        let departure = self.list_replacements().find(|injection| injection.node == node);
         arrival.map_or(f64::NEG_INFINITY, |injection| injection.slots.start)
             ..departure.map_or(f64::INFINITY, |injection| injection.slots.start)
     }

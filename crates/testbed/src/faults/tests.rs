@@ -84,7 +84,7 @@ fn successors_take_their_index_in_the_plan_and_the_schedule() {
         "{ kind = 'crash', slots = [16, 17], pick = 'all' },
          { kind = 'replace', slots = [16, 40], pick = 'random', count = 4 }",
     );
-    for (injection, successor) in plan.replacements().zip(24..) {
+    for (injection, successor) in plan.list_replacements().zip(24..) {
         let Injection { node, index, .. } = *injection;
         for (run_slot, holder) in [(15, node), (16, successor)] {
             assert_eq!(plan.get_holder(index, run_slot.into()), holder);

@@ -181,7 +181,7 @@ fn late_crash_of_the_second_proxy_does_not_fail_the_ticket() {
 
 #[test]
 fn proxy_cannot_censor_validators() {
-    // One victim, a minority, a proxy that is cut off with a minority, and a silent proxy.
+    // One omitted validator, a minority, a proxy that is cut off with a minority, and a silent proxy.
     for censored_count in [1, 341, 682, 1_023] {
         let run =
             simulate(&Faults { censored: (0..censored_count).collect(), ..Faults::default() });
