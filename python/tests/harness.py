@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager, contextmanager
 from dataclasses import replace
 from pathlib import Path
 
-from aioquic.asyncio import serve
+from aioquic.asyncio.server import serve
 from aioquic.quic.configuration import QuicConfiguration
 
 from coreguard import Network, build_package, load_key
@@ -122,6 +122,7 @@ class Deployment:
                     "127.0.0.1", 0, configuration=configuration, stream_handler=accept_stream
                 )
             )
+            assert servers[-1]._transport
             _, port = servers[-1]._transport.get_extra_info("sockname")
             validators[index] = replace(validators[index], port=port)
         record = replace(record, roster=replace(record.roster, validators=tuple(validators)))

@@ -10,11 +10,14 @@ from coreguard import (
     MAX_FILE_SIZE,
     SEGMENT_SIZE,
     Client,
+    Guarantee,
     InvalidDataError,
+    Network,
     Reason,
     RefusedError,
     UnavailableError,
     build_package,
+    load_key,
 )
 from coreguard.codec import encode_int
 from coreguard.transport import Connection
@@ -22,7 +25,8 @@ from coreguard.transport import Connection
 
 @pytest.mark.parametrize("size", [0, 1, 2 * SEGMENT_SIZE, 65 * SEGMENT_SIZE, MAX_FILE_SIZE])
 async def test_file_round_trip(devnet, client, size):
-    data, guarantees = generate_data(size), []
+    data = generate_data(size)
+    guarantees: list[Guarantee] = []
     package = devnet.build_package(size % 2 * 2, data)
     receipt = await client.submit_package(package, on_guarantee=guarantees.append)
     assert guarantees[-1] == receipt.guarantee
@@ -99,7 +103,8 @@ async def test_submission_fails_over(devnet, receipt, fault):
 
 @pytest.mark.parametrize("forged_status", ["guarantee", "certificate"])
 async def test_forged_status_is_not_reported(devnet, published_package, receipt, forged_status):
-    guarantee, certificate, guarantees = receipt.guarantee, receipt.certificate, []
+    guarantee, certificate = receipt.guarantee, receipt.certificate
+    guarantees: list[Guarantee] = []
     if forged_status == "guarantee":
         guarantee = replace(guarantee, signatures=guarantee.signatures[:1])
     else:
@@ -141,3 +146,10 @@ async def test_invalid_arguments_are_rejected(devnet, client, receipt):
         devnet.build_package(3, b"")
     with pytest.raises(ValueError, match="outside 131 exports"):
         await client.fetch_segments(receipt.guarantee, [131])
+
+
+def test_files_saved_with_a_byte_order_mark_and_crlf_are_read(devnet, tmp_path):
+    for path in (devnet.network_path, devnet.key_path):
+        (tmp_path / path.name).write_text(path.read_text(), "utf-8-sig", newline="\r\n")
+    assert Network.load(tmp_path / "network.json") == devnet.network
+    assert load_key(tmp_path / "builder.key").public_key() == devnet.key.public_key()

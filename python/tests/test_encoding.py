@@ -65,7 +65,8 @@ def test_shuffle_vectors(vectors_directory):
 
 @pytest.mark.parametrize(("shard_count", "threshold"), [(6, 2), (1023, 342)])
 def test_erasure_vectors(vectors_directory, shard_count, threshold):
-    cases = (json.loads(path.read_text()) for path in vectors_directory.glob("erasure/**/*.json"))
+    paths = vectors_directory.glob("erasure/**/*.json")
+    cases = [json.loads(path.read_text()) for path in paths]
     cases = [case for case in cases if len(case["shards"]) == shard_count]
     case = max(cases, key=lambda case: len(case["data"]))
     shards = [bytes.fromhex(shard[2:]) for shard in case["shards"]]

@@ -32,7 +32,7 @@ def test_every_changed_byte_is_rejected(devnet, receipt):
         body = bytearray(receipt.encode()[:-32])
         body[offset] ^= 0x80
         with pytest.raises(InvalidDataError):
-            verify_receipt(devnet.network, bytes(body) + compute_hash(body))
+            verify_receipt(devnet.network, bytes(body) + compute_hash(bytes(body)))
 
 
 def test_truncated_receipt_is_rejected(devnet, receipt):

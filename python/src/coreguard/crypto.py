@@ -26,7 +26,7 @@ def parse_hash(text: str) -> bytes:
 def load_key(path: str | PathLike[str]) -> Ed25519PrivateKey:
     """Derives the Ed25519 key of a `coreguard keygen` file, as in JIP-5."""
     try:
-        seed = parse_hash(Path(path).read_text().strip())
+        seed = parse_hash(Path(path).read_text("utf-8-sig").strip())
     except ValueError:
         raise InvalidDataError(f"key file {path} is not 32 hexadecimal bytes") from None
     return Ed25519PrivateKey.from_private_bytes(compute_hash(b"jam_val_key_ed25519" + seed))

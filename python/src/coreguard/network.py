@@ -191,7 +191,7 @@ class Network:
     def load(cls, path: str | PathLike[str]) -> Self:
         """Reads a `network.json`."""
         try:
-            fields = json.loads(Path(path).read_text())
+            fields = json.loads(Path(path).read_text("utf-8-sig"))
             if fields["version"] != 1:
                 raise ValueError(f"version is {fields['version']}, expected 1")
             parameters = Parameters(**fields["parameters"])
