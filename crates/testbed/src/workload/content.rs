@@ -66,7 +66,7 @@ pub struct Content {
     pub round_count: u64,
     /// The CPU time that `round_count` stands for. The program only absorbs it.
     pub refine_us: u32,
-    /// The length of payload and extrinsics, from [`clip_input_len`].
+    /// The length of payload and extrinsics, from `clip_input_len`.
     pub input_len: usize,
     pub imports: Vec<Import>,
     pub export_count: usize,
