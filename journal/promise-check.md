@@ -56,7 +56,7 @@ failed before its fix.
 
 Wrong guess: the bugs would be in signing, expiry or crash recovery. Those had the most tests already.
 
-Not fixed, and stated in docs/guarantees.md:
+Not fixed then, and stated in docs/guarantees.md (`specification-review.md` narrows the first):
 
 - A retired authority key can forge a receipt that verifies offline, by omitting the handover.
 - Two colluding guarantors can sign a report for any package hash, and a lookup ends at the first match.

@@ -36,7 +36,7 @@ written with it.
 | 7 | A client's unknown stream kind got `Forbidden`. | `Unsupported` | 01cecc6 |
 
 What remains of 2 and 3: more than R validators that are partitioned *and* share a wrong clock still
-confirm it. And a connection counts until traffic on it goes unanswered, so an idle minority takes a
+confirm it (which no longer deletes data: see `specification-review.md`). And a connection counts until traffic on it goes unanswered, so an idle minority takes a
 while to notice a partition; the sweep repairs what it missed.
 
 ## Wrong guesses
