@@ -5,7 +5,7 @@
 //! repair. `journal/overload.md` has the run that showed the need.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
 
@@ -19,10 +19,14 @@ const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
 /// The moving average forgets a sample after about this many.
 const SMOOTHING: u32 = 4;
 const OVERLOAD_SLOWDOWN: u32 = 4;
+/// Background work stays deferred for this many samples after an overload, so that the backlog of
+/// packages gets the first spare time.
+const RECOVERY_SAMPLE_COUNT: u32 = 25;
 
 #[derive(Default)]
 pub struct LoadMonitor {
-    is_overloaded: AtomicBool,
+    /// Above [`RECOVERY_SAMPLE_COUNT`] while overloaded; afterwards it counts down to zero.
+    remaining_sample_count: AtomicU32,
 }
 
 impl LoadMonitor {
@@ -35,12 +39,20 @@ impl LoadMonitor {
             mean_lag = (mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
             // The lower threshold keeps the state from flapping.
             let threshold = if self.is_overloaded() { OVERLOAD_LAG / 2 } else { OVERLOAD_LAG };
-            self.is_overloaded.store(mean_lag > threshold, Ordering::Relaxed);
+            let count = match mean_lag > threshold {
+                true => RECOVERY_SAMPLE_COUNT + 1,
+                false => self.get_remaining_sample_count().saturating_sub(1),
+            };
+            self.remaining_sample_count.store(count, Ordering::Relaxed);
         }
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded.load(Ordering::Relaxed)
+        self.get_remaining_sample_count() > RECOVERY_SAMPLE_COUNT
+    }
+
+    fn get_remaining_sample_count(&self) -> u32 {
+        self.remaining_sample_count.load(Ordering::Relaxed)
     }
 
     /// Returns `duration`, or a multiple of it under overload.
@@ -48,10 +60,10 @@ impl LoadMonitor {
         if self.is_overloaded() { duration * OVERLOAD_SLOWDOWN } else { duration }
     }
 
-    /// Delays background work until the overload ends, but for no longer than `limit`.
+    /// Delays background work until well after an overload, but for no longer than `limit`.
     pub async fn defer(&self, limit: Duration) {
         let deadline = Instant::now() + limit;
-        while self.is_overloaded() && Instant::now() < deadline {
+        while self.get_remaining_sample_count() > 0 && Instant::now() < deadline {
             sleep(SAMPLE_INTERVAL).await;
         }
     }
@@ -80,7 +92,12 @@ mod tests {
         };
         assert!(!sample(Duration::from_secs(60)).await);
         assert!(sample(MAX_SAMPLED_LAG).await);
+        let start = Instant::now();
         monitor.defer(Duration::from_secs(60)).await;
         assert!(!monitor.is_overloaded());
+        assert!(
+            (SAMPLE_INTERVAL * RECOVERY_SAMPLE_COUNT..Duration::from_secs(60))
+                .contains(&start.elapsed())
+        );
     }
 }

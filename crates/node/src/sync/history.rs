@@ -57,10 +57,13 @@ impl Synchronizer {
     async fn follow_recent(&self) {
         let (context, mut rng) = (&self.context, self.context.create_rng("recent"));
         let slot = self.wait_for_agreed_slot().await;
-        let start = self.get_settled_limit(slot);
-        self.reconcile(start..slot.saturating_add(1), PageRequirements::STARTUP, &mut rng).await;
+        // Only packages in the signing window can still be signed. Older ones can wait for spare time.
+        let window =
+            slot.saturating_sub(context.parameters().window_slots())..slot.saturating_add(1);
+        self.reconcile(window, PageRequirements::STARTUP, &mut rng).await;
         context.sync.set_caught_up();
         tracing::info!(slot, "synced with peers");
+        let start = self.get_settled_limit(slot);
         let mut end = start;
         loop {
             let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS);
