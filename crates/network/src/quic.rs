@@ -2,11 +2,11 @@
 
 use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use aws_lc_rs::hmac;
 use quinn_proto::{
     ClientConfig, MtuDiscoveryConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig,
     TransportConfig,
 };
+use ring::hmac;
 
 use crate::{EndpointConfig, Error, PeerId, Result, Role, congestion::Path, tls::Tls};
 

@@ -13,7 +13,7 @@ use rustls::{
         Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, aws_lc_rs as provider},
+    crypto::{CryptoProvider, ring as provider},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
         NoServerSessionStorage,
@@ -49,9 +49,10 @@ impl Tls {
         let certified_key = CertifiedKey::new(vec![certificate.into()], signing_key);
         let resolver = Arc::new(SingleCertAndKey::from(certified_key));
 
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange; the data is public")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            // The data is public, so a post-quantum exchange would only slow the handshake.
+            // The default list starts with P-384, which triples the cost of a handshake.
             kx_groups: vec![provider::kx_group::X25519, provider::kx_group::SECP256R1],
             ..provider::default_provider()
         });

@@ -2,11 +2,11 @@
 
 use std::{future::poll_fn, io::IoSliceMut};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use coreguard_network::{
     PeerDetails, PeerId, Role,
     quinn::udp::{RecvMeta, Transmit},
 };
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tokio::time::sleep;
 
 use crate::{
