@@ -1,5 +1,6 @@
 //! Forms a full mesh of processes on loopback, then has each send one request per slot to a third
-//! of the others. Reports the time, CPU, memory and datagrams that this takes. Linux only.
+//! of the others, then optionally transfers bundles between pairs. Reports the time, CPU, memory and
+//! datagrams that this takes. Linux only.
 //!
 //! `cargo run --release -p coreguard-network --example mesh -- --processes 250`
 
@@ -30,6 +31,7 @@ const SLOT: Duration = Duration::from_secs(6);
 const MESH_TIMEOUT: Duration = Duration::from_secs(55);
 /// One in this many recipients changes from slot to slot, so that more connections get used.
 const SHIFT_DIVISOR: usize = 5;
+const BUNDLE_BYTES: usize = 12_000_000;
 
 #[derive(Parser)]
 struct Options {
@@ -37,17 +39,30 @@ struct Options {
     processes: u16,
     #[arg(long, default_value_t = 3)]
     slots: u32,
-    /// The size of each request. The reply has 66 bytes and follows after 10 to 200 ms.
-    #[arg(long, default_value_t = 1_000)]
-    bytes: usize,
+    /// Repeats the slots with each request size. The reply has 66 bytes and takes 10 to 200 ms.
+    #[arg(long, value_delimiter = ',', default_value = "1000")]
+    bytes: Vec<usize>,
+    /// After the slots, every second process sends this many requests of 12 MB to its successor.
+    #[arg(long, default_value_t = 0)]
+    bundles: u32,
     #[arg(long, default_value_t = 16_000)]
     mtu: u16,
+    #[arg(long, default_value_t = 500)]
+    link_mbit: u32,
     /// Repeats the slots with each of these minimum intervals between a process's wake-ups.
     #[arg(long, value_delimiter = ',', default_value = "0")]
     wake_intervals_ms: Vec<u64>,
     /// Runs as the worker process with this index.
     #[arg(long, hide = true)]
     worker: Option<u16>,
+}
+
+impl Options {
+    /// Returns the request size and wake interval of each series of slots.
+    fn list_series(&self) -> Vec<(usize, u64)> {
+        let pair_with_intervals = |&len| self.wake_intervals_ms.iter().map(move |&ms| (len, ms));
+        self.bytes.iter().filter(|_| self.slots > 0).flat_map(pair_with_intervals).collect()
+    }
 }
 
 fn main() -> Result<()> {
@@ -86,7 +101,7 @@ fn run_phase(workers: &mut [Worker], command: &str) -> Result<Vec<String>> {
     workers.iter_mut().map(|worker| Ok(read_reply(worker)??)).collect()
 }
 
-/// Returns the CPU seconds that the workers have used, and their mean anonymous memory in MB.
+/// Returns the CPU seconds that the workers have used, and their mean anonymous memory in kB.
 fn measure_usage(workers: &[Worker]) -> Result<(f64, f64)> {
     let (mut cpu_ns, mut memory_kb) = (0.0, 0.0);
     for Worker(child, _) in workers {
@@ -98,7 +113,7 @@ fn measure_usage(workers: &[Worker]) -> Result<(f64, f64)> {
         cpu_ns += read_number("schedstat", "")?;
         memory_kb += read_number("status", "RssAnon:")?;
     }
-    Ok((cpu_ns / 1e9, memory_kb / 1e3 / workers.len() as f64))
+    Ok((cpu_ns / 1e9, memory_kb * 1.024 / workers.len() as f64))
 }
 
 fn run_coordinator(options: &Options) -> Result<()> {
@@ -111,32 +126,42 @@ fn run_coordinator(options: &Options) -> Result<()> {
     };
     let mut workers = (0..options.processes).map(spawn_worker).collect::<Result<Vec<_>>>()?;
     let validators = run_phase(&mut workers, "")?.join(" ");
-    let (mut previous_cpu, _) = measure_usage(&workers)?;
-    let mut run_measured = |name: &str, command: &str| -> Result<Vec<Vec<f64>>> {
+    let (mut previous_cpu, initial_kb) = measure_usage(&workers)?;
+    // Returns the phase's CPU seconds and each worker's reply.
+    let mut run_measured = |name: &str, command: &str| -> Result<(f64, Vec<Vec<f64>>)> {
         let start = Instant::now();
         let replies = run_phase(&mut workers, command)?;
-        let (seconds, (cpu, memory)) = (start.elapsed().as_secs_f64(), measure_usage(&workers)?);
-        println!("{name}: {seconds:.1} s, {:.2} CPU-s, {memory:.1} MB each", cpu - previous_cpu);
-        previous_cpu = cpu;
+        let (seconds, (total_cpu, kb)) = (start.elapsed().as_secs_f64(), measure_usage(&workers)?);
+        let cpu = total_cpu - std::mem::replace(&mut previous_cpu, total_cpu);
+        let (mb, end_kb) = (kb / 1e3, (kb - initial_kb) / f64::from(options.processes - 1));
+        println!(
+            "{name}: {seconds:.1} s, {cpu:.2} CPU-s, {mb:.1} MB each, {end_kb:.1} kB per peer"
+        );
         let parse_reply = |reply: &String| reply.split(' ').map(|n| Ok(n.parse()?)).collect();
-        replies.iter().map(parse_reply).collect()
+        Ok((cpu, replies.iter().map(parse_reply).collect::<Result<_>>()?))
     };
     let sum = |rows: &[Vec<f64>], column: usize| rows.iter().map(|row| row[column]).sum::<f64>();
 
-    let rows = run_measured("mesh", &validators)?;
+    let (_, rows) = run_measured("mesh", &validators)?;
     let pair_count = u32::from(options.processes) * u32::from(options.processes - 1) / 2;
     println!("  {} dials for {pair_count} pairs", sum(&rows, 0));
     run_measured("settling", "")?;
-    for interval_ms in &options.wake_intervals_ms {
-        let rows =
-            run_measured(&format!("{} slots, wake interval {interval_ms} ms", options.slots), "")?;
+    for (len, interval_ms) in options.list_series() {
+        let (cpu, mut rows) =
+            run_measured(&format!("{len} bytes, wake interval {interval_ms} ms"), "")?;
         let (request_count, failure_count) = (sum(&rows, 0), sum(&rows, 1));
-        let datagrams = sum(&rows, 2) / request_count;
-        let worst_ms = rows.iter().map(|row| row[3]).fold(0.0, f64::max);
+        let (datagrams, slot_cpu) = (sum(&rows, 2) / request_count, cpu / f64::from(options.slots));
         println!(
-            "  {request_count} requests, {failure_count} failed, {datagrams:.2} datagrams each"
+            "  {request_count} requests, {failure_count} failed, {datagrams:.2} datagrams each, \
+             {slot_cpu:.2} CPU-s per slot"
         );
-        println!("  the slowest reply came {worst_ms} ms after its delay");
+        rows.sort_by(|a, b| a[3].total_cmp(&b[3]));
+        let (median_ms, worst_ms) = (rows[rows.len() / 2][3], rows[rows.len() - 1][3]);
+        println!("  slowest reply beyond its delay: {worst_ms} ms, median process {median_ms} ms");
+    }
+    if options.bundles > 0 {
+        let (cpu, rows) = run_measured("bundles", "")?;
+        println!("  {:.3} CPU-s per GB, both sides together", cpu / sum(&rows, 0) * 1e9);
     }
     run_measured("idle", "")?;
     Ok(())
@@ -148,7 +173,7 @@ async fn read_command() -> Result<String> {
 
 async fn run_worker(options: &Options, index: u16) -> Result<()> {
     let mut config = create_config(index, Role::Validator);
-    config.loopback_mtu = options.mtu;
+    (config.loopback_mtu, config.link_mbit) = (options.mtu, options.link_mbit);
     let endpoint = Endpoint::new(config, bind_socket("127.0.0.1:0".parse()?)?)?;
     spawn_server(&endpoint);
     read_command().await?;
@@ -176,21 +201,35 @@ async fn run_worker(options: &Options, index: u16) -> Result<()> {
         anyhow::Ok(())
     };
     run_idle_phase().await?;
-    let mut others = validators;
+    let mut others = validators.clone();
     others.rotate_left(index.into());
     others.remove(0);
     let mut rng = ChaCha8Rng::seed_from_u64(index.into());
-    for &interval_ms in &options.wake_intervals_ms {
+    for (len, interval_ms) in options.list_series() {
         read_command().await?;
         WAKE_INTERVAL.set(Duration::from_millis(interval_ms));
-        run_slots(options, &endpoint, &mut others, &mut rng).await;
+        run_slots(options.slots, len, &endpoint, &mut others, &mut rng).await;
+    }
+    if options.bundles > 0 {
+        read_command().await?;
+        let mut sent_bytes = 0;
+        if let Some(peer) =
+            validators.get(usize::from(index) + 1).filter(|_| index.is_multiple_of(2))
+        {
+            for _ in 0..options.bundles {
+                Request::new(TrafficClass::Critical, BUNDLE_BYTES).send(&endpoint, peer).await?;
+                sent_bytes += BUNDLE_BYTES;
+            }
+        }
+        println!("{sent_bytes}");
     }
     run_idle_phase().await?;
     read_command().await.map(drop)
 }
 
 async fn run_slots(
-    options: &Options,
+    slot_count: u32,
+    request_len: usize,
     endpoint: &Endpoint,
     others: &mut [PeerDetails],
     rng: &mut ChaCha8Rng,
@@ -198,13 +237,13 @@ async fn run_slots(
     let (start, previous_datagrams) = (Instant::now(), endpoint.get_stats().sent_datagrams);
     let offset = SLOT.mul_f64(rng.random());
     let (mut request_count, mut failure_count, mut worst) = (0, 0, Duration::ZERO);
-    for slot in 0..options.slots {
+    for slot in 0..slot_count {
         sleep_until(start + offset + SLOT * slot).await;
         let mut requests = JoinSet::new();
         for peer in others[..others.len().div_ceil(3)].iter() {
             let reply_delay = Duration::from_millis(rng.random_range(10..=200));
             let request =
-                Request { reply_delay, ..Request::new(TrafficClass::Shards, options.bytes) };
+                Request { reply_delay, ..Request::new(TrafficClass::Shards, request_len) };
             let (endpoint, peer, sent_at) = (endpoint.clone(), peer.clone(), Instant::now());
             requests.spawn(async move {
                 let result = request.send(&endpoint, &peer).await;
@@ -219,7 +258,7 @@ async fn run_slots(
         let shift = others.len() / 3 / SHIFT_DIVISOR;
         others.rotate_left(shift);
     }
-    sleep_until(start + SLOT * options.slots + Duration::from_millis(500)).await;
+    sleep_until(start + SLOT * slot_count + Duration::from_millis(500)).await;
     let datagram_count = endpoint.get_stats().sent_datagrams - previous_datagrams;
     println!("{request_count} {failure_count} {datagram_count} {}", worst.as_millis());
 }
