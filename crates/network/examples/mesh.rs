@@ -6,90 +6,35 @@
 
 #[path = "../tests/it/echo.rs"]
 mod echo;
-#[path = "mesh/engine.rs"]
-mod engine;
-#[path = "mesh/library.rs"]
-mod library;
-#[path = "mesh/persistent.rs"]
-mod persistent;
-#[path = "mesh/s2n.rs"]
-mod s2n;
-#[path = "mesh/stock_quinn.rs"]
-mod stock_quinn;
-#[path = "mesh/tls.rs"]
-mod tls;
 
 use std::{
     cell::Cell,
     env, fs,
     io::{BufRead, BufReader, Write, stdin},
     process::{Child, ChildStdout, Command, Stdio},
-    sync::Arc,
     thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result};
-use clap::{Parser, ValueEnum};
-use coreguard_network::TrafficClass;
-use echo::Request;
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use coreguard_network::{Endpoint, PeerDetails, Role, TrafficClass, bind_socket};
+use echo::{Request, create_config, get_details, spawn_server};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
     task::{JoinSet, spawn_blocking},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
 const SLOT: Duration = Duration::from_secs(6);
 const MESH_TIMEOUT: Duration = Duration::from_secs(55);
 /// One in this many recipients changes from slot to slot, so that more connections get used.
 const SHIFT_DIVISOR: usize = 5;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 const BUNDLE_BYTES: usize = 12_000_000;
-
-/// One process's connections to all others.
-trait Transport: Send + Sync + Sized + 'static {
-    /// Returns the transport and its address, which contains no spaces.
-    fn bind(options: &Options, index: u16) -> Result<(Self, String)>;
-    /// Waits until every other address is connected. Returns the number of dials.
-    async fn connect_mesh(&mut self, addresses: &[&str]) -> Result<u64>;
-    /// Runs once every process has its connections.
-    async fn open_streams(&mut self) -> Result<()> {
-        Ok(())
-    }
-    /// Sends the request and waits for the whole reply.
-    fn send_request(
-        &self,
-        peer_index: usize,
-        request: Request,
-    ) -> impl Future<Output = Result<()>> + Send;
-    fn count_sent_datagrams(&self) -> u64;
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum TransportName {
-    /// This crate, with a stream per request.
-    Engine,
-    /// This crate, with one stream per peer.
-    Persistent,
-    /// s2n-quic with a fixed congestion window and no pacing.
-    S2n,
-    /// s2n-quic with its Cubic controller, starting from the same window.
-    S2nCubic,
-    /// The `quinn` crate's own tasks.
-    Quinn,
-}
 
 #[derive(Parser)]
 struct Options {
-    #[arg(long, default_value = "engine")]
-    transport: TransportName,
-    /// Replaces ring with aws-lc-rs, for s2n-quic and quinn.
-    #[arg(long)]
-    aws_lc: bool,
-    /// s2n-quic's `max_ack_delay`. The default is the mean of the engine's delay.
-    #[arg(long, default_value_t = 225)]
-    ack_delay_ms: u64,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(3..=1_023))]
     processes: u16,
     #[arg(long, default_value_t = 3)]
@@ -125,18 +70,7 @@ fn main() -> Result<()> {
     let Some(index) = options.worker else { return run_coordinator(&options) };
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().on_thread_park(limit_wake_rate).build()?;
-    match options.transport {
-        TransportName::Engine => runtime.block_on(run_worker::<engine::Engine>(&options, index)),
-        TransportName::Persistent => {
-            runtime.block_on(run_worker::<persistent::Persistent>(&options, index))
-        }
-        TransportName::S2n | TransportName::S2nCubic => {
-            runtime.block_on(run_worker::<library::Mesh<s2n::S2n>>(&options, index))
-        }
-        TransportName::Quinn => {
-            runtime.block_on(run_worker::<library::Mesh<stock_quinn::Quinn>>(&options, index))
-        }
-    }
+    runtime.block_on(run_worker(&options, index))
 }
 
 thread_local! {
@@ -211,7 +145,6 @@ fn run_coordinator(options: &Options) -> Result<()> {
     let (_, rows) = run_measured("mesh", &validators)?;
     let pair_count = u32::from(options.processes) * u32::from(options.processes - 1) / 2;
     println!("  {} dials for {pair_count} pairs", sum(&rows, 0));
-    run_measured("streams", "")?;
     run_measured("settling", "")?;
     for (len, interval_ms) in options.list_series() {
         let (cpu, mut rows) =
@@ -238,19 +171,28 @@ async fn read_command() -> Result<String> {
     Ok(spawn_blocking(|| stdin().lines().next()).await?.context("the coordinator died")??)
 }
 
-async fn run_worker<T: Transport>(options: &Options, index: u16) -> Result<()> {
-    let (mut transport, address) = T::bind(options, index)?;
+async fn run_worker(options: &Options, index: u16) -> Result<()> {
+    let mut config = create_config(index, Role::Validator);
+    (config.loopback_mtu, config.link_mbit) = (options.mtu, options.link_mbit);
+    let endpoint = Endpoint::new(config, bind_socket("127.0.0.1:0".parse()?)?)?;
+    spawn_server(&endpoint);
     read_command().await?;
-    println!("{address}");
+    println!("{}", get_details(&endpoint));
 
     let command = read_command().await?;
-    let addresses: Vec<_> = command.split(' ').collect();
-    let dial_count = timeout(MESH_TIMEOUT, transport.connect_mesh(&addresses)).await;
-    println!("{}", dial_count.with_context(|| format!("no mesh after {MESH_TIMEOUT:?}"))??);
-    read_command().await?;
-    transport.open_streams().await?;
-    println!("0");
-    let transport = Arc::new(transport);
+    let validators: Vec<PeerDetails> =
+        command.split(' ').map(str::parse).collect::<Result<_, _>>()?;
+    endpoint.set_validators(validators.clone());
+    let deadline = Instant::now() + MESH_TIMEOUT;
+    while endpoint.get_stats().connected_validators < validators.len() - 1 {
+        let stats = endpoint.get_stats();
+        ensure!(
+            Instant::now() < deadline,
+            "the mesh is incomplete after {MESH_TIMEOUT:?}: {stats:?}"
+        );
+        sleep(Duration::from_millis(250)).await;
+    }
+    println!("{}", endpoint.get_stats().dial_count);
 
     let run_idle_phase = async || {
         read_command().await?;
@@ -259,22 +201,23 @@ async fn run_worker<T: Transport>(options: &Options, index: u16) -> Result<()> {
         anyhow::Ok(())
     };
     run_idle_phase().await?;
-    let mut others: Vec<_> = (0..addresses.len()).collect();
+    let mut others = validators.clone();
     others.rotate_left(index.into());
     others.remove(0);
     let mut rng = ChaCha8Rng::seed_from_u64(index.into());
     for (len, interval_ms) in options.list_series() {
         read_command().await?;
         WAKE_INTERVAL.set(Duration::from_millis(interval_ms));
-        run_slots(options.slots, len, &transport, &mut others, &mut rng).await;
+        run_slots(options.slots, len, &endpoint, &mut others, &mut rng).await;
     }
     if options.bundles > 0 {
         read_command().await?;
         let mut sent_bytes = 0;
-        if index.is_multiple_of(2) && index + 1 < options.processes {
+        if let Some(peer) =
+            validators.get(usize::from(index) + 1).filter(|_| index.is_multiple_of(2))
+        {
             for _ in 0..options.bundles {
-                let request = Request::new(TrafficClass::Critical, BUNDLE_BYTES);
-                transport.send_request(usize::from(index) + 1, request).await?;
+                Request::new(TrafficClass::Critical, BUNDLE_BYTES).send(&endpoint, peer).await?;
                 sent_bytes += BUNDLE_BYTES;
             }
         }
@@ -287,24 +230,23 @@ async fn run_worker<T: Transport>(options: &Options, index: u16) -> Result<()> {
 async fn run_slots(
     slot_count: u32,
     request_len: usize,
-    transport: &Arc<impl Transport>,
-    others: &mut [usize],
+    endpoint: &Endpoint,
+    others: &mut [PeerDetails],
     rng: &mut ChaCha8Rng,
 ) {
-    let (start, previous_datagrams) = (Instant::now(), transport.count_sent_datagrams());
+    let (start, previous_datagrams) = (Instant::now(), endpoint.get_stats().sent_datagrams);
     let offset = SLOT.mul_f64(rng.random());
     let (mut request_count, mut failure_count, mut worst) = (0, 0, Duration::ZERO);
     for slot in 0..slot_count {
         sleep_until(start + offset + SLOT * slot).await;
         let mut requests = JoinSet::new();
-        for &peer_index in others[..others.len().div_ceil(3)].iter() {
+        for peer in others[..others.len().div_ceil(3)].iter() {
             let reply_delay = Duration::from_millis(rng.random_range(10..=200));
             let request =
                 Request { reply_delay, ..Request::new(TrafficClass::Shards, request_len) };
-            let (transport, sent_at) = (transport.clone(), Instant::now());
+            let (endpoint, peer, sent_at) = (endpoint.clone(), peer.clone(), Instant::now());
             requests.spawn(async move {
-                let result =
-                    timeout(REQUEST_TIMEOUT, transport.send_request(peer_index, request)).await?;
+                let result = request.send(&endpoint, &peer).await;
                 result.map(|()| sent_at.elapsed().saturating_sub(reply_delay))
             });
         }
@@ -317,6 +259,6 @@ async fn run_slots(
         others.rotate_left(shift);
     }
     sleep_until(start + SLOT * slot_count + Duration::from_millis(500)).await;
-    let datagram_count = transport.count_sent_datagrams() - previous_datagrams;
+    let datagram_count = endpoint.get_stats().sent_datagrams - previous_datagrams;
     println!("{request_count} {failure_count} {datagram_count} {}", worst.as_millis());
 }
