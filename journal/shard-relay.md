@@ -21,7 +21,7 @@ process whose caches are cold. A light package's shard is about 100 bytes. The m
 |---|---|---|
 | One push per shard | 348,000 | Collapses, as above |
 | The same, each process waking at most every 25 ms | 348,000 | 66 CPU-s in the transport benchmark. It delays every thread hand-over and caps bulk transfers, so it could not be a default. Not tried in the node. |
-| Persistent streams | 348,000 | Not built: it saves stream set-up, not wake-ups or fsyncs |
+| Persistent streams | 348,000 | 137 CPU-s in the transport benchmark, the same as a stream per request (`persistent-streams.md`) |
 | A relay per row, chosen per package | 359,000 | Not built: a relay would see 11 packages per slot and have nothing to batch |
 | One relay per row for all cores, forwarding at most every 1/40 slot | at most 52,000 | Chosen |
 

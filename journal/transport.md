@@ -11,7 +11,8 @@ the smaller ones shared it. Each is one run unless a range is given, so small di
 ## Decision 1: drive `quinn-proto` from one task
 `quinn` gives each connection a task, a timer, a channel and a send buffer of 10 x MTU. It also hides what the
 scheduler and the failure detector need: when a connection transmits, and `ping`. So one task drives all state machines,
-and only `quinn`'s socket trait remains. I did not build the `quinn` variant again; the comparison is with the probe.
+and only `quinn`'s socket trait remains. The comparison here is with the probe; `quic-library.md` has a later one with
+`quinn` and s2n-quic in the same benchmark.
 
 | 1,023 processes, two runs | Probe with `quinn` | This crate |
 |---|---|---|
