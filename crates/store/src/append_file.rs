@@ -11,6 +11,13 @@ const PREFILL_LEN: usize = 256 << 10;
 /// A larger append is not followed by zeros: that would halve the disk's usable bandwidth.
 const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN / 4;
 
+/// The end of a file that stays in the page cache: two and a half slots at full load. New data
+/// reuses the pages of older data, which is far cheaper than fresh memory on a virtual machine
+/// (`journal/fresh-memory.md`).
+const CACHED_TAIL_LEN: u64 = 64 << 20;
+/// The largest folio. The kernel evicts only folios that lie inside the range.
+const EVICTION_ALIGNMENT: u64 = 2 << 20;
+
 /// A file that grows by durable appends.
 pub struct AppendFile {
     file: NamedFile,
@@ -38,6 +45,10 @@ impl AppendFile {
             self.trim()?;
         }
         let end = self.len + data.len() as u64;
+        let evicted_range = get_cache_start(self.len)..get_cache_start(end);
+        if !evicted_range.is_empty() {
+            self.file.evict_range(evicted_range);
+        }
         if end > self.prefilled_len && data.len() <= MAX_PREFILLED_APPEND_LEN {
             // Growing with the file keeps short logs and sections small.
             data.resize(data.len() + PREFILL_LEN.min(end as usize + (16 << 10)), 0);
@@ -62,4 +73,9 @@ impl AppendFile {
         self.has_failed = false;
         Ok(())
     }
+}
+
+/// Returns the offset from which a file of `len` bytes stays in the page cache.
+fn get_cache_start(len: u64) -> u64 {
+    len.saturating_sub(CACHED_TAIL_LEN) / EVICTION_ALIGNMENT * EVICTION_ALIGNMENT
 }

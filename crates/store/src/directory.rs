@@ -154,4 +154,8 @@ impl NamedFile {
     pub fn sync(&self) -> Result<(), Error> {
         self.file.sync().with_path(&self.path)
     }
+
+    pub fn evict_range(&self, range: std::ops::Range<u64>) {
+        self.file.evict_range(range);
+    }
 }

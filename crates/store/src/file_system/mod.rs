@@ -5,6 +5,7 @@ mod os;
 
 use std::any::Any;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -61,4 +62,7 @@ pub trait File: Send + Sync {
 
     /// Makes the content and length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
+
+    /// Advises that `range`, which is durable, may leave the page cache.
+    fn evict_range(&self, _range: Range<u64>) {}
 }

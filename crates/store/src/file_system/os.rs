@@ -84,4 +84,13 @@ impl File for OsFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
     }
+
+    #[cfg(target_os = "linux")]
+    fn evict_range(&self, range: std::ops::Range<u64>) {
+        use rustix::fs::{Advice, fadvise};
+        if let Some(len) = std::num::NonZero::new(range.end - range.start) {
+            // A failure only leaves the pages cached.
+            let _ = fadvise(&self.0, range.start, Some(len), Advice::DontNeed);
+        }
+    }
 }

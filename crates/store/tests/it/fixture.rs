@@ -1,6 +1,7 @@
 //! Seeded records, and a data directory on a memory file system.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -125,6 +126,7 @@ type Hook = Box<dyn Fn() + Send + Sync>;
 #[derive(Default)]
 pub struct Observer {
     pub read_bytes: AtomicU64,
+    pub evicted_ranges: RwLock<Vec<Range<u64>>>,
     /// Called before each sync and each removal.
     pub hook: RwLock<Option<Hook>>,
 }
@@ -192,5 +194,8 @@ impl File for ObservedFile {
     fn sync(&self) -> io::Result<()> {
         self.1.call_hook();
         self.0.sync()
+    }
+    fn evict_range(&self, range: Range<u64>) {
+        self.1.evicted_ranges.write().push(range);
     }
 }

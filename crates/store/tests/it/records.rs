@@ -200,3 +200,17 @@ fn concurrent_writers_readers_and_maintenance_agree_on_a_real_disk() {
     drop(store);
     assert_stored(&open().unwrap(), &records);
 }
+
+#[test]
+fn only_the_end_of_a_large_section_stays_in_the_page_cache() {
+    let disk = ObservedFileSystem(MemoryFileSystem::new(1), Arc::default());
+    let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    let mut records = create_records(23, 23);
+    for record in &mut records {
+        record.shard.as_mut().unwrap().bundle_shard = vec![7; 3 << 20].into();
+        store.append(slice::from_ref(record)).unwrap();
+    }
+    // The section has a little over 69 MiB, of which at least 64 MiB stay.
+    assert_eq!(*disk.1.evicted_ranges.read(), [0..2 << 20, 2 << 20..4 << 20]);
+    assert_stored(&store, &records[..2]);
+}

@@ -1,6 +1,6 @@
 //! The faults of a node's clock, refiner and disk.
 
-use std::{hint::black_box, io, path::Path, sync::Arc, thread, time::Duration};
+use std::{hint::black_box, io, ops::Range, path::Path, sync::Arc, thread, time::Duration};
 
 use coreguard_protocol::{CodeHash, ValIndex};
 use coreguard_refine::{
@@ -166,5 +166,9 @@ impl File for FaultyDisk<Arc<dyn File>> {
     fn sync(&self) -> io::Result<()> {
         self.block_without_power();
         if self.sabotage == Some(Sabotage::AssuresBeforeFsync) { Ok(()) } else { self.inner.sync() }
+    }
+
+    fn evict_range(&self, range: Range<u64>) {
+        self.inner.evict_range(range);
     }
 }
