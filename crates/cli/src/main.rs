@@ -13,6 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use coreguard_runtime::{Allocator, configure_allocator};
 
 use crate::{
     commands::{
@@ -22,6 +23,9 @@ use crate::{
     output::Report,
     process::{run_interruptible, run_until_shutdown},
 };
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// A JAM-style network of guarantors and assurers for rollup work packages.
 #[derive(Parser)]
@@ -71,6 +75,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    configure_allocator();
     let Cli { command, json } = Cli::parse();
     process::install_logger(json);
     match run_command(command).and_then(|report| report.print(json)) {

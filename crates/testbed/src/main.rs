@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, bail};
 use clap::{Args, Parser};
 use coreguard_client::files::check_writable;
+use coreguard_runtime::{Allocator, configure_allocator};
 use coreguard_testbed::{
     NotRunnable, RunOptions,
     cluster::Deployment,
@@ -20,6 +21,9 @@ use coreguard_testbed::{
 };
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 const USAGE_EXIT_CODE: u8 = 2;
 const NOT_RUN_EXIT_CODE: u8 = 3;
@@ -68,6 +72,7 @@ struct RunArguments {
 }
 
 fn main() -> ExitCode {
+    configure_allocator();
     let result = match Command::parse() {
         Command::Run(arguments) => run(arguments),
         Command::Report { summaries, report } => (summaries.iter())
