@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    hint::black_box,
     sync::{Arc, Weak},
 };
 
@@ -15,6 +16,8 @@ use parking_lot::Mutex;
 const MAX_PACKAGE_COUNT: usize = 1_024;
 /// Shards take three times the space of their data, so few encodings are kept.
 const MAX_ENCODING_COUNT: usize = 2;
+/// The page faults of a smaller package do not delay it noticeably.
+const MIN_PREFAULTED_LEN: usize = 4 << 20;
 
 pub struct PackageCache {
     capacity_bytes: usize,
@@ -30,6 +33,12 @@ struct CachedPackage {
     exports: Exports,
     /// Locked during encoding, so that concurrent requests encode once.
     shards: tokio::sync::Mutex<Weak<EncodedPackage>>,
+}
+
+impl CachedPackage {
+    fn get_len(&self) -> usize {
+        self.bundle.len() + self.exports.data().len()
+    }
 }
 
 impl PackageCache {
@@ -49,11 +58,20 @@ impl PackageCache {
         packages.push_front(Arc::new(CachedPackage { erasure_root, bundle, exports, shards }));
         let mut total_bytes = 0;
         let fitting_packages = packages.iter().take_while(|package| {
-            total_bytes += package.bundle.len() + package.exports.data().len();
+            total_bytes += package.get_len();
             total_bytes <= self.capacity_bytes
         });
         let retained_count = fitting_packages.take(MAX_PACKAGE_COUNT).count();
         packages.truncate(retained_count);
+    }
+
+    /// Touches the memory by which the cache will grow with another package of `data_len` bytes.
+    /// The allocator retains it, so the page faults happen now and not while that package is encoded.
+    pub async fn prefault_growth(&self, data_len: usize) {
+        let used_bytes: usize = self.packages.lock().iter().map(|package| package.get_len()).sum();
+        if data_len >= MIN_PREFAULTED_LEN && used_bytes + data_len <= self.capacity_bytes {
+            run_blocking(Pool::Background, move || drop(black_box(vec![1u8; data_len]))).await;
+        }
     }
 
     pub fn get_bundle(&self, erasure_root: ErasureRoot) -> Option<Bytes> {

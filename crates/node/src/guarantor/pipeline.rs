@@ -72,9 +72,12 @@ impl Guarantor {
                     "both co-guarantors signed a different report",
                 ));
             }
-            self.scatter(job, guarantee, shards).await
+            self.scatter(job, guarantee, shards.clone()).await
         };
-        self.inform_group_during(job, guarantee_and_scatter).await
+        self.inform_group_during(job, guarantee_and_scatter).await?;
+        // While `shards` is allocated, so that its memory is not the memory touched.
+        self.context.cache.prefault_growth(data_len).await;
+        Ok(())
     }
 
     async fn compute_report(
