@@ -21,5 +21,5 @@ mod types;
 pub use error::Error;
 pub use exchange::{exchange, find_refusal, send_request, to_refusal};
 pub use recovery::Recovery;
-pub use segments::{ProvenSegment, SegmentSelection};
+pub use segments::{ProgressHandler, ProvenSegment, SegmentId, SegmentSelection};
 pub use types::{FetchOptions, LocalSource, RecoveryConfig, Source, Stats};

@@ -10,7 +10,7 @@ use super::job::Job;
 use crate::request::{MESSAGE_TIMEOUT, RequestError};
 
 /// Each hop delays a streamed bundle by one part: 2 ms at 500 Mbit/s.
-const PART_LEN: usize = 128 << 10;
+pub const PART_LEN: usize = 128 << 10;
 
 /// Collects one source's bytes of a bundle. Dropping it early fails its readers.
 pub struct FeedWriter<'a> {

@@ -2,38 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use coreguard_coding::get_segment_proof_len;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Hash, Mappings, Package, Reason, Refusal, SEGMENT_LEN, VerifiedGuarantee, codec,
+    Hash, Mappings, Package, Reason, Refusal, SEGMENT_LEN, VerifiedGuarantee, codec::Encode,
     messages::GuaranteeKey,
 };
-use coreguard_recovery::{FetchOptions, SegmentSelection, Source};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_recovery::{FetchOptions, ProvenSegment, SegmentId, SegmentSelection, Source};
+use tokio::sync::watch;
 
+use super::feed::{FeedWriter, PART_LEN};
 use crate::{ImportPath, context::Context};
+
+const SEGMENTS_PER_PART: usize = PART_LEN / SEGMENT_LEN;
 
 /// What a package determines about its bundle, before any imported data is fetched.
 pub struct ResolvedImports {
     pub mappings: Mappings,
     pub bundle_len: usize,
-    /// One per root or package imported from.
+    /// One per root or package imported from, in the order of their first imports.
     selections: Vec<SegmentSelection>,
-    /// For each import, its selection and its position there.
-    positions: Vec<(usize, usize)>,
+    /// The imports, in the bundle's order.
+    segment_ids: Vec<SegmentId>,
 }
+
+/// The imported segments that have arrived.
+pub type ArrivedSegments = watch::Sender<BTreeMap<SegmentId, ProvenSegment>>;
 
 impl ResolvedImports {
     pub async fn resolve(context: &Context, package: &Package) -> Result<Self, Reason> {
         let mut indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>> = BTreeMap::new();
-        let import_keys: Vec<(GuaranteeKey, usize)> = (package.contents().import_specs())
-            .map(|import| {
-                let indices = indices_by_key.entry(import.root.into()).or_default();
-                indices.push(import.index);
-                (import.root.into(), indices.len() - 1)
-            })
-            .collect();
+        for import in package.contents().import_specs() {
+            indices_by_key.entry(import.root.into()).or_default().push(import.index);
+        }
         let prerequisites =
             package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
         let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
@@ -44,12 +45,9 @@ impl ResolvedImports {
             mappings: Mappings::new(),
             bundle_len: package.encoded().len() + package.extrinsics_len(),
             selections: Vec::new(),
-            positions: (import_keys.iter())
-                .map(|(key, position)| {
-                    (keys[..indices_by_key.len()].partition_point(|other| other < key), *position)
-                })
-                .collect(),
+            segment_ids: Vec::new(),
         };
+        let (mut roots, mut selections) = (BTreeMap::new(), BTreeMap::new());
         for ((key, indices), mut guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
             guarantees
                 .retain(|guarantee| indices.iter().all(|&index| index < guarantee.export_count()));
@@ -60,15 +58,21 @@ impl ResolvedImports {
             let proof_len =
                 1 + size_of::<Hash>() * get_segment_proof_len(exporter.export_count().into());
             resolved.bundle_len += indices.len() * (SEGMENT_LEN + proof_len);
-            resolved.selections.push(SegmentSelection { guarantees, indices });
+            roots.insert(key, exporter.segments_root());
+            selections.insert(key, SegmentSelection { guarantees, indices });
+        }
+        for import in package.contents().import_specs() {
+            let key = import.root.into();
+            resolved.segment_ids.push((roots[&key], import.index));
+            resolved.selections.extend(selections.remove(&key));
         }
         Ok(resolved)
     }
 
-    /// Fetches the imports, and returns the bundle's last two parts: segments, then proofs.
-    pub async fn fetch(self, context: &Context) -> Result<[Bytes; 2], Reason> {
-        if self.positions.is_empty() {
-            return Ok(Default::default());
+    /// Fetches the imports into `arrived`.
+    pub async fn fetch(&self, context: &Context, arrived: &ArrivedSegments) -> Result<(), Reason> {
+        if self.segment_ids.is_empty() {
+            return Ok(());
         }
         let options = FetchOptions {
             source: match context.settings.import_path {
@@ -78,18 +82,39 @@ impl ResolvedImports {
             class: TrafficClass::Critical,
             timeout: context.parameters().slot_duration() * 2,
         };
-        let segments =
-            context.recovery.fetch_segments(&self.selections, options).await.map_err(|error| {
-                tracing::warn!(%error, "cannot fetch a package's imports");
-                Refusal::from(error).reason
-            })?;
-        let concatenate = move || {
-            let imports =
-                self.positions.iter().map(|&(selection, position)| &segments[selection][position]);
-            let data: Vec<&[u8]> = imports.clone().map(|segment| &segment.data()[..]).collect();
-            [data.concat().into(), codec::encode_sequence(imports.map(|segment| segment.proof()))]
+        let on_progress = |segments: &[(SegmentId, ProvenSegment)]| {
+            arrived.send_modify(|arrived| arrived.extend(segments.iter().cloned()))
         };
-        Ok(run_blocking(Pool::Short, concatenate).await)
+        let fetch =
+            context.recovery.fetch_segments_with_progress(&self.selections, options, &on_progress);
+        let segments = fetch.await.map_err(|error| {
+            tracing::warn!(%error, "cannot fetch a package's imports");
+            Refusal::from(error).reason
+        })?;
+        arrived.send_modify(|arrived| {
+            for (selection, segments) in self.selections.iter().zip(segments) {
+                let root = selection.guarantees[0].segments_root();
+                arrived.extend(selection.indices.iter().map(|&index| (root, index)).zip(segments));
+            }
+        });
+        Ok(())
+    }
+
+    /// Appends the bundle's last two parts: the segments, as they arrive, and then their proofs.
+    pub async fn append_to(&self, writer: &mut FeedWriter<'_>, arrived: &ArrivedSegments) {
+        let (mut receiver, mut proofs) = (arrived.subscribe(), Vec::new());
+        for ids in self.segment_ids.chunks(SEGMENTS_PER_PART) {
+            let segments =
+                receiver.wait_for(|arrived| ids.iter().all(|id| arrived.contains_key(id)));
+            let segments = segments.await.expect("`arrived` is the sender");
+            let mut part = Vec::with_capacity(ids.len() * SEGMENT_LEN);
+            for segment in ids.iter().map(|id| &segments[id]) {
+                part.extend_from_slice(segment.data());
+                segment.proof().encode_to(&mut proofs);
+            }
+            writer.append(part.into());
+        }
+        writer.append(proofs.into());
     }
 }
 

@@ -13,7 +13,7 @@ use super::{
     Guarantor,
     admission::Origin,
     feed::{Feed, FeedWriter},
-    imports::ResolvedImports,
+    imports::{ArrivedSegments, ResolvedImports},
     job::Job,
 };
 use crate::{
@@ -112,15 +112,8 @@ impl Guarantor {
             self.share(job, writer.subscribe());
         }
 
-        let receive_extrinsics = async {
-            receive_part(&mut writer, receiver, package.extrinsics_len(), Reason::BadExtrinsic)
-                .await?;
-            job.record(Milestone::Received);
-            job.update_silently(|state| state.has_extrinsics = true);
-            Ok::<_, RequestError>(())
-        };
         if builder_mappings.is_some() {
-            receive_extrinsics.await?;
+            receive_extrinsics(job, &mut writer, receiver).await?;
             receive_part(
                 &mut writer,
                 receiver,
@@ -131,11 +124,18 @@ impl Guarantor {
             let proofs_len = writer.remaining_len();
             receive_part(&mut writer, receiver, proofs_len, Reason::BadImportProof).await?;
         } else {
+            let arrived = ArrivedSegments::default();
             let fetch_imports = async {
-                Ok(imports.fetch(context).await.inspect(|_| job.record(Milestone::Imported))?)
+                imports.fetch(context, &arrived).await?;
+                job.record(Milestone::Imported);
+                Ok::<_, RequestError>(())
             };
-            let ((), parts) = tokio::try_join!(biased; receive_extrinsics, fetch_imports)?;
-            parts.into_iter().for_each(|part| writer.append(part));
+            let append_parts = async {
+                receive_extrinsics(job, &mut writer, receiver).await?;
+                imports.append_to(&mut writer, &arrived).await;
+                Ok(())
+            };
+            tokio::try_join!(biased; append_parts, fetch_imports)?;
         }
         timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??;
 
@@ -159,6 +159,17 @@ async fn receive_header(
     let mut encoded_package = &message[..];
     let core = codec::decode_prefix(&mut encoded_package)?;
     Ok((core, Package::decode(encoded_package)?, None))
+}
+
+async fn receive_extrinsics(
+    job: &Job,
+    writer: &mut FeedWriter<'_>,
+    receiver: &mut ReceiveHalf,
+) -> Result<(), RequestError> {
+    receive_part(writer, receiver, job.package.extrinsics_len(), Reason::BadExtrinsic).await?;
+    job.record(Milestone::Received);
+    job.update_silently(|state| state.has_extrinsics = true);
+    Ok(())
 }
 
 /// Appends the next message, or refuses with `mismatch` if its length is not `expected_len`.

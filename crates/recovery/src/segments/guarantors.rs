@@ -12,7 +12,9 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{ProvenSegment, SegmentId, Segments, Selections, proven::UnverifiedSegment};
+use super::{
+    ProgressHandler, ProvenSegment, SegmentId, Segments, Selections, proven::UnverifiedSegment,
+};
 use crate::{
     Recovery,
     gather::{Candidates, Failure, MAX_GUARANTOR_SLOWDOWN},
@@ -40,6 +42,7 @@ impl Recovery {
         selections: &'a Selections,
         received: &'a Mutex<Segments>,
         fetch: Fetch,
+        on_progress: &'a ProgressHandler<'a>,
     ) -> (impl Future<Output = bool> + 'a, impl Future<Output = ()> + 'a) {
         let total_len = selections.count_segments() * SEGMENT_LEN;
         let (mut chunks, mut remaining_len) = (VecDeque::new(), total_len);
@@ -60,7 +63,7 @@ impl Recovery {
         }
         let fallback_delay = chunks.iter().map(|chunk| chunk.candidates.get_fallback_delay()).max();
         let soft_timeout = self.wait_until_behind(received, fallback_delay.unwrap_or_default());
-        (self.download_chunks(chunks, received, fetch), soft_timeout)
+        (self.download_chunks(chunks, received, fetch, on_progress), soft_timeout)
     }
 
     /// Returns once `received` has not grown for `delay`, or lags the slowest tolerated rate by it.
@@ -82,6 +85,7 @@ impl Recovery {
         mut chunks: VecDeque<Chunk<'_>>,
         received: &Mutex<Segments>,
         fetch: Fetch,
+        on_progress: &ProgressHandler<'_>,
     ) -> bool {
         let (mut pacer, mut in_flight_time) = (Pacer::new(Instant::now()), Duration::ZERO);
         let (mut downloads, mut has_all) = (FuturesUnordered::new(), true);
@@ -107,6 +111,7 @@ impl Recovery {
                         continue;
                     };
                     self.update_stats(|stats| stats.signer_segment_count += segments.len() as u64);
+                    on_progress(&segments);
                     received.lock().extend(segments);
                 }
                 () = sleep_until(pacer.get_ready_time(now)), if !chunks.is_empty() => {}

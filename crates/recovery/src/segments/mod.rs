@@ -44,7 +44,10 @@ impl SegmentSelection {
     }
 }
 
-type SegmentId = (SegmentTreeRoot, u16);
+/// A segments root, and an index among its exports.
+pub type SegmentId = (SegmentTreeRoot, u16);
+/// Receives some of a fetch's segments before the fetch ends.
+pub type ProgressHandler<'a> = dyn Fn(&[(SegmentId, ProvenSegment)]) + Sync + 'a;
 type Segments = BTreeMap<SegmentId, ProvenSegment>;
 
 /// Selections with distinct roots, ascending indices, and retained guarantees, newest first.
@@ -79,12 +82,25 @@ impl Recovery {
         selections: &[SegmentSelection],
         options: FetchOptions,
     ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
+        self.fetch_segments_with_progress(selections, options, &|_| ()).await
+    }
+
+    /// As [`Self::fetch_segments`], and passes segments from the local cache and from guarantors to
+    /// `on_progress` as they arrive. Those are requested in the order of `selections`.
+    pub async fn fetch_segments_with_progress(
+        &self,
+        selections: &[SegmentSelection],
+        options: FetchOptions,
+        on_progress: &ProgressHandler<'_>,
+    ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
         let fetch = Fetch::start(options);
         let mut missing = self.normalize_selections(selections)?;
         let mut segments = Segments::new();
         for selection in &missing.0 {
             let Some(exports) = self.get_cached_exports(selection.root(), fetch) else { continue };
-            segments.extend(ProvenSegment::select(&exports, &selection.indices));
+            let cached = Vec::from_iter(ProvenSegment::select(&exports, &selection.indices));
+            on_progress(&cached);
+            segments.extend(cached);
         }
         self.update_stats(|stats| stats.cache_segment_count += segments.len() as u64);
 
@@ -98,7 +114,8 @@ impl Recovery {
             if !claim.selections.0.is_empty() {
                 let data_len = claim.selections.count_segments() * SEGMENT_LEN;
                 let _permit = self.reserve_memory(data_len, COPY_COUNT, fetch).await?;
-                let downloaded = self.download_segments(&claim.selections, fetch).await?;
+                let downloaded =
+                    self.download_segments(&claim.selections, fetch, on_progress).await?;
                 claim.publish(&downloaded);
                 segments.extend(downloaded);
             }
@@ -128,7 +145,7 @@ impl Recovery {
                 let (guarantees, indices) = (vec![guarantee.clone()], (0..export_count).collect());
                 let selections =
                     self.normalize_selections(&[SegmentSelection { guarantees, indices }])?;
-                let segments = self.download_segments(&selections, fetch).await?;
+                let segments = self.download_segments(&selections, fetch, &|_| ()).await?;
                 run_blocking(fetch.select_pool(Pool::Short), move || {
                     let parts: Vec<&[u8]> = segments.values().map(|s| &s.data()[..]).collect();
                     Exports::new(Bytes::from(parts.concat())).expect("the segments are verified")
@@ -151,13 +168,14 @@ impl Recovery {
         &self,
         selections: &Selections,
         fetch: Fetch,
+        on_progress: &ProgressHandler<'_>,
     ) -> Result<Segments, Error> {
         if fetch.source == Source::Shards {
             return self.decode_from_assurers(selections.clone(), fetch).await;
         }
         let received = Mutex::new(Segments::new());
         let (from_guarantors, soft_timeout) =
-            self.plan_guarantor_requests(selections, &received, fetch);
+            self.plan_guarantor_requests(selections, &received, fetch, on_progress);
         let from_guarantors = async { from_guarantors.await.then(Segments::new) };
         let from_assurers = async {
             let missing = selections.subtract(&received.lock());
@@ -196,8 +214,9 @@ impl Recovery {
             }
             Ok(SegmentSelection { guarantees, indices: indices.into_iter().collect() })
         };
-        let selections =
-            Selections(by_root.into_values().map(normalize).collect::<Result<_, _>>()?);
+        let in_order = (selections.iter())
+            .filter_map(|selection| by_root.remove(&selection.guarantees.first()?.segments_root()));
+        let selections = Selections(in_order.map(normalize).collect::<Result<_, _>>()?);
         match selections.count_segments() {
             count if count > MAX_REQUESTED_SEGMENTS => Err(Error::TooManySegments(count)),
             _ => Ok(selections),

@@ -188,3 +188,25 @@ async fn invalid_and_expired_selections_are_refused_without_a_request() {
     assert_eq!(client.fetch_bundle(&first.guarantee, FROM_ANY).await, Err(expired));
     assert_eq!(client.get_stats().request_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn progress_follows_the_order_of_the_selections() {
+    let mut cluster = Cluster::start(24, &[10]);
+    let mut packages = [1, 2].map(|core| cluster.publish(core, 100, 1_024));
+    let client = cluster.create_client().await;
+    for _ in 0..2 {
+        let selections = packages.each_ref().map(|package| package.select(0..1_024));
+        let reported = parking_lot::Mutex::new(Vec::new());
+        let on_progress = |segments: &[_]| reported.lock().extend_from_slice(segments);
+        client.fetch_segments_with_progress(&selections, FROM_ANY, &on_progress).await.unwrap();
+
+        let reported = reported.into_inner();
+        assert_eq!(reported.len(), 2_048);
+        let first_root = selections[0].guarantees[0].segments_root();
+        for ((root, index), segment) in &reported[..512] {
+            assert_eq!(*root, first_root);
+            packages[0].assert_segments(&[*index], std::slice::from_ref(segment));
+        }
+        packages.reverse();
+    }
+}
