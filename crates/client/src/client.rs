@@ -25,9 +25,9 @@ use crate::{Error, RequestError, submit::SlowGuarantors};
 
 /// The limit on one small request, including its handshake.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// At the default rate, a new client would pace a 12 MB upload to a devnet over about 200 ms
-/// (`journal/rpc.md`).
-const LOOPBACK_MBIT: u32 = 10_000;
+/// The link rate in Mbit/s to validators on this host. At the default rate, a new client would
+/// pace a 12 MB upload to a devnet over about 200 ms (`journal/rpc.md`).
+pub const LOOPBACK_MBIT: u32 = 10_000;
 
 /// What a [`Client`] takes from its environment.
 pub struct ClientConfig {

@@ -39,7 +39,7 @@ mod submit;
 mod work;
 
 pub use audit::Audit;
-pub use client::{Client, ClientConfig};
+pub use client::{Client, ClientConfig, LOOPBACK_MBIT};
 pub use coreguard_recovery::Source;
 pub use error::{Error, RequestError};
 pub use read::is_published_file;

@@ -17,7 +17,7 @@ mod trace;
 
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
 
-use coreguard_client::{Client, ClientConfig};
+use coreguard_client::{Client, ClientConfig, LOOPBACK_MBIT};
 use coreguard_network::quinn::AsyncUdpSocket;
 use coreguard_protocol::{ChainView, CoreIndex, Group, Seed, Slot, VerifiedGuarantee};
 use coreguard_recovery::{Recovery, RecoveryConfig};
@@ -208,7 +208,11 @@ impl Context {
 
     /// It shares the connections of `client` and has no cache.
     fn create_recovery(&self, client: &Client) -> Recovery {
-        let config = RecoveryConfig { seed: self.scenario.seed, ..RecoveryConfig::default() };
+        let mut config = RecoveryConfig { seed: self.scenario.seed, ..RecoveryConfig::default() };
+        // A reader's link has no cap, and requests are paced at the configured rate.
+        if self.layout.host_count == 1 {
+            config.link_mbit = LOOPBACK_MBIT;
+        }
         let (endpoint, schedule) = (client.endpoint().clone(), self.layout.schedule.clone());
         Recovery::new(endpoint, schedule, Arc::new(SystemClock), None, config)
     }
