@@ -43,9 +43,6 @@ pub struct ClientConfig {
     pub connection_key: Option<SigningKey>,
     /// The expected link rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: u32,
-    /// The UDP payload size, from 1,200 to 16,000, if every path to a validator is known to carry
-    /// it. By default it is discovered, up to 1,452, and is 16,000 on loopback.
-    pub mtu: Option<u16>,
     /// Validators to ask for schedule records besides those of the newest known record, which may
     /// all have been replaced. They are not trusted: the authority's signatures are verified.
     pub bootstrap_peers: Vec<PeerDetails>,
@@ -62,7 +59,6 @@ impl ClientConfig {
             seed,
             connection_key: None,
             link_mbit: 500,
-            mtu: None,
             bootstrap_peers: Vec::new(),
         }
     }
@@ -111,7 +107,6 @@ impl Client {
             seed,
             connection_key,
             link_mbit,
-            mtu,
             bootstrap_peers,
         } = config;
         let mut rng = ChaCha8Rng::from_seed(seed.derive_random_seed(b"client"));
@@ -120,14 +115,8 @@ impl Client {
             |key| key.to_secret_bytes(),
         );
         let defaults = EndpointConfig::new(secret_key, schedule.network().id(), Role::Builder);
-        let endpoint_config = EndpointConfig {
-            link_mbit,
-            mtu: mtu.unwrap_or(defaults.mtu),
-            loopback_mtu: mtu.unwrap_or(defaults.loopback_mtu),
-            seed: rng.random(),
-            ..defaults
-        };
-        let endpoint = Endpoint::new(endpoint_config, socket)?;
+        let endpoint =
+            Endpoint::new(EndpointConfig { link_mbit, seed: rng.random(), ..defaults }, socket)?;
         let recovery_config =
             RecoveryConfig { link_mbit, seed: rng.random(), ..Default::default() };
         Ok(Self {

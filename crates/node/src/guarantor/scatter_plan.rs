@@ -152,9 +152,9 @@ impl ScatterPlan {
         for target in ready {
             let validators: Vec<ValIndex> =
                 target.validators.clone().filter(|&index| !view.is_assured(index)).collect();
-            if target.duty != Duty::Own && !self.is_abandoned(target, view) {
+            if target.duty != Duty::Own {
                 if takeover_count == 0 {
-                    continue;
+                    break;
                 }
                 takeover_count = takeover_count.saturating_sub(validators.len());
             }
@@ -179,16 +179,6 @@ impl ScatterPlan {
 
     fn get_target(&mut self, push: &Push) -> &mut Target {
         &mut self.targets[self.positions[usize::from(push.validators[0])]]
-    }
-
-    /// Returns whether `target`'s owner has still not signed when half of the own third is done.
-    /// Its shards then queue behind the own third, so the link does not idle before a takeover.
-    fn is_abandoned(&self, target: &Target, view: &impl ScatterView) -> bool {
-        !self.is_relayed
-            && target.duty == Duty::FirstBackup
-            && self.median_instant.is_some()
-            && !view.has_signed(target.owner)
-            && !view.is_overloaded()
     }
 
     fn is_ready(&self, target: &Target, now: Instant, view: &impl ScatterView) -> bool {
@@ -366,7 +356,7 @@ mod tests {
 
     #[test]
     fn absent_guarantor_delays_the_quorum_by_one_takeover_and_duplicates_nothing() {
-        assert_eq!(simulate(&GROUP[..2], false, |_| false), (2 * LATENCY, 1_023, 1_023));
+        assert_eq!(simulate(&GROUP[..2], false, |_| false), (3 * LATENCY + 2 * TICK, 1_023, 1_023));
     }
 
     #[test]

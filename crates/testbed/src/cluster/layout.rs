@@ -41,7 +41,7 @@ pub struct Deployment {
     /// The first of the consecutive UDP ports of validators, builders and readers
     #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
     pub base_port: u16,
-    /// The UDP payload size of validators and clients [default: discovered, up to 1452; 16000 on loopback]
+    /// The UDP payload size of validators [default: discovered, up to 1452; 16000 on loopback]
     #[arg(long)]
     pub mtu: Option<u16>,
     /// Makes fetches ask no more assurers than they need, as an experimental control
@@ -108,8 +108,6 @@ pub struct Layout {
     pub host_index: usize,
     /// The number of hosts.
     pub host_count: usize,
-    /// The UDP payload size of every endpoint, unless it is discovered.
-    pub mtu: Option<u16>,
     directory: PathBuf,
     addresses: AddressPlan,
     /// The region of each port from the base port on: nodes, then builders, then readers.
@@ -206,7 +204,6 @@ impl Layout {
             nodes,
             host_index,
             host_count,
-            mtu: deployment.mtu,
             directory,
             addresses,
             regions,

@@ -200,7 +200,6 @@ impl Context {
         let mut config = ClientConfig::new(self.layout.schedule.clone(), socket);
         let purpose = ("client", self.layout.host_index as u32, index as u32);
         config.seed = self.scenario.derive_seed(purpose).into();
-        config.mtu = self.layout.mtu;
         if let Some(link_mbit) = self.scenario.cluster.link_mbit {
             config.link_mbit = link_mbit.ceil() as u32;
         }
