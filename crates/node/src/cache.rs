@@ -22,22 +22,24 @@ const MIN_PREFAULTED_LEN: usize = 4 << 20;
 pub struct PackageCache {
     capacity_bytes: usize,
     /// Newest first.
-    packages: Mutex<VecDeque<Arc<CachedPackage>>>,
+    packages: Mutex<VecDeque<CachedPackage>>,
     /// Keeps encodings alive between the requests of validators that repair the same package.
     recent_encodings: Mutex<VecDeque<Arc<EncodedPackage>>>,
 }
 
+#[derive(Clone)]
 struct CachedPackage {
     erasure_root: ErasureRoot,
-    bundle: Bytes,
+    /// `None` once it has been evicted.
+    bundle: Option<Bytes>,
     exports: Exports,
     /// Locked during encoding, so that concurrent requests encode once.
-    shards: tokio::sync::Mutex<Weak<EncodedPackage>>,
+    shards: Arc<tokio::sync::Mutex<Weak<EncodedPackage>>>,
 }
 
 impl CachedPackage {
     fn get_len(&self) -> usize {
-        self.bundle.len() + self.exports.data().len()
+        self.bundle.as_ref().map_or(0, Bytes::len) + self.exports.data().len()
     }
 }
 
@@ -46,23 +48,32 @@ impl PackageCache {
         Self { capacity_bytes, packages: Mutex::default(), recent_encodings: Mutex::default() }
     }
 
-    /// Adds a package and evicts the oldest ones. It does not keep `shards` alive.
+    /// Adds a package, without keeping `shards` alive. A full cache first evicts the bundles
+    /// outside its newest third, and then the oldest packages.
     pub fn insert(&self, bundle: Bytes, exports: Exports, shards: &Arc<EncodedPackage>) {
         if bundle.len() + exports.data().len() > self.capacity_bytes {
             return;
         }
         let erasure_root = shards.erasure_root().into();
-        let shards = Arc::downgrade(shards).into();
+        let shards = Arc::new(Arc::downgrade(shards).into());
         let mut packages = self.packages.lock();
         packages.retain(|package| package.erasure_root != erasure_root);
-        packages.push_front(Arc::new(CachedPackage { erasure_root, bundle, exports, shards }));
-        let mut total_bytes = 0;
-        let fitting_packages = packages.iter().take_while(|package| {
-            total_bytes += package.get_len();
-            total_bytes <= self.capacity_bytes
-        });
-        let retained_count = fitting_packages.take(MAX_PACKAGE_COUNT).count();
-        packages.truncate(retained_count);
+        packages.push_front(CachedPackage { erasure_root, bundle: Some(bundle), exports, shards });
+        packages.truncate(MAX_PACKAGE_COUNT);
+        let mut total_bytes: usize = packages.iter().map(|package| package.get_len()).sum();
+
+        // Exports serve imports, which are on a package's critical path, so they outlast bundles.
+        let mut newer_bytes = total_bytes;
+        for package in packages.iter_mut().rev() {
+            newer_bytes -= package.get_len();
+            if total_bytes <= self.capacity_bytes || newer_bytes < self.capacity_bytes / 3 {
+                break;
+            }
+            total_bytes -= package.bundle.take().map_or(0, |bundle| bundle.len());
+        }
+        while let Some(oldest) = packages.pop_back_if(|_| total_bytes > self.capacity_bytes) {
+            total_bytes -= oldest.get_len();
+        }
     }
 
     /// Touches the memory by which the cache will grow with another package of `data_len` bytes.
@@ -75,11 +86,11 @@ impl PackageCache {
     }
 
     pub fn get_bundle(&self, erasure_root: ErasureRoot) -> Option<Bytes> {
-        Some(self.find(|package| package.erasure_root == erasure_root)?.bundle.clone())
+        self.find(|package| package.erasure_root == erasure_root)?.bundle
     }
 
     pub fn get_exports(&self, segments_root: &SegmentTreeRoot) -> Option<Exports> {
-        Some(self.find(|package| package.exports.root() == segments_root.0)?.exports.clone())
+        Some(self.find(|package| package.exports.root() == segments_root.0)?.exports)
     }
 
     /// Returns the package's shards, and encodes them again if they were dropped.
@@ -93,7 +104,7 @@ impl PackageCache {
         if let Some(shards) = weak_shards.upgrade() {
             return Some(shards);
         }
-        let (bundle, exports) = (package.bundle.clone(), package.exports.clone());
+        let (bundle, exports) = (package.bundle?, package.exports);
         let encode = move || Arc::new(EncodedPackage::encode(code, &bundle, &exports));
         let shards = run_blocking(Pool::Background, encode).await;
         *weak_shards = Arc::downgrade(&shards);
@@ -108,13 +119,15 @@ impl PackageCache {
         self.recent_encodings.lock().pop_back();
     }
 
-    fn find(&self, is_match: impl Fn(&CachedPackage) -> bool) -> Option<Arc<CachedPackage>> {
+    fn find(&self, is_match: impl Fn(&CachedPackage) -> bool) -> Option<CachedPackage> {
         self.packages.lock().iter().find(|package| is_match(package)).cloned()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use coreguard_protocol::SEGMENT_LEN;
+
     use super::*;
 
     fn get_code() -> Code {
@@ -134,6 +147,22 @@ mod tests {
         let roots = [(0, 400), (1, 400), (2, 400), (3, 1_001)]
             .map(|(fill, len)| insert_bundle(&cache, fill, len));
         assert_eq!(roots.map(|root| cache.get_bundle(root).is_some()), [false, true, true, false]);
+    }
+
+    #[test]
+    fn exports_outlast_bundles() {
+        let cache = PackageCache::new(9 * SEGMENT_LEN);
+        let roots: [_; 8] = std::array::from_fn(|fill| {
+            let data = Bytes::from(vec![fill as u8; SEGMENT_LEN]);
+            let exports = Exports::new(data.clone()).unwrap();
+            let shards = Arc::new(EncodedPackage::encode(get_code(), &data, &exports));
+            cache.insert(data, exports.clone(), &shards);
+            (shards.erasure_root().into(), exports.root().into())
+        });
+        let bundles = roots.iter().map(|(root, _)| cache.get_bundle(*root).is_some());
+        assert!(bundles.eq((0..8).map(|index| index >= 6)));
+        let exports = roots.iter().map(|(_, root)| cache.get_exports(root).is_some());
+        assert!(exports.eq((0..8).map(|index| index >= 1)));
     }
 
     #[tokio::test]
