@@ -1,0 +1,45 @@
+# A newcomer's read
+
+**Problem.** Each crate and page had been checked only by its author. This read took the manual
+literally, ran its commands against release binaries, and then read the workspace for structure.
+
+## Method
+
+- The fenced commands of the README, the operator guide and the Python page were extracted and run
+  verbatim, the operator guide's from `keygen` to a replaced validator and a new authority key. The
+  other commands were run with their placeholders filled in, and the large benchmarks scaled down.
+- The documented metrics, and those of the alert rules, were compared with a running validator's.
+- 136 variants of a key, network, desired-state, configuration and scenario file were loaded: byte
+  order marks, CRLF, stray white space, wrong types. None was misread, and each refusal named its cause.
+- The source was scanned for repeated blocks, unused dependencies, public items without a user, and
+  non-standard words in identifiers. `cli` was read in full, `protocol`, `rpc`, `tickets`, `testbed`,
+  `simulation` and the Python client in part. The other crates were only scanned.
+
+## Found and fixed
+
+| Finding | Fix |
+|---|---|
+| The manual said that key files are never overwritten, but `fetch --output builder.key` replaced one. Only a command's own inputs were protected. | An output path that holds a key or a network is refused. A file of exactly one 32-byte hexadecimal value counts as a key, because nothing tells them apart. |
+| `network create` accepted a well-known development key as the authority, so anyone could sign that network's schedule. | Refused, as it already was for validators. |
+| The testbed opened `--report` and `--summary` after the run, so a mistyped directory lost the result. | Checked first. |
+| The Python client rejected files with a byte order mark, which the CLI accepts. | It accepts them. |
+| `tickets --epoch 9` blamed "the ticket", `list` with a reversed range printed nothing, and `--timeout-secs 0` sent a package and then failed. | Each names the option. |
+| The tests of `client` and `node` depended on each other's crate. | The ticket tests of whole nodes moved to `simulation`, and the `Refiner` example to `client`. |
+| The simulation repeated `build_development_network`. | It calls it. |
+| CI did not compile `fuzz/`, type-check the Python tests, lint shell scripts or build rustdoc. | It does. That found six type errors and one broken link. |
+| Custom programs and the testbed's `--mtu` were undocumented, `jam.md` named streams that do not exist, and the RPC settings were on two pages. | Corrected. |
+
+## Left as it is
+
+- Five dependencies look unused and are not: derives name `jam-codec` in three crates, `blst` selects a
+  feature, and `rustls-webpki` is imported as `webpki`.
+- The Python client and the black-box check each have their own codec. Sharing one would end their
+  independence.
+- The ticket tests keep a cluster of their own beside the simulation's. Merging the two would change
+  the seeds and timing of fault tests.
+- `fuzz/` stays outside the workspace, or `cargo test --workspace` would need a C++ compiler.
+
+## Wrong guess
+
+I expected input parsing to be the weak part. The two findings that could do harm were instead in
+what a command writes and in which key it trusts.
