@@ -122,6 +122,14 @@ impl Run<'_> {
         self.layout.timebase.get_run_slot(time.as_micros() as u64)
     }
 
+    /// Returns the most that the clock of `node` is behind at any time in `slots`.
+    fn get_clock_lag(&self, node: NodeId, slots: Range<f64>) -> Duration {
+        let skews = self.plan.get_injections(node).filter(|injection| {
+            injection.kind == FaultKind::ClockSkew && overlaps(injection, &slots)
+        });
+        Duration::from_secs_f64(skews.map(|skew| -skew.value / 1e3).fold(0.0, f64::max))
+    }
+
     /// Returns whether `node` does not run, or is under a selected fault, at any time in `slots`.
     fn is_faulted(
         &self,
@@ -130,15 +138,16 @@ impl Run<'_> {
         is_selected: fn(&Injection) -> bool,
     ) -> bool {
         let lifetime = self.plan.get_lifetime(node);
-        let is_in_effect = |injection: &Injection| {
-            injection.slots.start < slots.end
-                && slots.start < injection.slots.end
-                && is_selected(injection)
-        };
+        let is_in_effect =
+            |injection: &Injection| overlaps(injection, &slots) && is_selected(injection);
         lifetime.start > slots.start
             || lifetime.end < slots.end
             || self.plan.get_injections(node).any(is_in_effect)
     }
+}
+
+fn overlaps(injection: &Injection, slots: &Range<f64>) -> bool {
+    injection.slots.start < slots.end && slots.start < injection.slots.end
 }
 
 fn prevents_reception(injection: &Injection) -> bool {
@@ -282,9 +291,12 @@ impl<'a> NodeReader<'a> {
         let [on_time_end, decision_slot, half_lottery_slot] =
             [timing.on_time_end(), timing.decision_time(), timing.window_end]
                 .map(|time| run.to_run_slot(time));
+        // A sender can only go by its own clock. Deliveries keep their deadline in true time.
+        let lag = run.get_clock_lag(node, decision_slot..half_lottery_slot);
         if run.is_faulted(node, decision_slot..half_lottery_slot, stops_process) {
             return;
         }
+        let outcome_deadline = run.to_run_slot(timing.window_end + lag);
         let is_claimed =
             |ticket: &&PlannedTicket| ticket.sender == node && ticket.submit_slot < on_time_end;
         for ticket in planned.tickets.iter().filter(is_claimed) {
@@ -295,7 +307,7 @@ impl<'a> NodeReader<'a> {
             // A sender that lost its disk may give two answers, and a success is the one to check.
             let outcomes = self.outcomes.remove(&ticket.id).into_iter().flatten();
             let outcome =
-                outcomes.filter(|(slot, _)| *slot < half_lottery_slot).map(|entry| entry.1).min();
+                outcomes.filter(|(slot, _)| *slot < outcome_deadline).map(|entry| entry.1).min();
             self.count(match outcome {
                 Some(Ok(())) => "tickets.delivered".into(),
                 _ => "tickets.failed".into(),
