@@ -7,10 +7,10 @@ use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::BytePermit;
 use tokio::time::{Instant, sleep};
 
-use super::{Guarantor, job::Job, term::Term};
+use super::{Guarantor, job::Job, rate_limit::Arrival, term::Term};
 
 /// Who sent a package.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
     Builder,
     CoGuarantor(Public),
@@ -127,9 +127,10 @@ impl Guarantor {
         {
             return Err(Reason::Overloaded.retry_after(parameters.slot_duration() / 4));
         }
+        let (anchor_slot, current_slot) = (package.anchor_slot(), self.context.get_current_slot());
         self.rate_limiter
             .lock()
-            .admit(core, now, !is_lead)
+            .admit(Arrival { core, origin, anchor_slot, current_slot }, now)
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         let job = Arc::new(Job::new(&self.context, core, package, term, is_lead));
         jobs.insert(key, job.clone());

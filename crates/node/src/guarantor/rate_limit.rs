@@ -1,9 +1,14 @@
 //! The admission rate of each core.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use coreguard_protocol::CoreIndex;
+use coreguard_protocol::{CoreIndex, Slot};
 use tokio::time::Instant;
+
+use super::admission::Origin;
 
 const PACKAGES_PER_SLOT: u32 = 2;
 /// Packages from builders that may arrive at once, so that a backlog drains.
@@ -11,28 +16,51 @@ const SUBMISSION_BURST: u32 = 4;
 /// A share has passed its lead's limit. The larger burst tolerates three leads that admit at once.
 const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
 
-/// The generic cell rate algorithm.
+/// The generic cell rate algorithm, with one exemption per slot and origin, so that a rollup's
+/// backlog or excess never delays its newest package.
 pub struct RateLimiter {
     interval: Duration,
     /// When each core's packages admitted so far would end if they were evenly spaced.
     backlog_ends: BTreeMap<CoreIndex, Instant>,
+    /// The recent anchor slots whose exemption is used.
+    exemptions: BTreeSet<(Slot, CoreIndex, Origin)>,
+}
+
+/// A package that asks for admission.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub core: CoreIndex,
+    pub origin: Origin,
+    pub anchor_slot: Slot,
+    pub current_slot: Slot,
 }
 
 impl RateLimiter {
     pub fn new(slot_duration: Duration) -> Self {
-        Self { interval: slot_duration / PACKAGES_PER_SLOT, backlog_ends: BTreeMap::new() }
+        Self {
+            interval: slot_duration / PACKAGES_PER_SLOT,
+            backlog_ends: BTreeMap::new(),
+            exemptions: BTreeSet::new(),
+        }
     }
 
     /// Counts one package, or returns how long it must wait.
-    pub fn admit(&mut self, core: CoreIndex, now: Instant, is_share: bool) -> Result<(), Duration> {
-        let burst = if is_share { SHARE_BURST } else { SUBMISSION_BURST };
+    pub fn admit(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
+        let Arrival { core, origin, anchor_slot, current_slot } = arrival;
+        // A package sent at the end of a slot arrives in the next.
+        let is_recent = |slot: Slot| slot.saturating_add(1) >= current_slot;
+        self.exemptions.retain(|&(slot, ..)| is_recent(slot));
+        let is_exempt =
+            is_recent(anchor_slot) && self.exemptions.insert((anchor_slot, core, origin));
+
+        let burst = if origin == Origin::Builder { SUBMISSION_BURST } else { SHARE_BURST };
         let backlog_end =
             self.backlog_ends.get(&core).map_or(now, |&end| end.max(now)) + self.interval;
         let excess = (backlog_end - now).saturating_sub(self.interval * burst);
-        if !excess.is_zero() {
+        if !excess.is_zero() && !is_exempt {
             return Err(excess);
         }
-        self.backlog_ends.insert(core, backlog_end);
+        self.backlog_ends.insert(core, backlog_end.min(now + self.interval * SHARE_BURST));
         Ok(())
     }
 }
@@ -41,15 +69,34 @@ impl RateLimiter {
 mod tests {
     use super::*;
 
+    const OLD: Arrival =
+        Arrival { core: 0, origin: Origin::Builder, anchor_slot: 5, current_slot: 10 };
+
+    fn exhaust_burst(now: Instant) -> RateLimiter {
+        let mut limiter = RateLimiter::new(Duration::from_secs(6));
+        (0..SUBMISSION_BURST).for_each(|_| limiter.admit(OLD, now).unwrap());
+        limiter
+    }
+
     #[test]
     fn burst_is_followed_by_two_packages_per_slot() {
-        let (start, mut limiter) = (Instant::now(), RateLimiter::new(Duration::from_secs(6)));
-        (0..SUBMISSION_BURST).for_each(|_| limiter.admit(0, start, false).unwrap());
-        let delay = limiter.admit(0, start, false).unwrap_err();
+        let start = Instant::now();
+        let mut limiter = exhaust_burst(start);
+        let delay = limiter.admit(OLD, start).unwrap_err();
         assert_eq!(delay, Duration::from_secs(3));
-        assert_eq!(limiter.admit(0, start + delay, false), Ok(()));
-        assert_eq!(limiter.admit(0, start + delay, false), Err(delay));
-        assert_eq!(limiter.admit(0, start + delay, true), Ok(()));
-        assert_eq!(limiter.admit(1, start + delay, false), Ok(()));
+        assert_eq!(limiter.admit(OLD, start + delay), Ok(()));
+        assert_eq!(limiter.admit(OLD, start + delay), Err(delay));
+        let share = Arrival { origin: Origin::CoGuarantor([1; 32].into()), ..OLD };
+        assert_eq!(limiter.admit(share, start + delay), Ok(()));
+        assert_eq!(limiter.admit(Arrival { core: 1, ..OLD }, start + delay), Ok(()));
+    }
+
+    #[test]
+    fn only_the_first_package_of_a_recent_anchor_passes_a_backlog() {
+        let now = Instant::now();
+        let mut limiter = exhaust_burst(now);
+        let results = [8, 9, 9, 10, 10]
+            .map(|anchor_slot| limiter.admit(Arrival { anchor_slot, ..OLD }, now).is_ok());
+        assert_eq!(results, [false, true, false, true, false]);
     }
 }
