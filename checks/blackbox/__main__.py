@@ -11,6 +11,7 @@ from .cluster import Cluster
 from .history import History
 from .mutations import falsify_history
 from .package_checks import READ_SUCCEEDS, PackageChecker
+from .procedures import Procedures
 from .profiles import PROFILES
 from .run import run_profile
 from .ticket_checks import check_tickets
@@ -65,12 +66,17 @@ def main() -> int:
     cluster = Cluster(arguments.binary.resolve(), directory, history)
     try:
         cluster.start()
-        run_profile(cluster, arguments.seed)
+        if history.profile.has_procedures:
+            verdict = Procedures(cluster, arguments.seed).check_all()
+        else:
+            run_profile(cluster, arguments.seed)
     finally:
         cluster.close()
         history.save(directory / "history.json")
-    verdict = judge_run(history)
-    print(f"{arguments.profile}, seed {arguments.seed}\n{format_summary(history)}")
+    print(f"{arguments.profile}, seed {arguments.seed}")
+    if not history.profile.has_procedures:
+        verdict = judge_run(history)
+        print(format_summary(history))
     print(verdict.format_table())
     if verdict.violations:
         print(f"FAILED; the history, logs and disks are in {directory}")

@@ -21,6 +21,8 @@ class Profile:
     has_schedule_changes: bool = False
     # A control run: it wipes every disk without recording that, so the check must fail.
     is_control: bool = False
+    # Runs the operator's procedures in sequence, instead of load with random faults.
+    has_procedures: bool = False
 
     @property
     def core_count(self) -> int:
@@ -50,6 +52,7 @@ PROFILES = {
         Profile("expiry", 9, retention_slots=30, restart_all_slots=(75, 121)),
         Profile("replacement", 24, restart_all_slots=(97,), has_schedule_changes=True),
         Profile("lottery", 9, epoch_slots=56, tickets_per_validator=2, restart_all_slots=(126,)),
+        Profile("procedures", 15, has_procedures=True),
         Profile("control", 6, fault_slots=range(20, 40), is_control=True),
     ]
 }
