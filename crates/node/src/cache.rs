@@ -3,7 +3,10 @@
 use std::{
     collections::VecDeque,
     hint::black_box,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -16,11 +19,13 @@ use parking_lot::Mutex;
 const MAX_PACKAGE_COUNT: usize = 1_024;
 /// Shards take three times the space of their data, so few encodings are kept.
 const MAX_ENCODING_COUNT: usize = 2;
-/// The page faults of a smaller package do not delay it noticeably.
+/// The page faults of less memory do not delay a package noticeably.
 const MIN_PREFAULTED_LEN: usize = 4 << 20;
 
 pub struct PackageCache {
     capacity_bytes: usize,
+    /// The largest size for which memory has been touched.
+    peak_bytes: AtomicUsize,
     /// Newest first.
     packages: Mutex<VecDeque<CachedPackage>>,
     /// Keeps encodings alive between the requests of validators that repair the same package.
@@ -45,7 +50,12 @@ impl CachedPackage {
 
 impl PackageCache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, packages: Mutex::default(), recent_encodings: Mutex::default() }
+        Self {
+            capacity_bytes,
+            peak_bytes: AtomicUsize::new(0),
+            packages: Mutex::default(),
+            recent_encodings: Mutex::default(),
+        }
     }
 
     /// Adds a package, without keeping `shards` alive. A full cache first evicts the bundles
@@ -60,7 +70,7 @@ impl PackageCache {
         packages.retain(|package| package.erasure_root != erasure_root);
         packages.push_front(CachedPackage { erasure_root, bundle: Some(bundle), exports, shards });
         packages.truncate(MAX_PACKAGE_COUNT);
-        let mut total_bytes: usize = packages.iter().map(|package| package.get_len()).sum();
+        let mut total_bytes: usize = packages.iter().map(CachedPackage::get_len).sum();
 
         // Exports serve imports, which are on a package's critical path, so they outlast bundles.
         let mut newer_bytes = total_bytes;
@@ -76,12 +86,13 @@ impl PackageCache {
         }
     }
 
-    /// Touches the memory by which the cache will grow with another package of `data_len` bytes.
-    /// The allocator retains it, so the page faults happen now and not while that package is encoded.
-    pub async fn prefault_growth(&self, data_len: usize) {
-        let used_bytes: usize = self.packages.lock().iter().map(|package| package.get_len()).sum();
-        if data_len >= MIN_PREFAULTED_LEN && used_bytes + data_len <= self.capacity_bytes {
-            run_blocking(Pool::Background, move || drop(black_box(vec![1u8; data_len]))).await;
+    /// Touches as much memory as the cache has grown beyond its previous peak. The allocator
+    /// retains it, so the page faults happen now and not while the next package is encoded.
+    pub async fn prefault_growth(&self) {
+        let used_bytes: usize = self.packages.lock().iter().map(CachedPackage::get_len).sum();
+        let growth = used_bytes.saturating_sub(self.peak_bytes.fetch_max(used_bytes, Relaxed));
+        if growth >= MIN_PREFAULTED_LEN {
+            run_blocking(Pool::Background, move || drop(black_box(vec![1u8; growth]))).await;
         }
     }
 

@@ -76,7 +76,7 @@ impl Guarantor {
         };
         self.inform_group_during(job, guarantee_and_scatter).await?;
         // While `shards` is allocated, so that its memory is not the memory touched.
-        self.context.cache.prefault_growth(data_len).await;
+        self.context.cache.prefault_growth().await;
         Ok(())
     }
 
