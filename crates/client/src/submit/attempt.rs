@@ -8,6 +8,7 @@ use coreguard_protocol::{
     messages::{MAX_STATUS_LEN, Progress, Status, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
+use tokio::sync::Mutex;
 
 use super::AttemptError;
 use crate::{Client, SignedPackage};
@@ -20,17 +21,19 @@ pub(super) enum Update {
     },
     Progress(Progress),
     Guaranteed(VerifiedGuarantee),
-    /// The guarantor has sent its last status, which is being verified.
-    Answered,
+    /// Whether the attempt waits only for the local verification of its certificate.
+    Verifying(bool),
 }
 
 impl Client {
     /// Sends `package` to `guarantor` and follows it to its receipt. Dropping the future cancels
-    /// an unfinished upload.
+    /// an unfinished upload. Attempts that share `verification_lock` verify one certificate at a time,
+    /// since the first valid one ends them all.
     pub(super) async fn run_attempt<F: Future<Output = ()>>(
         &self,
         guarantor: &Validator,
         package: &SignedPackage,
+        verification_lock: &Mutex<()>,
         report_update: impl Fn(Update) -> F,
     ) -> Result<VerifiedReceipt, AttemptError> {
         let peer = guarantor.to_peer();
@@ -47,7 +50,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = self.receive_statuses(receiver, package, report_update) => result,
+            result = self.receive_statuses(receiver, package, verification_lock, report_update) => result,
             never = upload => never,
         }
     }
@@ -56,6 +59,7 @@ impl Client {
         &self,
         mut receiver: ReceiveHalf,
         package: &SignedPackage,
+        verification_lock: &Mutex<()>,
         report_update: impl Fn(Update) -> F,
     ) -> Result<VerifiedReceipt, AttemptError> {
         let mut latest_guarantee = None;
@@ -72,8 +76,14 @@ impl Client {
                     let guarantee = latest_guarantee.ok_or_else(|| {
                         AttemptError::from_invalid_status("a certificate precedes the guarantee")
                     })?;
-                    report_update(Update::Answered).await;
-                    return self.verify_certificate(guarantee, certificate).await;
+                    return self
+                        .verify_certificate(
+                            guarantee,
+                            certificate,
+                            verification_lock,
+                            report_update,
+                        )
+                        .await;
                 }
                 Status::Refused(refusal) => return Err(AttemptError::Refused(refusal)),
             }
@@ -101,24 +111,30 @@ impl Client {
             .map_err(AttemptError::from_invalid_status)
     }
 
-    async fn verify_certificate(
+    async fn verify_certificate<F: Future<Output = ()>>(
         &self,
         guarantee: VerifiedGuarantee,
         certificate: Certificate,
+        verification_lock: &Mutex<()>,
+        report_update: impl Fn(Update) -> F,
     ) -> Result<VerifiedReceipt, AttemptError> {
         // Signers may hold their indices from the next epoch on. That is rare, so its record is
         // fetched only after a failure.
         let next_epoch = certificate.epoch.saturating_add(1);
         let lacks_next_epoch = next_epoch >= self.schedule.end_epoch();
-        let verify = || {
+        let verify = || async {
+            report_update(Update::Verifying(true)).await;
+            let _guard = verification_lock.lock().await;
             let (schedule, guarantee, certificate) =
                 (self.schedule.clone(), guarantee.clone(), certificate.clone());
             run_blocking(Pool::Short, move || {
                 VerifiedReceipt::new(&schedule, guarantee, certificate)
             })
+            .await
         };
         let mut result = verify().await;
         if result.is_err() && lacks_next_epoch {
+            report_update(Update::Verifying(false)).await;
             // Even a search that fails may have found the certificate's own epoch.
             let _ = self.fetch_epoch(next_epoch).await;
             result = verify().await;

@@ -31,6 +31,7 @@ type AttemptOutcome = Result<(Public, Result<VerifiedReceipt, AttemptError>), Ab
 pub(super) struct Observer<'a> {
     options: &'a SubmitOptions,
     state: Mutex<ObserverState>,
+    verification_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -42,7 +43,7 @@ struct ObserverState {
 
 impl<'a> Observer<'a> {
     pub(super) fn new(options: &'a SubmitOptions) -> Self {
-        Self { options, state: Mutex::default() }
+        Self { options, state: Mutex::default(), verification_lock: tokio::sync::Mutex::default() }
     }
 
     /// Runs `submissions` until the caller's timeout.
@@ -179,10 +180,11 @@ impl<'a> Submission<'a> {
     fn start_attempt(&mut self, key: Public) {
         let (client, package, sender) = (self.client, self.package, self.update_sender.clone());
         let validator = self.guarantors[&key].validator.clone();
+        let verification_lock = &self.observer.verification_lock;
         let (attempt, abort_handle) = abortable(async move {
             // The receiver outlives every attempt, so sending cannot fail.
             let report_update = |update| sender.send((key, update)).map(drop);
-            (key, client.run_attempt(&validator, package, report_update).await)
+            (key, client.run_attempt(&validator, package, verification_lock, report_update).await)
         });
         self.attempts.push(attempt.boxed());
         self.abort_handles.insert(key, abort_handle);
@@ -222,7 +224,7 @@ impl<'a> Submission<'a> {
             }
             Update::Progress(progress) => self.failover.handle_progress(now, key, *progress),
             Update::Guaranteed(_) => self.failover.handle_guarantee(now, key),
-            Update::Answered => self.failover.handle_answer(now, key),
+            Update::Verifying(is_verifying) => self.failover.set_verifying(key, *is_verifying),
         }
         if let Some(kind) = to_event_kind(update) {
             self.report_event(key, kind);
@@ -236,7 +238,7 @@ impl<'a> Submission<'a> {
 
 fn to_event_kind(update: Update) -> Option<EventKind> {
     match update {
-        Update::Connected { .. } | Update::Answered => None,
+        Update::Connected { .. } | Update::Verifying(_) => None,
         Update::Progress(progress) => Some(EventKind::Progress(progress)),
         Update::Guaranteed(guarantee) => Some(EventKind::Guaranteed(guarantee)),
     }
@@ -277,10 +279,12 @@ impl Client {
                 to_event_kind(update).into_iter().for_each(report_event);
                 ready(())
             };
-            self.run_attempt(guarantor, package, report_update).await.map_err(|error| {
-                report_event(EventKind::Failed(error.clone()));
-                error.get_refusal().map_or(SubmitError::Attempt(error), SubmitError::Rejected)
-            })
+            self.run_attempt(guarantor, package, &observer.verification_lock, report_update)
+                .await
+                .map_err(|error| {
+                    report_event(EventKind::Failed(error.clone()));
+                    error.get_refusal().map_or(SubmitError::Attempt(error), SubmitError::Rejected)
+                })
         };
         observer.apply_timeout(submission).await
     }

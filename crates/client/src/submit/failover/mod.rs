@@ -63,7 +63,7 @@ struct Attempt {
     last_advance_time: Instant,
     progress: Progress,
     is_late: bool,
-    is_answered: bool,
+    is_verifying: bool,
 }
 
 /// How a guarantor's earlier attempts ended.
@@ -136,11 +136,11 @@ impl Failover {
         self.handle_progress(now, key, Progress { stage: Stage::Scattering, count: 0 });
     }
 
-    /// Notes that only local verification remains. A busy builder must not take its own delay for
-    /// silence, because every further attempt adds a certificate to verify.
-    pub(super) fn handle_answer(&mut self, now: Instant, key: Public) {
+    /// No attempt starts while one waits for local verification. A busy builder would otherwise
+    /// take its own delay for the guarantor's, and ask for more certificates to verify.
+    pub(super) fn set_verifying(&mut self, key: Public, is_verifying: bool) {
         if let Some(attempt) = self.attempts.get_mut(&key) {
-            (attempt.is_answered, attempt.is_late, attempt.last_advance_time) = (true, false, now);
+            attempt.is_verifying = is_verifying;
         }
     }
 
@@ -205,7 +205,7 @@ impl Failover {
     }
 
     fn needs_attempt(&self) -> bool {
-        self.attempts.values().all(|attempt| attempt.is_late)
+        self.attempts.values().all(|attempt| attempt.is_late && !attempt.is_verifying)
     }
 
     /// Returns the last refusal of each current guarantor that has no running attempt.
@@ -270,18 +270,17 @@ impl Attempt {
             last_advance_time: now,
             progress: Progress { stage: Stage::Receiving, count: 0 },
             is_late: false,
-            is_answered: false,
+            is_verifying: false,
         }
     }
 
-    /// Returns when the attempt becomes late, unless it already is.
+    /// Returns when the attempt becomes late, unless it already is or is being verified.
     fn get_timeout(&self, stage_timeout: Duration) -> Option<(Instant, Lateness)> {
         let silence = (self.last_message_time + SILENCE_TIMEOUT, Lateness::Silent);
         let stall =
             (self.last_advance_time + stage_timeout, Lateness::Stalled(self.progress.stage));
-        let (deadline, lateness) =
-            if silence.0 <= stall.0 && !self.is_answered { silence } else { stall };
-        (!self.is_late).then_some((deadline + self.round_trip_time, lateness))
+        let (deadline, lateness) = if silence.0 <= stall.0 { silence } else { stall };
+        (!self.is_late && !self.is_verifying).then_some((deadline + self.round_trip_time, lateness))
     }
 
     /// Returns the upload's bytes per second if, at that rate, the rest takes more than `limit`.

@@ -234,11 +234,12 @@ fn reanchoring_needs_two_refusals_from_the_only_group_contacted() {
 }
 
 #[test]
-fn local_verification_is_not_silence_but_can_stall() {
+fn local_verification_is_not_lateness() {
     let mut harness = Harness::new();
     harness.failover.handle_guarantee(harness.now, get_key(0));
-    harness.failover.handle_answer(harness.now, get_key(0));
-    assert_eq!(harness.advance_to(1_999), NO_ACTIONS);
-    let stall = Action::ReportLate(get_key(0), Lateness::Stalled(Stage::Scattering));
-    assert_eq!(harness.advance_to(2_000), [stall, start(1)]);
+    harness.failover.set_verifying(get_key(0), true);
+    assert_eq!(harness.advance_to(10_000), NO_ACTIONS);
+    harness.failover.set_verifying(get_key(0), false);
+    let silence = Action::ReportLate(get_key(0), Lateness::Silent);
+    assert_eq!(harness.poll_actions(), [silence, start(1)]);
 }
