@@ -8,7 +8,7 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity},
 };
 
-use super::Layout;
+use super::{Deployment, Layout};
 use crate::{NotRunnable, scenario::Scenario};
 
 /// Covers process start and the nodes' first synchronization.
@@ -32,10 +32,12 @@ pub(super) struct CpuPlan {
     cap: Option<usize>,
     /// The number of validator indices on this host.
     validator_count: usize,
+    is_rotated: bool,
 }
 
 impl CpuPlan {
-    pub fn new(scenario: &Scenario, host_count: usize) -> Result<Self, NotRunnable> {
+    pub fn new(scenario: &Scenario, deployment: &Deployment) -> Result<Self, NotRunnable> {
+        let host_count = deployment.hosts.len().max(1);
         let allowed = sched_getaffinity(None)
             .map_err(|error| NotRunnable(format!("cannot read the CPU affinity: {error}")))?;
         let cap = scenario.cluster.cpu_cores;
@@ -46,6 +48,7 @@ impl CpuPlan {
             cpus: (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect(),
             cap: cap.map(|cap| cap as usize),
             validator_count: usize::from(scenario.cluster.validators).div_ceil(host_count),
+            is_rotated: deployment.rotate_cpus && cap.is_some(),
         })
     }
 
@@ -53,6 +56,12 @@ impl CpuPlan {
     pub fn get_affinity(&self, ordinal: usize) -> Vec<usize> {
         let count = self.cap.unwrap_or(0).min(self.cpus.len());
         self.cpus.iter().copied().cycle().skip(ordinal * count).take(count).collect()
+    }
+
+    /// Returns the affinities that the `ordinal`-th validator takes in turn, or none if it keeps one.
+    pub fn list_affinity_cycle(&self, ordinal: usize) -> Vec<Vec<usize>> {
+        let step_count = if self.is_rotated { self.cpus.len() } else { 0 };
+        (0..step_count).map(|step| self.get_affinity(ordinal + step)).collect()
     }
 
     /// Returns the number of executor threads of each validator.
@@ -71,7 +80,7 @@ impl CpuPlan {
     /// Says how `cpu_cores` is enforced.
     pub fn describe(&self) -> String {
         let (validator_count, cpu_count) = (self.validator_count, self.cpus.len());
-        match self.cap {
+        let description = match self.cap {
             None => format!("no cap; {validator_count} validators share {cpu_count} CPUs"),
             Some(cap) if cap * validator_count <= cpu_count => {
                 format!("affinity to {cap} of {cpu_count} CPUs, not shared between validators")
@@ -80,7 +89,8 @@ impl CpuPlan {
                 "affinity to at most {cap} CPUs, some shared: {validator_count} validators have \
                  {cpu_count} CPUs"
             ),
-        }
+        };
+        if self.is_rotated { description + "; the CPUs rotate" } else { description }
     }
 }
 
@@ -147,4 +157,18 @@ fn estimate_disk_bytes(scenario: &Scenario, layout: &Layout) -> u64 {
     }
     let retained_share = (f64::from(parameters.get_expiry_slot(0)) / scenario.slots).min(1.0);
     (byte_count * retained_share) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rotated_validators_visit_every_cpu_and_never_share_one() {
+        let cpus = vec![1, 2, 5, 7];
+        let plan = CpuPlan { cpus, cap: Some(1), validator_count: 2, is_rotated: true };
+        assert_eq!(plan.list_affinity_cycle(0), [[1], [2], [5], [7]]);
+        assert_eq!(plan.list_affinity_cycle(1), [[2], [5], [7], [1]]);
+        assert!(CpuPlan { is_rotated: false, ..plan }.list_affinity_cycle(0).is_empty());
+    }
 }

@@ -48,6 +48,11 @@ pub struct Deployment {
     // It saves requests, but one silent assurer then stalls a fetch (`journal/hedged-fetch.md`).
     #[arg(long)]
     pub no_hedging: bool,
+    /// Moves every capped validator to the next CPU ten times per second
+    // Use it if one CPU takes the host's network interrupts, which would leave one validator less
+    // than `cpu_cores`. It is off because it costs cache refills (`journal/target-tail.md`).
+    #[arg(long)]
+    pub rotate_cpus: bool,
     /// A deliberate defect, for tests of the checker.
     #[arg(skip)]
     pub sabotage: Option<Sabotage>,
@@ -65,6 +70,7 @@ impl Default for Deployment {
             base_port: DEFAULT_BASE_PORT,
             mtu: None,
             no_hedging: false,
+            rotate_cpus: false,
             sabotage: None,
             executable: None,
         }

@@ -132,7 +132,7 @@ impl Cluster {
         directory: &Path,
         tickets: BTreeMap<NodeId, Vec<Submission>>,
     ) -> anyhow::Result<Self> {
-        let cpus = CpuPlan::new(scenario, deployment.hosts.len().max(1))?;
+        let cpus = CpuPlan::new(scenario, deployment)?;
         let validator_count = usize::from(scenario.cluster.validators);
         let start_time_ms = match deployment.start_time {
             Some(start_time) => start_time.as_millis() as u64,

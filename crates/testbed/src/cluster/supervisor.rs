@@ -199,6 +199,7 @@ impl Supervisor {
             data_directory: self.journal.data_directory.clone(),
             journal_directory: loses_power.then(|| self.journal.directory.clone()),
             affinity: cpus.get_affinity(usize::from(spec.index) / layout.host_count),
+            affinity_cycle: cpus.list_affinity_cycle(usize::from(spec.index) / layout.host_count),
             thread_count: cpus.get_thread_count(),
             import_path: scenario.cluster.import_path,
             is_hedging_enabled: !deployment.no_hedging,

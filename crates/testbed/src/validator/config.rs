@@ -33,6 +33,8 @@ pub(crate) struct ValidatorConfig {
     pub journal_directory: Option<PathBuf>,
     /// Empty for every CPU.
     pub affinity: Vec<usize>,
+    /// The affinities that replace it in turn. Empty if it is fixed.
+    pub affinity_cycle: Vec<Vec<usize>>,
     pub thread_count: usize,
     pub import_path: ImportPath,
     pub is_hedging_enabled: bool,

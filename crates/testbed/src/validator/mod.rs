@@ -1,6 +1,7 @@
 //! The hidden `validator` subcommand: one real node, with the run's faults wrapped around its
 //! socket, messages, refiner, clock and disk.
 
+mod affinity;
 mod config;
 mod fault_state;
 mod messages;
@@ -20,10 +21,7 @@ use coreguard_protocol::{Network, development::get_seed};
 use coreguard_store::{FileSystem, OsFileSystem};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
-use rustix::{
-    process::{Signal, nice, set_parent_process_death_signal},
-    thread::{CpuSet, sched_setaffinity},
-};
+use rustix::process::{Signal, nice, set_parent_process_death_signal};
 use tokio::{
     runtime::Builder,
     signal::unix::{SignalKind, signal},
@@ -73,9 +71,10 @@ pub fn run(Arguments { config_path }: Arguments) -> anyhow::Result<()> {
     if config.affinity.is_empty() {
         nice(SHARED_CPU_NICENESS).context("cannot lower the scheduling priority")?;
     } else {
-        let mut cpus = CpuSet::new();
-        config.affinity.iter().for_each(|&cpu| cpus.set(cpu));
-        sched_setaffinity(None, &cpus).context("cannot set the CPU affinity")?;
+        affinity::set_affinity(None, &config.affinity).context("cannot set the CPU affinity")?;
+    }
+    if !config.affinity_cycle.is_empty() {
+        affinity::spawn_rotation(config.affinity_cycle.clone());
     }
     // Tokio would confine a panic to its task, and the run could pass in spite of it.
     let report_panic = std::panic::take_hook();
