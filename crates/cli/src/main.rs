@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use coreguard_runtime::{Allocator, configure_allocator};
+use coreguard_coding::{Allocator, configure_allocator};
 
 use crate::{
     commands::{

@@ -28,6 +28,8 @@
 //! # Ok::<(), coreguard_coding::Error>(())
 //! ```
 
+#[cfg(feature = "allocator")]
+mod allocator;
 mod blake2b;
 mod code;
 mod error;
@@ -39,6 +41,8 @@ mod segments;
 mod shard;
 mod simd;
 
+#[cfg(feature = "allocator")]
+pub use allocator::{Allocator, configure_allocator};
 pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;

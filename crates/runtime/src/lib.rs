@@ -2,14 +2,10 @@
 //!
 //! Timeouts use `tokio::time`. Only slot arithmetic reads the [`Clock`].
 
-#[cfg(feature = "allocator")]
-mod allocator;
 mod budget;
 mod clock;
 mod workers;
 
-#[cfg(feature = "allocator")]
-pub use allocator::{Allocator, configure_allocator};
 pub use budget::{ByteBudget, BytePermit};
 pub use clock::{Clock, SystemClock, TokioClock};
 pub use workers::{

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail};
 use clap::{Args, Parser};
 use coreguard_client::files::check_writable;
-use coreguard_runtime::{Allocator, configure_allocator};
+use coreguard_coding::{Allocator, configure_allocator};
 use coreguard_testbed::{
     NotRunnable, RunOptions,
     cluster::Deployment,
