@@ -40,7 +40,8 @@ without AVX-512, so coding used AVX2). Each figure is the median of the runs, wi
 | Sent by validators | 17.8 GB (17.6 to 17.8) | 17.3 GB (17.2 to 17.3) |
 
 The gain on this scenario is small. The p99 medians fell by 7 to 8%, but the ranges overlap, and the
-median time to a receipt barely moved. **The median read is 54% slower**, and the cause was not isolated.
+median time to a receipt barely moved. **The median read is 54% slower**, because the
+testbed's reader was paced for a link that it did not have; see `target-tail.md`.
 
 The baseline's runner could calibrate refine about 5% short, which would understate its "p99 minus
 refine" by up to 50 ms. The `refined` stages are equal here, so these runs do not show that bias.

@@ -35,6 +35,7 @@ That the faults belonged to the encoder. A validator also adds 27 MB to the page
 package cache in every slot, and those pages must come from somewhere. Freed shard buffers had been
 their warm supply, so with the pool the same faults landed in bundle verification and refine. The fix
 to try next is to touch less new memory: direct I/O for large shards, and a smaller package cache.
+`fresh-memory.md` continues from here.
 
 ## Where the target's time goes
 Medians at the lead, first run, `imports`: fetch 270 ms, verify 23, refine 242 above its nominal time,
