@@ -61,8 +61,38 @@ Not fixed then, and stated in docs/guarantees.md (`specification-review.md` narr
 - A retired authority key can forge a receipt that verifies offline, by omitting the handover.
 - Two colluding guarantors can sign a report for any package hash, and a lookup ends at the first match.
 
+## A second check: recovery, and scenarios from outside
+
+The first scenarios only required progress. A second tester, who had written none of the code, wrote 14
+from the scenario format alone: 6 to 150 validators, slots of 0.6 to 6 s, lossy regions, several packages
+per slot, and mostly a bound of 95% inside the slot from one or two slots after each fault. A generator
+drew 16 more, with two overlapping series of random faults. Invariants 1, 2, 3 and 5 held in all 30.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Without faults, at 8 packages per slot, an eligible package got no receipt (invariant 6), and 40% were inside the slot. | A slot's first package competed with its rollup's backlog for two admissions per slot. | Fixed by "Admit a slot's first package whatever the backlog". `bursts` keeps it. |
+| After a restart, packages waited up to 6 s on idle CPUs, and 1.7 s even at one package per slot. | The same limiter: resends, failover and fallback copies had used its burst. | The same fix. `six-validators` keeps it. |
+| Three tickets had no outcome at the half-lottery point (invariant 4). | Their senders' clocks were 2 s behind, and the checker used true time. | The checker now times an outcome, but not a delivery, by the sender's clock. |
+| Five tickets counted as delivered, but a validator throttled to 1 Mbit/s lacked each (invariant 4). | Its link was below its package load for the whole window, and tickets have the lowest priority. | Not fixed: now a condition of P4. The testbed still reports it. |
+| A package due in the slot of one guarantor's restart, with a second one dead, waited 9.6 s or was given up. Two scenarios missed: 94% for 95%, and 77% for 80% with 600 ms slots. | The restarted one refuses that anchor. Anchoring again is safe only after two such refusals. | Not fixed: now a stated limit. |
+| With 15 of 48 validators delayed by 1.5 s or throttled, and 3 s slots, 60% and 77% were inside the slot, for 85%. | A delayed lead advances often enough to be kept, and its delays add up to 6.8 s. | Not fixed. |
+
+Wrong guess: the new bugs would be in the store, whose caching had just changed. Power loss, full disks
+and altered shards under 3 MB records found nothing. The admission limiter looked too simple to test.
+
+**Telling a busy host from a slow product.** In one batch, 13 of 14 independent networks missed their
+bound in the same last 25 s, while the host had no idle CPU and logging a signature took up to 3 s. Four
+of them ran again unchanged at a load average under 65, and passed; the other nine were not repeated.
+With all 16 runs of `checks/run-all` side by side, two bounds missed by about 10% (a p99 of 616 ms for
+550, and a package of 2.2 s for 2 s), with every CPU-bound stage slow. The scenarios that bound latency
+therefore run in a second batch. No bound, workload or seed changed.
+
+**Promises without a black-box check** were the rolling upgrade, the authority's horizon, revocation,
+the exact thresholds, the file limit and directory ownership. The `procedures` profile has them, and 78
+forged receipts for the batch verifier, including pairs of errors that cancel in a sum. It found nothing.
+
 ## Not covered
 
-Real power loss, more than 33 validators, several hosts, and partitions in which the small side keeps
+Real power loss, more than 150 validators, several hosts, and partitions in which the small side keeps
 its internal links: the testbed's `partition` isolates each validator. That is why only reading
-found (1) and (4).
+found the first check's (1) and (4).
