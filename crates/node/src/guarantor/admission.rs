@@ -9,6 +9,9 @@ use tokio::time::{Instant, sleep};
 
 use super::{Guarantor, job::Job, rate_limit::Arrival, term::Term};
 
+/// An overloaded lead admits an old package only if no other has arrived for this long.
+const BACKLOG_IDLE_SLOTS: Slot = 2;
+
 /// Who sent a package.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
@@ -120,22 +123,37 @@ impl Guarantor {
             return Ok(job.clone());
         }
         let is_lead = origin == Origin::Builder;
-        let parameters = self.context.parameters();
-        if is_lead
-            && self.context.load.is_overloaded()
-            && jobs.values().any(|job| job.is_in_progress(parameters))
-        {
-            return Err(Reason::Overloaded.retry_after(parameters.slot_duration() / 4));
-        }
         let (anchor_slot, current_slot) = (package.anchor_slot(), self.context.get_current_slot());
+        let arrival = Arrival { core, origin, anchor_slot, current_slot };
+        if is_lead {
+            self.check_load(arrival, jobs.values())?;
+        }
         self.rate_limiter
             .lock()
-            .admit(Arrival { core, origin, anchor_slot, current_slot }, now)
+            .admit(arrival, now)
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         let job = Arc::new(Job::new(&self.context, core, package, term, is_lead));
         jobs.insert(key, job.clone());
         self.job_created.notify_waiters();
         self.context.spawn(self.clone().run_job(job.clone()));
         Ok(job)
+    }
+
+    /// Under overload, a lead works on one package at a time and prefers recent ones. Serving its
+    /// backlog first would make every new package late too.
+    fn check_load<'a>(
+        &self,
+        arrival: Arrival,
+        mut jobs: impl Iterator<Item = &'a Arc<Job>>,
+    ) -> Result<(), Refusal> {
+        let parameters = self.context.parameters();
+        let required_idle_time =
+            parameters.slot_duration() * if arrival.is_recent() { 0 } else { BACKLOG_IDLE_SLOTS };
+        if self.context.load.is_overloaded()
+            && jobs.any(|job| job.is_in_progress(parameters) || job.get_age() < required_idle_time)
+        {
+            return Err(Reason::Overloaded.retry_after(parameters.slot_duration() / 4));
+        }
+        Ok(())
     }
 }

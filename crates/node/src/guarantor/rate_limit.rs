@@ -35,6 +35,13 @@ pub struct Arrival {
     pub current_slot: Slot,
 }
 
+impl Arrival {
+    /// The previous slot counts, because a package sent at its end arrives in the current one.
+    pub fn is_recent(self) -> bool {
+        self.anchor_slot.saturating_add(1) >= self.current_slot
+    }
+}
+
 impl RateLimiter {
     pub fn new(slot_duration: Duration) -> Self {
         Self {
@@ -46,12 +53,9 @@ impl RateLimiter {
 
     /// Counts one package, or returns how long it must wait.
     pub fn admit(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
-        let Arrival { core, origin, anchor_slot, current_slot } = arrival;
-        // A package sent at the end of a slot arrives in the next.
-        let is_recent = |slot: Slot| slot.saturating_add(1) >= current_slot;
-        self.exemptions.retain(|&(slot, ..)| is_recent(slot));
-        let is_exempt =
-            is_recent(anchor_slot) && self.exemptions.insert((anchor_slot, core, origin));
+        let Arrival { core, origin, anchor_slot, .. } = arrival;
+        self.exemptions.retain(|&(anchor_slot, ..)| Arrival { anchor_slot, ..arrival }.is_recent());
+        let is_exempt = arrival.is_recent() && self.exemptions.insert((anchor_slot, core, origin));
 
         let burst = if origin == Origin::Builder { SUBMISSION_BURST } else { SHARE_BURST };
         let backlog_end =
