@@ -1,4 +1,4 @@
-//! Detects a shortage of CPU time, from how late the executor's timers fire.
+//! Detects a shortage of CPU time from late timers, and a stalled disk from long commits.
 //!
 //! Without it overload sustains itself: late replies look like failures, and failures cause
 //! retries. An overloaded node leads one package at a time, lengthens its timeouts and defers
@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
@@ -16,6 +17,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 const OVERLOAD_LAG: Duration = Duration::from_millis(30);
 /// One long pause, such as a stopped process, must not count as lasting overload.
 const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
+/// A sample during a commit older than this counts as the longest lag.
+const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 /// The moving average forgets a sample after about this many.
 const SMOOTHING: u32 = 4;
 const OVERLOAD_SLOWDOWN: u32 = 4;
@@ -27,6 +30,7 @@ const RECOVERY_SAMPLE_COUNT: u32 = 25;
 pub struct LoadMonitor {
     /// Above [`RECOVERY_SAMPLE_COUNT`] while overloaded; afterwards it counts down to zero.
     remaining_sample_count: AtomicU32,
+    commit_start: Mutex<Option<Instant>>,
 }
 
 impl LoadMonitor {
@@ -35,7 +39,10 @@ impl LoadMonitor {
         loop {
             let deadline = Instant::now() + SAMPLE_INTERVAL;
             sleep_until(deadline).await;
-            let lag = deadline.elapsed().min(MAX_SAMPLED_LAG);
+            let is_stalled =
+                self.commit_start.lock().is_some_and(|start| start.elapsed() > STALLED_COMMIT_AGE);
+            let lag =
+                if is_stalled { MAX_SAMPLED_LAG } else { deadline.elapsed().min(MAX_SAMPLED_LAG) };
             mean_lag = (mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
             // The lower threshold keeps the state from flapping.
             let threshold = if self.is_overloaded() { OVERLOAD_LAG / 2 } else { OVERLOAD_LAG };
@@ -45,6 +52,14 @@ impl LoadMonitor {
             };
             self.remaining_sample_count.store(count, Ordering::Relaxed);
         }
+    }
+
+    /// Runs one of the assurer's commits, which never overlap.
+    pub async fn monitor_commit<T>(&self, commit: impl Future<Output = T>) -> T {
+        *self.commit_start.lock() = Some(Instant::now());
+        let output = commit.await;
+        *self.commit_start.lock() = None;
+        output
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -99,5 +114,19 @@ mod tests {
             (SAMPLE_INTERVAL * RECOVERY_SAMPLE_COUNT..Duration::from_secs(60))
                 .contains(&start.elapsed())
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_commit_is_overload_and_a_series_of_slow_ones_is_not() {
+        let monitor = LoadMonitor::default();
+        let commits = async {
+            for _ in 0..10 {
+                monitor.monitor_commit(sleep(STALLED_COMMIT_AGE)).await;
+                assert!(!monitor.is_overloaded());
+            }
+            monitor.monitor_commit(sleep(3 * STALLED_COMMIT_AGE)).await;
+            assert!(monitor.is_overloaded());
+        };
+        tokio::select! { biased; () = commits => {}, () = monitor.run() => {} }
     }
 }

@@ -35,9 +35,9 @@ pub async fn run(context: Arc<Context>, mut receiver: mpsc::Receiver<Deposit>) {
         let shard_counts: Vec<usize> =
             deposits.iter().map(|deposit| deposit.shards.len()).collect();
         let batch = deposits.iter_mut().flat_map(|deposit| deposit.shards.drain(..)).collect();
-        let context = context.clone();
-        let mut outcomes =
-            run_blocking(Pool::Short, move || commit(&context, batch)).await.into_iter();
+        let job_context = context.clone();
+        let job = run_blocking(Pool::Short, move || commit(&job_context, batch));
+        let mut outcomes = context.load.monitor_commit(job).await.into_iter();
         for (deposit, shard_count) in deposits.drain(..).zip(shard_counts) {
             // The shards stay stored if their sender has gone.
             let _ = deposit.reply.send(outcomes.by_ref().take(shard_count).collect());
