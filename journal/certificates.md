@@ -10,6 +10,8 @@ report through chain state.
 2. One signature per (report, shard), returned as the reply to the push. No extra message. Chosen.
 3. BLS aggregation: a 45 KB certificate becomes 200 bytes, but signing is about 20 times slower for
    each of 340 assurances per slot, and one bad share needs a search with pairings. Not built.
+4. One signature per group commit, with a Merkle path in each assurance. Built and rejected; see
+   `batch-signatures.md`.
 
 **Who verifies.** First guess: every guarantor verifies every assurance on arrival. That is 3 x 1,023
 verifications per package, for certificates of which one is ever read. Now a guarantor verifies only

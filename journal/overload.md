@@ -33,8 +33,8 @@ it would delay the first slot after every short outage of a network that is not 
 ## Still open
 The scenario's `in_slot_min` and `stall_max` for slots 34-43 fail. With about 45% of the CPU time
 spare, the restart takes some four slots and the backlog five more, so even a perfect drain would end
-near slot 35. Meeting the bound needs a cheaper slot (one signature per batch of assurances, cheaper
-handshakes), or serving the newest package first.
+near slot 35. Meeting the bound needs a cheaper slot (cheaper handshakes; one signature per batch of
+assurances saves only 5%, see `batch-signatures.md`), or serving the newest package first.
 
 A profile during the collapse was flat: 41% in the short pool (signatures, 20% of all samples) and 55%
 in the executors (allocation, copies, QUIC).

@@ -3,8 +3,8 @@
 ## Push in place of pull
 JAMNP-S announces a guarantee (CE 135), lets each assurer pull its shard (CE 137) and sends the
 assurance separately (CE 141): three streams and two round trips per shard. One push whose reply is
-the assurance is one stream and one round trip. Pull was not built as the main path. The one-stream
-path below already did not fit a host with 1,023 validators, so three streams could not. CE 135 and
+the assurance is one stream and one round trip. Pull was built later and lost; see
+`push-or-pull.md`. CE 135 and
 137 remain for standard peers and for repair.
 
 ## Problem
@@ -50,7 +50,8 @@ Alternately, three runs each, on an idle 32-core machine without AVX-512 (`--slo
 ## What is left
 After relays, curve arithmetic is the largest item: about a third of the busy time, in verifying two
 guarantor signatures and making one assurance per shard. One signature per batch of assurances would
-remove the second part, at the price of a Merkle path per assurance in every receipt. Not built.
+remove the second part, at the price of a Merkle path per assurance in every receipt. It saved 5% of
+the CPU time and was rejected; see `batch-signatures.md`.
 
 ## Wrong guesses
 - "Whatever a relay misses is pushed directly." That fallback is the design that had just collapsed,
