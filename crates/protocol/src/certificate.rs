@@ -1,8 +1,11 @@
 //! Assurances, and the availability certificate that a quorum of them makes.
 
+use jam_std_common::hash_raw_concat;
+
 use crate::{
-    ChainView, EpochIndex, Network, Signature, SignedMessage, SigningKey, ValIndex,
-    VerifiedGuarantee,
+    BatchPath, ChainView, EpochIndex, Hash, Network, Signature, SignedMessage, SigningKey,
+    ValIndex, VerifiedGuarantee,
+    assurance_batch::MAX_LEAF_COUNT,
     codec::{Decode, Encode},
     verify_signatures,
 };
@@ -12,8 +15,10 @@ use crate::{
 pub struct Assurance {
     /// The index whose shard is held.
     pub validator: ValIndex,
-    /// Covers the network ID, the report hash and the shard index.
+    /// Covers the network ID and the root of a batch.
     pub signature: Signature,
+    /// Leads from the report hash and the shard index to that root.
+    pub path: BatchPath,
 }
 
 impl Assurance {
@@ -24,7 +29,28 @@ impl Assurance {
         validator: ValIndex,
         key: &SigningKey,
     ) -> Self {
-        Self { validator, signature: key.sign(&get_message(network, guarantee, validator)) }
+        Self::sign_all(network, &[(guarantee, validator)], key)[0]
+    }
+
+    /// Returns one assurance per guarantee and index, with one signature per `MAX_LEAF_COUNT`.
+    pub fn sign_all(
+        network: &Network,
+        shards: &[(&VerifiedGuarantee, ValIndex)],
+        key: &SigningKey,
+    ) -> Vec<Self> {
+        (shards.chunks(MAX_LEAF_COUNT))
+            .flat_map(|batch| {
+                let leaves =
+                    batch.iter().map(|&(guarantee, index)| hash_leaf(network, guarantee, index));
+                let (root, paths) = BatchPath::build_all(leaves.collect());
+                let signature = key.sign(&get_message(network, root, &paths[0]));
+                (batch.iter().zip(paths)).map(move |(&(_, validator), path)| Self {
+                    validator,
+                    signature,
+                    path,
+                })
+            })
+            .collect()
     }
 
     /// Returns whether each assurance is signed by its index's holder in `epoch` or the next one.
@@ -37,26 +63,42 @@ impl Assurance {
         let mut validity = vec![false; assurances.len()];
         let epochs = [epoch, epoch.saturating_add(1)].map(|index| chain.get_epoch(index));
         for epoch in epochs.into_iter().flatten() {
-            let (positions, claims): (Vec<usize>, Vec<SignedMessage>) =
-                (assurances.iter().enumerate())
-                    .filter(|&(position, _)| !validity[position])
-                    .filter_map(|(position, &Self { validator, signature })| {
-                        let signer = epoch.roster().validators.get(usize::from(validator))?.ed25519;
-                        let message = get_message(chain.network(), guarantee, validator);
-                        Some((position, SignedMessage { signer, message, signature }))
-                    })
-                    .unzip();
-            for (position, is_valid) in positions.into_iter().zip(verify_signatures(&claims)) {
+            let (mut positions, mut claims) = (Vec::new(), Vec::new());
+            for (position, &Self { validator, signature, ref path }) in
+                assurances.iter().enumerate()
+            {
+                let holder = epoch.roster().validators.get(usize::from(validator));
+                let Some(holder) = holder.filter(|_| !validity[position]) else { continue };
+                let root = path.compute_root(hash_leaf(chain.network(), guarantee, validator));
+                let message = get_message(chain.network(), root, path);
+                let claim = SignedMessage { signer: holder.ed25519, message, signature };
+                if chain.root_cache().is_some_and(|cache| cache.contains(&claim)) {
+                    validity[position] = true;
+                } else {
+                    positions.push(position);
+                    claims.push(claim);
+                }
+            }
+            for ((position, is_valid), claim) in
+                positions.into_iter().zip(verify_signatures(&claims)).zip(&claims)
+            {
                 validity[position] = is_valid;
+                if is_valid && let Some(cache) = chain.root_cache() {
+                    cache.insert(claim);
+                }
             }
         }
         validity
     }
 }
 
-fn get_message(network: &Network, guarantee: &VerifiedGuarantee, validator: ValIndex) -> Vec<u8> {
+fn hash_leaf(network: &Network, guarantee: &VerifiedGuarantee, validator: ValIndex) -> Hash {
     let shard_index = network.parameters().get_shard_index(guarantee.core(), validator);
-    (b"coreguard_assurance", network.id(), guarantee.report_hash(), shard_index).encode()
+    hash_raw_concat([b"leaf".as_slice(), &guarantee.report_hash().0, &shard_index.to_le_bytes()])
+}
+
+fn get_message(network: &Network, root: Hash, path: &BatchPath) -> Vec<u8> {
+    (b"coreguard_assurances", network.id(), root, path.leaf_count()).encode()
 }
 
 /// Proof that a quorum of validators holds the shards of one report.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    CoreIndex, EpochIndex, Group, Hash, Network, Parameters, Public, Roster, Slot, ValIndex,
-    Validator, assignment::Assignment,
+    CoreIndex, EpochIndex, Group, Hash, Network, Parameters, Public, RootCache, Roster, Slot,
+    ValIndex, Validator, assignment::Assignment,
 };
 
 /// Supplies what JAM reads from its chain. An answer, once given, never changes.
@@ -14,6 +14,11 @@ pub trait ChainView: Send + Sync + 'static {
 
     /// Returns epoch `index`, or `None` while it is unknown. Nothing is signed for an unknown epoch.
     fn get_epoch(&self, index: EpochIndex) -> Option<Arc<Epoch>>;
+
+    /// Returns the cache of verified assurance roots, if this verifier keeps one.
+    fn root_cache(&self) -> Option<&RootCache> {
+        None
+    }
 
     /// Returns the network's fixed parameters.
     fn parameters(&self) -> &Parameters {

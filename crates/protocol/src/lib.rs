@@ -7,6 +7,7 @@
 //! - [`messages`] has the wire format. Untrusted bytes are parsed by [`codec`] only.
 
 mod assignment;
+mod assurance_batch;
 mod bundle;
 mod certificate;
 mod chain;
@@ -25,6 +26,7 @@ mod refusal;
 mod schedule;
 
 pub use assignment::{Group, shuffle};
+pub use assurance_batch::{BatchPath, RootCache};
 pub use bundle::{Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};

@@ -1,16 +1,18 @@
 //! Receipts: a guarantee and its certificate, verifiable offline with `network.json` alone.
 
+use std::sync::Arc;
+
 use jam_std_common::hash_raw;
 
 use crate::{
     Certificate, CertificateError, ChainView, GuaranteeError, Hash, Network, NetworkId, RecordList,
-    ReportGuarantee, Schedule, ScheduleError, VerifiedGuarantee,
+    ReportGuarantee, RootCache, Schedule, ScheduleError, VerifiedGuarantee,
     codec::{self, Decode, DecodeError, Encode},
     hex::to_hex,
 };
 
 const MAGIC: &[u8] = b"coreguard-receipt";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// A receipt that has not been verified.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -73,13 +75,23 @@ impl Receipt {
 
     /// Verifies the receipt against `network` and the records that it embeds.
     pub fn verify(self, network: &Network) -> Result<VerifiedReceipt, ReceiptError> {
+        self.verify_with_cache(network, None)
+    }
+
+    /// As [`Self::verify`], but skips the signatures of roots that are in `root_cache`.
+    pub fn verify_with_cache(
+        self,
+        network: &Network,
+        root_cache: Option<Arc<RootCache>>,
+    ) -> Result<VerifiedReceipt, ReceiptError> {
         if self.network_id != network.id() {
             return Err(ReceiptError::WrongNetwork {
                 expected: network.id(),
                 actual: self.network_id,
             });
         }
-        let schedule = Schedule::from_excerpt(network.clone(), &self.records)?;
+        let mut schedule = Schedule::from_excerpt(network.clone(), &self.records)?;
+        schedule.root_cache = root_cache;
         let guarantee = VerifiedGuarantee::verify(&schedule, self.guarantee)?;
         Ok(VerifiedReceipt::new(&schedule, guarantee, self.certificate)?)
     }

@@ -6,7 +6,8 @@ use jam_std_common::hash_encoded;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    ChainView, Epoch, EpochIndex, Network, Public, Record, RecordList, RosterError, SignedRecord,
+    ChainView, Epoch, EpochIndex, Network, Public, Record, RecordList, RootCache, RosterError,
+    SignedRecord,
 };
 
 const CACHED_EPOCH_COUNT: usize = 16;
@@ -33,6 +34,7 @@ pub struct Schedule {
     network: Network,
     history: RwLock<History>,
     epoch_cache: Mutex<VecDeque<Arc<Epoch>>>,
+    pub(crate) root_cache: Option<Arc<RootCache>>,
 }
 
 #[derive(Debug)]
@@ -47,7 +49,7 @@ impl Schedule {
     pub fn new(network: Network) -> Self {
         let authority = network.first_record().next_authority.unwrap_or(network.authority());
         let history = RwLock::new(History { records: Vec::new(), authority });
-        Self { network, history, epoch_cache: Mutex::default() }
+        Self { network, history, epoch_cache: Mutex::default(), root_cache: None }
     }
 
     /// Creates a schedule from a receipt's records, which may have gaps between them.
@@ -155,6 +157,10 @@ impl Schedule {
 impl ChainView for Schedule {
     fn network(&self) -> &Network {
         &self.network
+    }
+
+    fn root_cache(&self) -> Option<&RootCache> {
+        self.root_cache.as_deref()
     }
 
     fn get_epoch(&self, index: EpochIndex) -> Option<Arc<Epoch>> {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use coreguard_coding::Shard;
-use coreguard_protocol::{Assurance, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash};
+use coreguard_protocol::{
+    Assurance, Reason, ReportGuarantee, ValIndex, VerifiedGuarantee, WorkReportHash,
+};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::sync::{mpsc, oneshot};
 
@@ -60,12 +62,23 @@ fn commit(context: &Context, batch: Vec<(DepositedGuarantee, Shard)>) -> Vec<Out
     })
     .collect();
     let durability = context.catalog.store.append(&records).map_err(RequestError::from);
-    (accepted.into_iter())
+    let stored: Vec<Result<_, RequestError>> = (accepted.into_iter())
         .map(|outcome| {
             let (guarantee, shard_index) = outcome?;
             durability?;
             context.emit(Event::Stored { guarantee: guarantee.clone(), has_shard: true });
-            Ok((guarantee.report_hash(), sign_assurance(context, &guarantee, shard_index)?))
+            let validator = get_signing_index(context, &guarantee, shard_index)?;
+            Ok((guarantee, validator))
+        })
+        .collect();
+    let signable: Vec<_> =
+        stored.iter().flatten().map(|(guarantee, index)| (guarantee, *index)).collect();
+    let mut assurances =
+        Assurance::sign_all(context.chain.network(), &signable, &context.key).into_iter();
+    (stored.into_iter())
+        .map(|outcome| {
+            let report_hash = outcome?.0.report_hash();
+            Ok((report_hash, assurances.next().expect("there is one assurance per stored shard")))
         })
         .collect()
 }
@@ -111,10 +124,19 @@ pub fn sign_assurance(
     guarantee: &VerifiedGuarantee,
     shard_index: u16,
 ) -> Result<Assurance, RequestError> {
+    let validator = get_signing_index(context, guarantee, shard_index)?;
+    Ok(Assurance::sign(context.chain.network(), guarantee, validator, &context.key))
+}
+
+/// Returns the validator index that holds `shard_index`, if this validator may sign now.
+fn get_signing_index(
+    context: &Context,
+    guarantee: &VerifiedGuarantee,
+    shard_index: u16,
+) -> Result<ValIndex, RequestError> {
     let (parameters, slot) = (context.parameters(), context.get_current_slot());
     context.sync.get_first_signable_anchor()?;
     context.chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
     context.check_retained(guarantee)?;
-    let validator = parameters.get_shard_holder(guarantee.core(), shard_index);
-    Ok(Assurance::sign(context.chain.network(), guarantee, validator, &context.key))
+    Ok(parameters.get_shard_holder(guarantee.core(), shard_index))
 }

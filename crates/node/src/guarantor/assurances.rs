@@ -3,7 +3,7 @@
 //! They are verified only when a builder waits for the certificate, which spares two of the three
 //! guarantors a thousand signature checks per package.
 
-use coreguard_protocol::{Assurance, Signature, ValIndex};
+use coreguard_protocol::{Assurance, ValIndex};
 
 use super::{Guarantor, job::Job};
 use crate::Milestone;
@@ -19,7 +19,7 @@ pub enum Provenance {
 }
 
 pub struct AssuranceSet {
-    entries: Vec<Option<(Signature, Provenance)>>,
+    entries: Vec<Option<(Assurance, Provenance)>>,
     len: usize,
     /// What this guarantor collected itself, in order of arrival, for forwarding.
     collected: Vec<Assurance>,
@@ -58,7 +58,7 @@ impl AssuranceSet {
         if is_distrusted || entry.is_some_and(|(_, existing)| existing >= provenance) {
             return;
         }
-        self.len += usize::from(entry.replace((assurance.signature, provenance)).is_none());
+        self.len += usize::from(entry.replace((assurance, provenance)).is_none());
         if provenance == Provenance::Collected {
             self.collected.push(assurance);
         }
@@ -66,15 +66,10 @@ impl AssuranceSet {
 
     /// Returns the `count` most trusted assurances in index order, with their provenance.
     pub fn select(&self, count: usize) -> Vec<(Assurance, Provenance)> {
-        let mut selected: Vec<_> = ((0..).zip(&self.entries))
-            .filter_map(|(validator, entry)| {
-                entry
-                    .map(|(signature, provenance)| (Assurance { validator, signature }, provenance))
-            })
-            .collect();
-        selected.sort_by_key(|&(_, provenance)| std::cmp::Reverse(provenance));
+        let mut selected: Vec<_> = self.entries.iter().flatten().copied().collect();
+        selected.sort_by_cached_key(|&(_, provenance)| std::cmp::Reverse(provenance));
         selected.truncate(count);
-        selected.sort_by_key(|(assurance, _)| assurance.validator);
+        selected.sort_by_cached_key(|(assurance, _)| assurance.validator);
         selected
     }
 
@@ -84,7 +79,7 @@ impl AssuranceSet {
             return self.insert(assurance, Provenance::Verified);
         }
         let entry = &mut self.entries[usize::from(assurance.validator)];
-        self.len -= entry.take_if(|entry| *entry == (assurance.signature, provenance)).iter().len();
+        self.len -= entry.take_if(|entry| *entry == (assurance, provenance)).iter().len();
         if let Provenance::Forwarded(sender) = provenance
             && !self.distrusted.contains(&sender)
         {
@@ -118,10 +113,12 @@ impl Guarantor {
 
 #[cfg(test)]
 mod tests {
+    use coreguard_protocol::{BatchPath, Signature};
+
     use super::*;
 
     fn build_assurance(validator: ValIndex, byte: u8) -> Assurance {
-        Assurance { validator, signature: Signature([byte; 64].into()) }
+        Assurance { validator, signature: Signature([byte; 64].into()), path: BatchPath::SINGLE }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// A bound on an encoded [`Status`] or [`GroupUpdate`]: 1,023 assurances, or a guarantee.
-pub const MAX_STATUS_LEN: usize = 72 << 10;
+pub const MAX_STATUS_LEN: usize = 264 << 10;
 
 /// A bound on a message that holds several shards.
 pub const MAX_BATCH_LEN: usize = 256 << 10;
@@ -19,7 +19,7 @@ pub const MAX_BATCH_LEN: usize = 256 << 10;
 pub const MAX_BATCHED_SHARDS: usize = 256;
 
 /// A bound on the reply to CE 213.
-pub const MAX_BATCH_REPLY_LEN: usize = MAX_BATCHED_SHARDS * 100;
+pub const MAX_BATCH_REPLY_LEN: usize = MAX_BATCHED_SHARDS * 300;
 
 /// A shard inside a larger message: CE 137's three messages, each with a length prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

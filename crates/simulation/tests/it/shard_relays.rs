@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_client::PackageBuilder;
 use coreguard_node::ShardRelay;
-use coreguard_protocol::{Assurance, Signature, codec, messages::kind};
+use coreguard_protocol::{Assurance, BatchPath, Signature, codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 use tokio::time::{Instant, sleep};
 
@@ -38,9 +38,11 @@ fn make_relay_lie(cluster: &Cluster, relay: HostIndex) {
             (kind::PUSH_SHARDS, true) => None,
             (kind::RELAY_SHARDS, false) => {
                 let signature = Signature([1; 64].into());
-                Some(codec::encode(&Vec::from(
-                    [0, 1, 2].map(|validator| Assurance { validator, signature }),
-                )))
+                Some(codec::encode(&Vec::from([0, 1, 2].map(|validator| Assurance {
+                    validator,
+                    signature,
+                    path: BatchPath::SINGLE,
+                }))))
             }
             _ => Some(message),
         }));

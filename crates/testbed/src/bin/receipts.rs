@@ -2,10 +2,10 @@
 //!
 //! Usage: `receipts RUN_DIRECTORY`
 
-use std::{env, fs, path::PathBuf, time::Instant};
+use std::{collections::HashSet, env, fs, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::Context;
-use coreguard_protocol::{Network, Receipt};
+use coreguard_protocol::{Network, Receipt, RootCache};
 
 fn print_distribution(name: &str, mut values: Vec<f64>) {
     values.sort_by(f64::total_cmp);
@@ -44,5 +44,28 @@ fn main() -> anyhow::Result<()> {
     let sample = &receipts[..receipts.len().min(200)];
     let times = measure_verification_ms(sample, |receipt| receipt.verify(&network).is_ok())?;
     print_distribution("verify_ms", times);
+
+    let cache = Arc::<RootCache>::default();
+    let verify =
+        |receipt: Receipt| receipt.verify_with_cache(&network, Some(cache.clone())).is_ok();
+    print_distribution("cached_verify_ms", measure_verification_ms(&receipts, verify)?);
+    let (mut roots, mut roots_by_core) = (HashSet::new(), HashSet::new());
+    let (mut sizes_by_assurance, mut sizes_by_root) = (Vec::new(), Vec::new());
+    for receipt in &receipts {
+        for assurance in &receipt.certificate.assurances {
+            let (signature, size) =
+                (assurance.signature.to_bytes(), assurance.path.leaf_count().into());
+            sizes_by_assurance.push(size);
+            sizes_by_root.extend(roots.insert(signature).then_some(size));
+            roots_by_core.insert((receipt.guarantee.report.core_index, signature));
+        }
+    }
+    let (assurance_count, root_count) = (sizes_by_assurance.len(), roots.len());
+    let repeat_count = assurance_count - roots_by_core.len();
+    println!(
+        "{assurance_count} assurances, {root_count} roots, {repeat_count} repeats within a core"
+    );
+    print_distribution("batch_size_by_root", sizes_by_root);
+    print_distribution("batch_size_by_assurance", sizes_by_assurance);
     Ok(())
 }

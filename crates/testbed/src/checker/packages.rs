@@ -1,13 +1,18 @@
 //! Invariants 3 and 5, and the bytes of reads, for one local package at a time.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    ChainView, Mappings, Package, Receipt, RootIdentifier, Seed, VerifiedBundle, VerifiedGuarantee,
-    codec::Encode, hex::to_hex,
+    ChainView, Mappings, Package, Receipt, RootCache, RootIdentifier, Seed, VerifiedBundle,
+    VerifiedGuarantee, codec::Encode, hex::to_hex,
 };
 use coreguard_refine::{BuiltinRefiner, Program, compute_report};
 
@@ -69,8 +74,10 @@ fn verify_reported_guarantee(
 }
 
 fn verify_receipt(layout: &Layout, record: &PackageRecord, path: &Path) -> anyhow::Result<()> {
+    static ROOT_CACHE: LazyLock<Arc<RootCache>> = LazyLock::new(Arc::default);
     let verify = || {
-        let receipt = Receipt::from_bytes(&fs::read(path)?)?.verify(layout.network())?;
+        let receipt = Receipt::from_bytes(&fs::read(path)?)?
+            .verify_with_cache(layout.network(), Some(ROOT_CACHE.clone()))?;
         check_subject(record, receipt.guarantee())
     };
     verify().with_context(|| format!("receipt {}", path.display()))
