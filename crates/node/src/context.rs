@@ -16,7 +16,8 @@ use tokio::{sync::broadcast, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Event, Settings, cache::PackageCache, catalog::Catalog, load::LoadMonitor, sync::SyncState,
+    Event, Settings, cache::PackageCache, catalog::Catalog, load::LoadMonitor, offers::Offers,
+    sync::SyncState,
 };
 
 pub struct Context {
@@ -30,6 +31,7 @@ pub struct Context {
     pub recovery: Recovery,
     pub catalog: Catalog,
     pub cache: Arc<PackageCache>,
+    pub offers: Offers,
     pub sync: SyncState,
     pub load: LoadMonitor,
     pub events: broadcast::Sender<Event>,

@@ -76,7 +76,7 @@ impl Services {
         &'a self,
         request: &'a mut Request,
     ) -> BoxFuture<'a, Result<(), RequestError>> {
-        let Self { guarantor, assurer, reads, synchronizer, tickets, .. } = self;
+        let Self { guarantor, assurer, reads, tickets, .. } = self;
         let is_validator = request.is_validator;
         let handler = match request.kind {
             kind::SHARE_BUNDLE | kind::RELAY_BUNDLE => guarantor.handle_share(request).boxed(),
@@ -84,7 +84,7 @@ impl Services {
             kind::PUSH_SHARD => assurer.handle_push(request).boxed(),
             kind::PUSH_SHARDS => assurer.handle_batch(request).boxed(),
             kind::RELAY_SHARDS => self.relay.handle_shards(request).boxed(),
-            kind::ANNOUNCE_GUARANTEE => synchronizer.handle_announcement(request).boxed(),
+            kind::ANNOUNCE_GUARANTEE => assurer.handle_announcement(request).boxed(),
             kind::GET_SHARD => reads.serve_shard(request).boxed(),
             kind::SUBMIT_TICKET => tickets.handle_submission(request).boxed(),
             kind::FETCH_TICKETS => tickets.serve_tickets(request).boxed(),

@@ -25,6 +25,7 @@ mod events;
 mod guarantor;
 mod load;
 mod node;
+mod offers;
 mod reads;
 mod relay;
 mod request;

@@ -135,6 +135,7 @@ impl Node {
             recovery,
             catalog,
             cache,
+            offers: Default::default(),
         });
         context.spawn({
             let context = context.clone();

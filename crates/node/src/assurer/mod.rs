@@ -5,14 +5,16 @@ mod committer;
 use std::sync::Arc;
 
 use coreguard_coding::Shard;
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Assurance, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash, codec, get_commitment,
     is_within_limits,
     messages::{
         MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN,
-        MAX_SMALL_MESSAGE_LEN, ShardParts,
+        MAX_SMALL_MESSAGE_LEN, ShardParts, ShardRequest, kind,
     },
 };
+use coreguard_recovery::send_request;
 use coreguard_runtime::{ByteBudget, Pool, run_blocking};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -72,6 +74,54 @@ impl Assurer {
             justification: request.receive_bytes(MAX_JUSTIFICATION_LEN).await?,
         };
         request.receive_end().await?;
+        let assurance =
+            self.deposit(DepositedGuarantee::Unverified(Box::new(guarantee)), shard).await?;
+        request.reply(&assurance).await
+    }
+
+    /// Serves CE 135: pulls the shard from the announcer (CE 137) and replies with the assurance.
+    pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
+        let (context, parameters) = (&self.context, self.context.parameters());
+        let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
+        // As in CE 204, the committer verifies the guarantee.
+        let report = &guarantee.report;
+        if !is_within_limits(report) || report.core_index >= parameters.core_count() {
+            return Err(Reason::BadGuarantee.into());
+        }
+        let announcer = (context.get_adjacent_epochs())
+            .find_map(|epoch| {
+                Some(epoch.get_validator(epoch.find_validator(&request.peer.0)?).to_peer())
+            })
+            .ok_or(Reason::Forbidden)?;
+        let own_index = context.get_own_index().ok_or(Reason::NotAssigned)?;
+        let commitment = get_commitment(parameters, report);
+        let shard_request = codec::encode(&ShardRequest {
+            erasure_root: report.package_spec.erasure_root,
+            shard_index: parameters.get_shard_index(report.core_index, own_index),
+        });
+        let _memory =
+            timeout(MESSAGE_TIMEOUT, self.shard_memory.acquire(commitment.get_shard_len()))
+                .await
+                .map_err(|_| Reason::Overloaded)?;
+        let pull = async {
+            let mut stream = send_request(
+                &context.endpoint,
+                &announcer,
+                kind::GET_SHARD,
+                TrafficClass::Critical,
+                shard_request,
+            )
+            .await?;
+            let shard = Shard {
+                bundle_shard: stream
+                    .receive(commitment.code.bundle_shard_len(commitment.bundle_len))
+                    .await?,
+                segment_shards: stream.receive(commitment.get_segment_shards_len()).await?,
+                justification: stream.receive(MAX_JUSTIFICATION_LEN).await?,
+            };
+            stream.receive_end().await.map(|()| shard)
+        };
+        let shard = timeout(MESSAGE_TIMEOUT, pull).await??;
         let assurance =
             self.deposit(DepositedGuarantee::Unverified(Box::new(guarantee)), shard).await?;
         request.reply(&assurance).await

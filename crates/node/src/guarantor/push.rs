@@ -1,4 +1,4 @@
-//! Delivers shards of one job to their assurers: one directly (CE 204), or a row's through its relay (CE 212).
+//! Delivers shards of one job to their assurers: one by announcing it (CE 135), or a row's through its relay (CE 212).
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,7 +7,7 @@ use coreguard_coding::{EncodedPackage, Shard};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Assurance, Epoch, PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShardParts, kind},
+    messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShardParts, ShardRequest, kind},
 };
 
 use coreguard_recovery::exchange;
@@ -42,7 +42,7 @@ impl<'a> Pusher<'a> {
         Self { guarantor, job, encoded_guarantee: guarantee.encode(), guarantee, shards }
     }
 
-    pub async fn push_directly(
+    pub async fn offer_shard(
         &self,
         validator: ValIndex,
         class: TrafficClass,
@@ -52,20 +52,22 @@ impl<'a> Pusher<'a> {
         let assurance = if holder.id == endpoint.local_id() {
             self.guarantor.assurer.assure(self.guarantee.clone(), shard).await?
         } else {
-            let mut stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;
-            let Shard { bundle_shard, segment_shards, justification } = shard;
-            stream
-                .send_all([
-                    self.encoded_guarantee.clone(),
-                    bundle_shard,
-                    segment_shards,
-                    justification,
-                ])
-                .await?;
-            stream.finish();
-            let assurance = codec::decode(&stream.receive(MAX_SMALL_MESSAGE_LEN).await?)?;
-            stream.receive_end().await?;
-            assurance
+            let context = &self.guarantor.context;
+            let request = ShardRequest {
+                erasure_root: self.shards.erasure_root().into(),
+                shard_index: context.parameters().get_shard_index(self.job.core, validator),
+            };
+            let _offer = context.offers.insert(request, shard, class);
+            let announcement = self.encoded_guarantee.clone();
+            let reply = exchange(
+                endpoint,
+                &holder,
+                kind::ANNOUNCE_GUARANTEE,
+                TrafficClass::Critical,
+                announcement,
+                MAX_SMALL_MESSAGE_LEN,
+            );
+            codec::decode(&reply.await?)?
         };
         self.collect(&[validator], vec![assurance])
     }

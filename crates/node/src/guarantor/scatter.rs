@@ -126,7 +126,7 @@ impl Guarantor {
                         Some(rank) => {
                             pusher.push_through_relay(&push.validators, rank, class).left_future()
                         }
-                        None => pusher.push_directly(push.validators[0], class).right_future(),
+                        None => pusher.offer_shard(push.validators[0], class).right_future(),
                     };
                     // The plan sees the outcome in the job's assurances.
                     let _ = Abortable::new(

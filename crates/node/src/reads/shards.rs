@@ -30,6 +30,11 @@ impl Reads {
     /// Serves CE 137: this validator's own shard, or any shard of a package that it signed.
     pub async fn serve_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested: ShardRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        if let Some((shard, class)) = self.context.offers.get(requested) {
+            request.sender.set_class(class);
+            let Shard { bundle_shard, segment_shards, justification } = shard;
+            return request.reply_all([bundle_shard, segment_shards, justification]).await;
+        }
         let read = self.start_read(request);
         let stored = read.run_job(move |context| {
             context.catalog.read_shard(&context.catalog.find_shard(requested)?)

@@ -35,8 +35,6 @@ use crate::{
 const ROUNDS_PER_SLOT: u32 = 40;
 /// Bounds a relay's traffic to about a tenth of a 500 Mbit/s link at full load.
 const MAX_RELAYED_LEN: usize = 4 << 10;
-/// Smaller networks have too few packages per slot to fill batches.
-const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
 const QUEUE_MEMORY_BYTES: usize = 64 << 20;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -44,9 +42,9 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
 pub fn get_relay_interval(context: &Context, guarantee: &VerifiedGuarantee) -> Option<Duration> {
     let parameters = context.parameters();
     let is_enabled = match context.settings.shard_relay {
-        ShardRelay::Auto => parameters.validator_count >= MIN_RELAYED_VALIDATOR_COUNT,
         ShardRelay::Always => true,
-        ShardRelay::Never => false,
+        // A relay pushes, so it is off by default while assurers pull.
+        ShardRelay::Auto | ShardRelay::Never => false,
     };
     let len = guarantee.get_commitment(parameters).get_shard_len() + guarantee.encode().len();
     (is_enabled && len <= MAX_RELAYED_LEN).then(|| parameters.slot_duration() / ROUNDS_PER_SLOT)

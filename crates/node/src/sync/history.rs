@@ -9,10 +9,10 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Reason, ReportGuarantee, Slot, VerifiedGuarantee, WorkReportHash, codec,
+    Reason, Slot, VerifiedGuarantee, WorkReportHash, codec,
     messages::{
         GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        MAX_GUARANTEE_LEN, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
+        MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
     },
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -21,12 +21,7 @@ use rand::Rng;
 use tokio::time::sleep;
 
 use super::{SETTLED_END_STATE, Synchronizer};
-use crate::{
-    Event,
-    catalog::build_record,
-    guarantor::SCATTER_SLOTS,
-    request::{Request, RequestError},
-};
+use crate::{Event, catalog::build_record, guarantor::SCATTER_SLOTS, request::RequestError};
 
 /// The shards of younger anchor slots are normally still being pushed.
 const RECENT_AGE_SLOTS: Slot = 1;
@@ -59,20 +54,6 @@ impl PageRequirements {
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
         tokio::join!(biased; self.follow_recent(), self.follow_settled(), self.sweep());
-    }
-
-    /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
-    pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
-        let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
-        let chain = self.context.chain.clone();
-        let guarantee =
-            run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee))
-                .await?;
-        self.context.check_retained(&guarantee)?;
-        self.store_guarantees(vec![guarantee.clone()]).await?;
-        request.sender.finish();
-        self.pull_announced_shard(guarantee).await;
-        Ok(())
     }
 
     async fn follow_recent(&self) {

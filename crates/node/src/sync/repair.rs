@@ -107,16 +107,6 @@ impl Synchronizer {
         }
     }
 
-    /// Pulls the shard of a guarantee that a standard peer announced. It is live traffic, not repair.
-    pub(super) async fn pull_announced_shard(&self, guarantee: VerifiedGuarantee) {
-        let position = ListPosition::from(&guarantee);
-        if let Ok(Some(guarantee)) = self.find_missing(position).await
-            && self.restore(guarantee, Method::Copy, TrafficClass::Shards).await.is_err()
-        {
-            self.repairs.extend([position]);
-        }
-    }
-
     /// Returns the method to try next, if `method` failed and another remains.
     async fn repair(
         &self,

@@ -10,7 +10,7 @@ pub const FORWARD_TICKET: u8 = 132;
 pub const SUBMIT_PACKAGE: u8 = 133;
 /// `-> ShareHeader`, `-> Bundle`, `<- ReportSignature`.
 pub const SHARE_BUNDLE: u8 = 134;
-/// `-> ReportGuarantee`.
+/// `-> ReportGuarantee`, `<- Assurance` once the acceptor has pulled and stored its shard.
 pub const ANNOUNCE_GUARANTEE: u8 = 135;
 /// `-> Work-Report Hash`, `<- WorkReport`.
 pub const GET_REPORT: u8 = 136;

@@ -109,7 +109,7 @@ impl Recorder {
     pub fn record_message(&self, context: &MessageContext, message: &[u8]) {
         let MessageContext { is_initiator, message_index, subject, .. } = *context;
         match (context.kind, is_initiator, message_index) {
-            (kind::PUSH_SHARD | kind::GET_ASSURANCE, false, _) => {
+            (kind::PUSH_SHARD | kind::ANNOUNCE_GUARANTEE | kind::GET_ASSURANCE, false, _) => {
                 self.record_assurances([subject.unwrap_or_default()])
             }
             (kind::PUSH_SHARDS, false, _) => {
