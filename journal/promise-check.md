@@ -91,6 +91,9 @@ therefore run in a second batch. No bound, workload or seed changed.
 the exact thresholds, the file limit and directory ownership. The `procedures` profile has them, and 78
 forged receipts for the batch verifier, including pairs of errors that cancel in a sum. It found nothing.
 
+After the last fix, `checks/run-all 37` passed on its first run with the final binaries. Its counts
+are in docs/guarantees.md.
+
 ## Not covered
 
 Real power loss, more than 150 validators, several hosts, and partitions in which the small side keeps
