@@ -77,3 +77,18 @@ stages grow most. Aggregate CPU time is not exhausted: the validators use 18 of 
 | `guaranteed` | 38 | 97 | 236 | 250 |
 | `assured` | 324 | 521 | 287 | 409 |
 | `scattered` | 151 | 268 | 103 | 253 |
+
+## Baseline against `6a680f6`
+
+The same machine type and method. `docs/performance.md` has the medians; these are the runs.
+
+| | `98e3966` | `6a680f6` |
+|---|---|---|
+| p99 minus refine, `imports` | 1,395, 1,239, 1,300 | 1,090, 1,034, 1,114 |
+| p99 minus refine, `data` | 959, 911, 921 | 898, 916, 926 |
+| Median `assured` stage, `data` | 342, 333, 323 | 352, 374, 353 |
+| Median read | 241, 214, 203 | 192, 224, 193 |
+| `imports` in slot at 2,200 ms | 23, 80, 93% | 100% |
+
+`data` gained nothing: its encoding is 20 ms shorter and its scatter 20 ms longer, for a reason that was not isolated.
+The slow read was the testbed's (`target-tail.md`).

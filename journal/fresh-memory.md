@@ -45,7 +45,7 @@ the disk the first time; that latency was not measured.
 
 ## What failed
 - **Retaining every block.** 1,023 validators on one host took 91 MB each instead of 55 while they caught up in
-  `outage.toml`, and exhausted its memory. Hence `2d914d9`, which loses nothing at full size. With 111
+  `outage.toml`, and the run collapsed, though probably through the disk stall of `overload.md`. Hence `2d914d9`, which loses nothing at full size. With 111
   validators on 14 machines, two runs each: `encoded` 104 and 97 ms against 111 and 114, 1.83 and 1.81
   CPU-s against 1.91 and 1.82, and 496 MB against 539.
 - **Tuning glibc alone** (`mmap_max=0`, no trimming, one arena). One run: median `encoded` 231 ms against 233.

@@ -116,3 +116,17 @@ The worst class now takes 1.7 times its healthy p99. The `importer` class took 2
 whether the change or the host's noise moved it was not established. In the simulation, 3,072
 imports with 341 mute went from 327 to 263 ms, healthy fetches kept their time and received 9% more bytes,
 and fetches among liars went from 584 to 644 ms. The tables further up predate this change.
+
+## The bound on a slower host
+`import-fan-out.toml` had passed on one host with a p99 of 884 ms for the `scatter` class. Three hours later, `6a680f6`
+gave 2,374 there. To tell a regression from the machine, the old and the new commit ran alternately with `--slots 14`.
+
+| | `350e78a` | `6a680f6` |
+|---|---|---|
+| p99 of `scatter`, the slowest of 14 packages | 1,882, 1,691 | 2,120, 1,630 |
+| Median `signed` stage, which is one fsync; 1.6 ms in the passing run | 26, 6 | 20, 12 |
+| CPU-seconds per slot | 113, 99 | 109, 96 |
+
+The old commit misses too, so the host had become slower; two pairs cannot exclude a small regression. The slowest
+packages lose time in every stage at once: 720 ms importing, 130 verifying, 190 encoding, 270 signing and 560 scattering
+in one of them, against medians of 349, 19, 39, 2 and 153 in the passing run. No change was tried.

@@ -30,11 +30,55 @@ and timeouts four times longer, and defers anti-entropy and repair.
 Rejected without a run: refusing packages while an older one lacks a quorum. It needs no clock, but
 it would delay the first slot after every short outage of a network that is not overloaded at all.
 
-## Still open
-The scenario's `in_slot_min` and `stall_max` for slots 34-43 fail. With about 45% of the CPU time
-spare, the restart takes some four slots and the backlog five more, so even a perfect drain would end
-near slot 35. Meeting the bound needs a cheaper slot (cheaper handshakes; one signature per batch of
-assurances saves only 5%, see `batch-signatures.md`), or serving the newest package first.
+## Why the recovery was still too slow
+Temporary counters of streams by kind and slot, with the slowest packages' timelines, showed two causes that a
+flat profile had hidden.
 
-A profile during the collapse was flat: 41% in the short pool (signatures, 20% of all samples) and 55%
-in the executors (allocation, copies, QUIC).
+- **Catching up asked many peers for every guarantee.** The search that suits one urgent import asks 3 peers at
+  once, 6 more after 60 ms and 12 more after 200. The backfill used it with 1,024 keys per request. A third to a half
+  of those requests were cancelled, after their server had done the work.
+- **The builders were the queue.** Guarantors had their quorum after a second, and the builder reported the
+  receipt ten seconds later. Its verification waited for a thread, it took that for the guarantor's silence, asked
+  the other two, and then had three certificates to verify. All 340 builders share the runner's eight threads, which
+  also got a thousandth of the machine each.
+
+These runs are on one 32-core host, one run each, and all but the last had the counters. "Short" is the scenario with its first ten slots removed. The
+hypervisor took up to 10% of the CPU time in the runs marked *, and none in the first full one.
+
+| Commit | Change | Run | Light packages in slot, from 8 slots after the restart |
+|---|---|---|---|
+| `350e78a` | | Short | 0% |
+| `350e78a` | mimalloc with its defaults | Short | 25% |
+| `6516859` | Guarantees are copied from the one peer that listed them; the builder verifies guarantees inline; unpinned validators run at niceness 9; faster signatures | Short | 100%, backlog gone after 7 slots |
+| `a8a5126` | | Full | 100%, after 8 slots |
+| `975af2e` | Only the signing window delays signing; repair waits 10 s beyond an overload | Full* | 74%: the builders' queue again |
+| `1bcb818` | One certificate at a time, and no new attempt meanwhile; mimalloc retains every block | Full* | 0%: 91 MB per validator, and the disk stalled |
+| `2d914d9` | Only blocks of 1 MiB or more are retained | Full* | 100%, after 8 to 9 slots |
+| `cf6e8fc` | An overloaded lead prefers recent packages | Full* | 0%: the disk stalled six slots before the restart |
+| `6a680f6` | A stalled commit counts as overload | Full* | 66%: the disk stalled from slot 33, but receipts continued at about 300 per slot. On 8 machines: 100%. |
+
+The changes in the third row went in together, and runs differ by more than most later changes could gain, so this
+table does not give each its own gain. Their own counts do, from the same runs; preferring recent
+packages has no such count, and its gain is unmeasured.
+
+| Change | Before | After |
+|---|---|---|
+| Copying from the lister: lookup requests after the restart | 49,000 and 58,000 in ten slots, of up to 1,024 keys | 8,400 in six slots, of up to 256 |
+| Niceness and inline verification: packages prepared late | 2,168 and 2,957 | 65 |
+| Deferring repair: shard requests in the eight slots after the restart | 48,000 | 9,000 |
+| The signing window: lookup requests until all nodes sign | 7,700 | 3,800 |
+
+## The stalled disk
+In two runs, 1,000 to 2,600 threads waited for the disk while its throughput fell from 100 MB/s or more to 15.
+Timers stayed punctual, so few nodes shed load, and timeouts and retries kept every CPU busy until the run ended.
+I first blamed memory, which the second run ruled out. My guess, not confirmed, is a convoy: a thread that the
+block layer wakes must wait for a CPU before it submits, so saturated CPUs starve the disk queue. A commit that
+has lasted a second now counts as lag. In the one stall since, that kept 66% inside the slot where the other two had none. It did
+not end the stall.
+
+## What is left
+On one host the margin is under one slot, and a slow disk removes it. Repair still makes one request, and often
+one commit, per shard; batching those is the next thing to try. The restart costs 290,000 handshakes at 0.95 ms, which is a slot and a half of the whole
+host. A third of that is curve arithmetic in `ring`. With AWS-LC (`08da4fd`), a 300-process mesh took 54.2 to 55.6
+CPU-seconds against 43.5 to 43.9, and 77 KB exchanges cost the same (26.2 to 26.4 against 26.1 to 26.6), in three
+alternating runs. Dialing the last third of the mesh only when the overload has ended was not tried.

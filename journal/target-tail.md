@@ -91,3 +91,9 @@ A bundle reaches a co-guarantor after 400 ms on average, where the link needs 23
 round trip rises from 3 ms to between 50 and 250 ms, because a machine's traffic passes through one tunnel thread.
 The 1 to 3% of bytes lost in these runs are not lost in the validators' sockets, whose drop counters stayed at zero, and
 hardly in the tunnel's device. That leaves the emulated queues, where concurrent senders meet at one receiver.
+
+## On 128 machines
+`target.toml` at `6a680f6`, with fixed CPUs, one run: p99 2,996 (`data`) and 2,879 (`imports`), against 3,037 and 3,251.
+The median `imports` receipt fell by 330 ms, and that of `data` by 60. Encoding fell only from 372-427 ms to 293-309, and CPU time
+not at all (2,329 seconds per slot against 2,340). So the rehearsal at 111 validators overstated the gain: it has a ninth of
+the shards and no lottery, and the memory changes do nothing for either. No profile was taken at 1,023.
