@@ -20,7 +20,7 @@ static DISK: LazyLock<(MemoryFileSystem, Vec<PathBuf>)> = LazyLock::new(|| {
         store.signing_log().record([id; 32], [id; 32], id.into(), 0).unwrap();
         store.maintain().unwrap();
     }
-    store.write_state("name", b"value").unwrap();
+    store.files().write_state("name", b"value").unwrap();
     let directories = ["", "sections", "index", "state"].map(|name| Path::new("/data").join(name));
     let list_files = |directory: &PathBuf| -> Vec<PathBuf> {
         let names = disk.list(directory).unwrap();
@@ -59,7 +59,7 @@ fn check(data: &[u8]) -> Option<()> {
     for summary in store.list(0..u32::MAX, None, None, 100).unwrap_or_default() {
         assert_eq!(summary.report_hash, [summary.anchor_slot as u8; 32]);
     }
-    assert!(store.read_state("name").ok()?.is_none_or(|value| value == b"value"[..]));
+    assert!(store.files().read_state("name").ok()?.is_none_or(|value| value == b"value"[..]));
     Some(())
 }
 

@@ -34,8 +34,8 @@ static LOTTERY: LazyLock<(Lottery, RingVerifier, Delegation)> = LazyLock::new(||
 
 fn check(data: &[u8]) -> Option<()> {
     let store = open_store(&MemoryFileSystem::new(0)).unwrap();
-    store.open_log("tickets-1").unwrap().0.append(&[data]).unwrap();
-    TicketPool::open(&store, 1).unwrap();
+    store.files().open_log("tickets-1").unwrap().0.append(&[data]).unwrap();
+    TicketPool::open(store.files(), 1).unwrap();
 
     let (lottery, verifier, genuine) = &*LOTTERY;
     let Delegation { message: TicketMessage { ticket, .. }, ownership, .. } =

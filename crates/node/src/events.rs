@@ -7,6 +7,28 @@ use coreguard_protocol::{
     messages::{OwnTicket, TicketBody},
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
+
+/// A subscriber that falls further behind loses events, and is told so.
+const EVENT_CAPACITY: usize = 1_024;
+
+#[derive(Clone)]
+pub struct EventSender(broadcast::Sender<Event>);
+
+impl EventSender {
+    pub fn new() -> Self {
+        Self(broadcast::Sender::new(EVENT_CAPACITY))
+    }
+
+    pub fn emit(&self, event: Event) {
+        // An error means that nobody subscribes.
+        let _ = self.0.send(event);
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<Event> {
+        self.0.subscribe()
+    }
+}
 
 /// Something that happened on this validator.
 #[derive(Clone, Debug)]

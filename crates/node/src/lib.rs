@@ -1,37 +1,43 @@
 //! A coreguard validator.
 //!
-//! [`Node::start`] runs these services on the caller's Tokio runtime. They share a `Context`, and
-//! `dispatch` routes each incoming stream to one of them.
+//! [`Node::start`] runs it on the caller's Tokio runtime. Each service holds only the handles that
+//! it uses, and each module depends only on those below it in this table.
 //!
 //! | Module | Duty |
 //! |---|---|
-//! | `guarantor` | Admits, shares, refines and signs packages, scatters their shards and reports to builders |
-//! | `assurer` | Verifies and durably stores pushed shards, then signs assurances |
+//! | `server` | Routes each incoming stream to a service |
+//! | `guarantor` | Admits, shares and refines packages, scatters their shards and reports to builders |
 //! | `relay` | Forwards small shards to one row of validators, in batches |
+//! | `assurer` | Receives shards, and answers with assurances once they are durable |
 //! | `reads` | Serves guarantees, shards, segments and bundles |
-//! | `sync` | Checks the clock, follows the schedule, finds missed guarantees, repairs shards and expires data |
 //! | `tickets` | Makes, forwards and pools lottery tickets |
+//! | `signer` | Owns the secret keys and the signing log |
+//! | `custody` | Owns the store: ingests, looks up, backfills, repairs and expires records |
+//! | `chain` | Follows the schedule, checks the clock and keeps the mesh current |
+//! | `limits` | Shares memory between peers, and detects overload |
+//! | `supervisor` | Runs every task, and stops the node if one fails |
 //!
 //! Everything that a node takes from its host comes through an [`Environment`].
 
 mod assurer;
-mod cache;
-mod catalog;
+mod chain;
 mod config;
-mod context;
-mod dispatch;
+mod custody;
 mod environment;
 mod events;
 mod guarantor;
-mod load;
+mod limits;
 mod node;
 mod reads;
 mod relay;
 mod request;
-mod sync;
+mod server;
+mod signer;
+mod supervisor;
 mod tickets;
 
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;
 pub use events::{Event, Milestone, Timeline};
 pub use node::{Node, StartError, Status};
+pub use supervisor::TaskFailure;

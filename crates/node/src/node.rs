@@ -2,38 +2,41 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
-use coreguard_coding::Exports;
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
-    EpochIndex, Network, PeerId, Refusal, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
-    VerifiedGuarantee, development,
-    messages::{GuaranteeKey, LotteryStatus, NodeStatus, TicketMessage},
+    EpochIndex, Network, PeerId, Refusal, Schedule, Seed, Slot, ValIndex, development,
+    messages::{LotteryStatus, NodeStatus, TicketMessage},
 };
-use coreguard_recovery::{LocalSource, Recovery, RecoveryConfig};
+use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::{Pool, run_blocking};
-use coreguard_store::{Identity, Store, StoreConfig};
+use coreguard_store::{Identity, StoreConfig};
+use rand::Rng;
 use tokio::sync::broadcast;
 
 use crate::{
     Environment, Event, Settings, Timeline,
     assurer::Assurer,
-    cache::PackageCache,
-    catalog::Catalog,
-    context::Context,
-    dispatch::Services,
-    guarantor::Guarantor,
+    chain::{Chain, ClockChecker, Peers, ScheduleFollower, load_schedule},
+    custody::{Custody, DataDirectory, Synchronizer},
+    events::EventSender,
+    guarantor::{Guarantor, GuarantorState},
+    limits::LoadMonitor,
     reads::Reads,
     relay::Relay,
-    sync::{SavedState, SyncState, Synchronizer},
-    tickets::Tickets,
+    server::Server,
+    signer::Signer,
+    supervisor::{Supervisor, TaskFailure},
+    tickets::{self, Tickets},
 };
-
-/// A subscriber that falls further behind loses events, and is told so.
-const EVENT_CAPACITY: usize = 1_024;
 
 /// A running validator. Dropping it stops its tasks without telling its peers, like a crash.
 pub struct Node {
-    services: Arc<Services>,
+    server: Arc<Server>,
+    endpoint: Endpoint,
+    recovery: Recovery,
+    load: Arc<LoadMonitor>,
+    events: EventSender,
+    supervisor: Supervisor,
 }
 
 /// Why a node did not start.
@@ -57,6 +60,8 @@ pub struct Status {
     pub validator_index: Option<ValIndex>,
     /// Whether it signs nothing until its clock and history are checked.
     pub is_syncing: bool,
+    /// Whether it sheds load, because it is short of CPU time or its disk has stalled.
+    pub is_overloaded: bool,
     /// What it tells peers about itself.
     pub sync: NodeStatus,
     /// Shards that are queued for repair.
@@ -86,16 +91,16 @@ impl Node {
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (store, saved) = run_blocking(Pool::Short, move || {
-            let store = Store::open(file_system, store_config)?;
-            let saved = SavedState::load(&store, network);
-            Ok::<_, StartError>((Arc::new(store), saved))
+        let (directory, schedule) = run_blocking(Pool::Short, move || {
+            let directory = DataDirectory::open(file_system, store_config)?;
+            let schedule = load_schedule(&directory.files, network);
+            Ok::<_, StartError>((directory, Arc::new(schedule)))
         })
         .await?;
 
-        let schedule = saved.schedule.clone();
-        let random_seed = seed.derive_random_seed(&clock.now().as_millis().to_le_bytes());
-        let random_seed = u64::from_le_bytes(random_seed.as_chunks().0[0]);
+        let chain_seed = seed.derive_random_seed(b"node");
+        let chain = Arc::new(Chain::new(schedule, clock.clone(), key.public(), chain_seed));
+        let random_seed = chain.create_rng("transport").random();
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
             mtu: settings.mtu.unwrap_or(defaults.mtu),
@@ -106,93 +111,147 @@ impl Node {
             ..defaults
         };
         let endpoint = Endpoint::new(endpoint_config, socket)?;
-        let catalog = Catalog { store };
-        let cache = Arc::new(PackageCache::new((settings.cache_mib as usize) << 20));
+
+        let (settings, supervisor) = (Arc::new(settings), Supervisor::default());
+        let (load, events) = (Arc::new(LoadMonitor::default()), EventSender::new());
+        supervisor.spawn_service("load monitor", {
+            let load = load.clone();
+            async move { load.run().await }
+        });
+        let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
+        let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
+        let bootstrap_peers = settings.bootstrap_peers.clone();
+        let schedule =
+            ScheduleFollower::start(peers.clone(), files.clone(), bootstrap_peers, &supervisor);
+        ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
+
+        let cache_bytes = (settings.cache_mib as usize) << 20;
+        let custody = Custody::start(
+            directory,
+            cache_bytes,
+            chain.clone(),
+            load.clone(),
+            events.clone(),
+            &supervisor,
+        );
+        let signer =
+            Arc::new(Signer::new(seed, signing_log, chain.clone(), custody.progress.clone()));
+        supervisor.spawn_service("signing log", signer.clone().prune_log());
+        let recovery_config = RecoveryConfig {
+            is_hedging_enabled: settings.is_hedging_enabled,
+            seed: random_seed,
+            ..Default::default()
+        };
         let recovery = Recovery::new(
             endpoint.clone(),
-            schedule.clone(),
-            clock.clone(),
-            Some(Arc::new(LocalData { catalog: catalog.clone(), cache: cache.clone() })),
-            RecoveryConfig {
-                is_hedging_enabled: settings.is_hedging_enabled,
-                seed: random_seed,
-                ..Default::default()
-            },
-        );
-        let context = Arc::new(Context {
-            chain: schedule,
-            sync: SyncState::new(clock.clone(), saved.settled_end),
-            events: broadcast::Sender::new(EVENT_CAPACITY),
-            load: Default::default(),
-            tasks: Default::default(),
-            shutdown: Default::default(),
-            seed,
-            key,
-            settings,
+            chain.schedule.clone(),
             clock,
+            Some(custody.clone()),
+            recovery_config,
+        );
+        let synchronizer = Synchronizer {
+            custody: custody.clone(),
+            chain: chain.clone(),
+            peers,
+            recovery: recovery.clone(),
+            load: load.clone(),
+            settings: settings.clone(),
+            repairs: Default::default(),
+        };
+
+        let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
+        let guarantor = Guarantor {
+            chain: chain.clone(),
+            custody: custody.clone(),
+            signer: signer.clone(),
+            assurer: assurer.clone(),
+            endpoint: endpoint.clone(),
+            recovery: recovery.clone(),
             refiner,
-            endpoint,
-            recovery,
-            catalog,
-            cache,
-        });
-        context.spawn({
-            let context = context.clone();
-            async move { context.load.run().await }
-        });
-        let assurer = Assurer::start(context.clone());
-        let services = Arc::new(Services {
-            synchronizer: Synchronizer::start(context.clone(), saved.schedule, assurer.clone()),
-            guarantor: Guarantor::new(context.clone(), assurer.clone()),
-            relay: Relay::start(context.clone(), assurer.clone()),
-            reads: Reads::new(context.clone()),
-            tickets: Tickets::start(context.clone()),
+            load: load.clone(),
+            settings: settings.clone(),
+            events: events.clone(),
+            supervisor: supervisor.clone(),
+            state: GuarantorState::new(chain.parameters(), &settings),
+        };
+        let tickets = Tickets::start(Arc::new(tickets::Handles {
+            chain: chain.clone(),
+            signer: signer.clone(),
+            endpoint: endpoint.clone(),
+            files,
+            events: events.clone(),
+            supervisor: supervisor.clone(),
+            is_generation_enabled: settings.is_ticket_generation_enabled,
+        }));
+        let server = Arc::new(Server {
+            synchronizer: synchronizer.start(&supervisor),
+            guarantor: Arc::new(guarantor),
+            relay: Relay::start(
+                chain.clone(),
+                endpoint.clone(),
+                load.clone(),
+                supervisor.clone(),
+                assurer.clone(),
+            ),
+            reads: Reads::new(chain.clone(), custody.clone(), settings.link_mbit.get()),
+            chain,
+            custody,
+            signer,
             assurer,
-            context,
+            schedule,
+            tickets,
         });
-        services.context.spawn(services.clone().serve());
-        Ok(Self { services })
+        supervisor
+            .spawn_service("server", server.clone().serve(endpoint.clone(), supervisor.clone()));
+        Ok(Self { server, endpoint, recovery, load, events, supervisor })
+    }
+
+    /// Waits until a task has panicked or a service has exited. All other tasks are then cancelled,
+    /// and the process should end with an error, so that its service manager restarts it.
+    pub async fn wait_for_failure(&self) -> TaskFailure {
+        self.supervisor.wait_for_failure().await
     }
 
     /// Returns the address that the node listens on.
     pub fn local_address(&self) -> SocketAddr {
-        self.services.context.endpoint.local_address()
+        self.endpoint.local_address()
     }
 
     /// Returns the schedule as far as this node knows it.
     pub fn schedule(&self) -> &Arc<Schedule> {
-        self.services.synchronizer.schedule()
+        &self.server.chain.schedule
     }
 
     /// Returns a snapshot of the node's state.
     pub fn get_status(&self) -> Status {
-        let Services { context, synchronizer, .. } = &*self.services;
-        let sync = synchronizer.get_node_status();
+        let Server { chain, custody, synchronizer, .. } = &*self.server;
+        let sync = self.server.get_node_status();
         Status {
-            slot: context.get_current_slot(),
-            validator_index: context.get_own_index(),
+            slot: chain.get_current_slot(),
+            validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
+            is_overloaded: self.load.is_overloaded(),
             sync,
             missing_shard_count: synchronizer.get_missing_shard_count(),
-            network: context.endpoint.get_stats(),
-            store: context.catalog.store.get_stats(),
+            network: self.endpoint.get_stats(),
+            store: custody.catalog.get_stats(),
         }
     }
 
     /// Returns the state of the connection to `peer`.
     pub fn get_peer_state(&self, peer: &PeerId) -> PeerState {
-        self.services.context.endpoint.get_peer_state(peer)
+        self.endpoint.get_peer_state(peer)
     }
 
     /// Returns the timelines so far of the packages that this validator is guaranteeing. Recently
     /// finished ones may be among them.
     pub fn list_timelines(&self) -> Vec<Timeline> {
-        self.services.guarantor.list_timelines()
+        self.server.guarantor.list_timelines()
     }
 
     /// Returns where imported segments came from, and which peers were slow or wrong.
     pub fn get_recovery_stats(&self) -> coreguard_recovery::Stats {
-        self.services.context.recovery.get_stats()
+        self.recovery.get_stats()
     }
 
     /// Returns the pool and the validator's own tickets for `epoch`: the current epoch or, by
@@ -201,23 +260,23 @@ impl Node {
         &self,
         epoch: Option<EpochIndex>,
     ) -> Result<LotteryStatus, Refusal> {
-        self.services.tickets.get_status(epoch).await.map_err(|error| error.0)
+        self.server.tickets.get_status(epoch).await.map_err(|error| error.0)
     }
 
     /// Delivers a ticket that was made elsewhere with this validator's key. Unless it is refused,
     /// an [`Event::TicketDecided`] follows by the half-lottery point.
     pub async fn submit_ticket(&self, message: TicketMessage) -> Result<(), Refusal> {
-        self.services.tickets.submit(message).await.map_err(|error| error.0)
+        self.server.tickets.submit(message).await.map_err(|error| error.0)
     }
 
     /// Sends a ticket to its proxy as plain JAMNP-S does: once, unchecked and without an outcome.
     pub async fn send_ticket_to_proxy(&self, message: TicketMessage) -> Result<(), Refusal> {
-        self.services.tickets.send_to_proxy(message).await.map_err(|error| error.0)
+        self.server.tickets.send_to_proxy(message).await.map_err(|error| error.0)
     }
 
     /// Returns a receiver of all later events.
     pub fn subscribe(&self) -> broadcast::Receiver<Event> {
-        self.services.context.events.subscribe()
+        self.events.subscribe()
     }
 
     /// Stops all tasks and closes all connections. Everything assured is already on disk.
@@ -228,33 +287,13 @@ impl Node {
     /// As [`shutdown`](Self::shutdown), for a shared node. The data directory stays locked until
     /// the node is dropped.
     pub async fn close(&self) {
-        let context = &self.services.context;
-        context.shutdown.cancel();
-        context.tasks.close();
-        context.tasks.wait().await;
-        context.endpoint.close().await;
+        self.supervisor.stop().await;
+        self.endpoint.close().await;
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.services.context.shutdown.cancel();
-    }
-}
-
-/// The cheapest source of a fetch.
-struct LocalData {
-    catalog: Catalog,
-    cache: Arc<PackageCache>,
-}
-
-impl LocalSource for LocalData {
-    fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {
-        // After a disk error, peers answer instead.
-        self.catalog.find_guarantees(key).unwrap_or_default()
-    }
-
-    fn get_exports(&self, root: &SegmentTreeRoot) -> Option<Exports> {
-        self.cache.get_exports(root)
+        self.supervisor.cancel();
     }
 }

@@ -10,6 +10,8 @@ use coreguard_protocol::{
 };
 use tokio::time::{error::Elapsed, timeout};
 
+use crate::limits::{MemoryBudget, MemoryPermit};
+
 /// How long a peer may take over one message of a request, or to read a reply.
 pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -31,6 +33,28 @@ impl Request {
     /// Receives the next message.
     pub async fn receive_bytes(&mut self, max_len: usize) -> Result<Bytes, RequestError> {
         Ok(timeout(MESSAGE_TIMEOUT, self.receiver.receive(max_len)).await??)
+    }
+
+    /// Charges `len` bytes of `budget` to the peer.
+    pub async fn reserve_memory(
+        &self,
+        budget: &MemoryBudget,
+        len: usize,
+    ) -> Result<MemoryPermit, Reason> {
+        timeout(MESSAGE_TIMEOUT, budget.acquire(self.peer, len))
+            .await
+            .map_err(|_| Reason::Overloaded)
+    }
+
+    /// Receives the next message, after charging its announced length to the peer.
+    pub async fn receive_reserved(
+        &mut self,
+        budget: &MemoryBudget,
+        max_len: usize,
+    ) -> Result<(Bytes, MemoryPermit), RequestError> {
+        let len = timeout(MESSAGE_TIMEOUT, self.receiver.receive_len(max_len)).await??;
+        let permit = self.reserve_memory(budget, len).await?;
+        Ok((timeout(MESSAGE_TIMEOUT, self.receiver.read_exact(len)).await??, permit))
     }
 
     /// Receives and decodes the next message.

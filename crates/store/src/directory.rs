@@ -22,6 +22,8 @@ const LOCK_FILE: &str = "lock";
 pub struct Directory {
     pub file_system: Arc<dyn FileSystem>,
     pub root: PathBuf,
+    /// Shared by all clones, so the directory stays locked while any part of a store can write.
+    _lock: Option<Arc<FileLock>>,
 }
 
 /// An open file and its path.
@@ -49,17 +51,22 @@ pub fn allow_absent<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 impl Directory {
+    /// Names an existing directory, without locking it.
+    pub fn new(file_system: Arc<dyn FileSystem>, root: PathBuf) -> Self {
+        Self { file_system, root, _lock: None }
+    }
+
     /// Creates the subdirectories and takes the lock.
-    pub fn create_and_lock(&self) -> Result<FileLock, Error> {
+    pub fn create_and_lock(self) -> Result<Self, Error> {
         for path in [SECTIONS, INDEX, STATE, LOGS].map(|name| self.get_path(name)) {
             self.file_system.create_directory(&path).with_path(&path)?;
         }
         let path = self.get_path(LOCK_FILE);
         match self.file_system.lock(&path) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                Err(Error::Locked { directory: self.root.clone() })
+                Err(Error::Locked { directory: self.root })
             }
-            result => result.with_path(&path),
+            result => Ok(Self { _lock: Some(Arc::new(result.with_path(&path)?)), ..self }),
         }
     }
 

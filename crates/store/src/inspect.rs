@@ -30,7 +30,7 @@ pub fn locate_shards(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
 ) -> Result<Vec<ShardLocation>, Error> {
-    let directory = Directory { file_system, root: directory.to_owned() };
+    let directory = Directory::new(file_system, directory.to_owned());
     let Some(header) = Header::load(&directory)? else { return Ok(Vec::new()) };
     let sections = Sections::open(directory, header.salt)?;
     let mut locations = Vec::new();
@@ -62,7 +62,7 @@ pub fn parse_untrusted_record(data: &[u8]) -> Result<usize, Error> {
     salt.encode_frame(&mut content, 0, |body| body.put_slice(head));
     content.put_slice(rest);
 
-    let directory = Directory { file_system: Arc::new(MemoryFileSystem::new(0)), root: "/".into() };
+    let directory = Directory::new(Arc::new(MemoryFileSystem::new(0)), "/".into());
     let file = directory.replace_file(&get_section_name(0), &content)?;
     let mut record_count = 0;
     Sections::open(directory, salt)?.scan(Location(0)..Location::MAX, |record| {

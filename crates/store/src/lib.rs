@@ -19,6 +19,7 @@ mod log;
 mod record;
 mod sections;
 mod signing;
+mod state_files;
 mod store;
 mod types;
 
@@ -30,6 +31,7 @@ pub use identity::Identity;
 pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};
 pub use log::Log;
 pub use signing::SigningLog;
+pub use state_files::StateFiles;
 pub use store::{MAX_MATCHES, Store};
 pub use types::{
     Entry, Hash, Key, Record, ScrubReport, ShardData, Stats, StoreConfig, StoredRecord, Summary,

@@ -10,7 +10,7 @@ use coreguard_protocol::{
     codec::{self, Decode, Encode},
     messages::{OwnTicket, TicketBody, TicketEnvelope, TicketId},
 };
-use coreguard_store::{Error, Log, Store};
+use coreguard_store::{Error, Log, StateFiles};
 use parking_lot::Mutex;
 
 use crate::VerifiedTicket;
@@ -70,10 +70,10 @@ pub struct TicketPool {
 }
 
 impl TicketPool {
-    /// Opens the pool of `epoch`, which is empty if `store` has none.
-    pub fn open(store: &Store, epoch: EpochIndex) -> Result<(Self, Recovered), Error> {
+    /// Opens the pool of `epoch`, which is empty if `files` has none.
+    pub fn open(files: &StateFiles, epoch: EpochIndex) -> Result<(Self, Recovered), Error> {
         let log_name = format!("{LOG_PREFIX}{epoch}");
-        let (log, items) = store.open_log(&log_name)?;
+        let (log, items) = files.open_log(&log_name)?;
         let (mut attempts, mut recovered) = (BTreeMap::new(), Recovered::default());
         for record in items.iter().filter_map(|item| codec::decode(item).ok()) {
             match record {
@@ -90,11 +90,11 @@ impl TicketPool {
     }
 
     /// Removes the pools of all epochs before `first_kept_epoch`.
-    pub fn expire(store: &Store, first_kept_epoch: EpochIndex) -> Result<(), Error> {
+    pub fn expire(files: &StateFiles, first_kept_epoch: EpochIndex) -> Result<(), Error> {
         let parse_epoch = |name: &str| name.strip_prefix(LOG_PREFIX)?.parse::<EpochIndex>().ok();
         let is_expired =
             |name: &&String| parse_epoch(name).is_some_and(|epoch| epoch < first_kept_epoch);
-        store.list_logs()?.iter().filter(is_expired).try_for_each(|name| store.remove_log(name))
+        files.list_logs()?.iter().filter(is_expired).try_for_each(|name| files.remove_log(name))
     }
 
     /// Stores `entries` with one sync, and returns the received tickets that are new to the pool.
@@ -121,13 +121,13 @@ impl TicketPool {
         self.attempts.lock().contains_key(&id)
     }
 
-    /// Reads the tickets, with their proofs, from `store`.
-    pub fn read_tickets(&self, store: &Store) -> Result<Vec<TicketEnvelope>, Error> {
+    /// Reads the tickets, with their proofs, from `files`.
+    pub fn read_tickets(&self, files: &StateFiles) -> Result<Vec<TicketEnvelope>, Error> {
         let decode = |item: &[u8]| match codec::decode(item) {
             Ok(Record::Received(ticket)) => Some(ticket),
             _ => None,
         };
-        Ok(store.read_log(&self.log_name)?.iter().filter_map(|item| decode(item)).collect())
+        Ok(files.read_log(&self.log_name)?.iter().filter_map(|item| decode(item)).collect())
     }
 
     /// Returns the tickets in ascending order of ID.

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{CoreIndex, MAX_CLOCK_SKEW, Package, Public, Reason, Refusal, Slot};
+use coreguard_protocol::{
+    ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, PeerId, Public, Reason, Refusal, Slot,
+};
 use coreguard_refine::BuilderAuthorizer;
-use coreguard_runtime::BytePermit;
 use tokio::time::{Instant, sleep};
 
 use super::{Guarantor, job::Job, rate_limit::Arrival, term::Term};
+use crate::limits::MemoryPermit;
 
 /// An overloaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
@@ -27,29 +29,34 @@ impl Guarantor {
         package: Package,
         origin: Origin,
     ) -> Result<Arc<Job>, Refusal> {
-        let context = &self.context;
-        if package.contents().context.anchor.0 != context.chain.network().id() {
+        if package.contents().context.anchor.0 != self.chain.network().id() {
             return Err(Reason::WrongNetwork.into());
         }
         let authorizer = BuilderAuthorizer::parse(package.contents())?;
         if authorizer.core != core {
             return Err(Reason::WrongCore.into());
         }
-        let first_signable_anchor = context.sync.get_first_signable_anchor()?;
+        let first_signable_anchor = self.signer.get_first_signable_anchor()?;
         let term = self.await_term(core, package.anchor_slot(), origin).await?;
         self.check_authorization(&term, authorizer, &package)?;
-        if package.anchor_slot() < first_signable_anchor
-            && !context.catalog.store.signing_log().contains(&package.hash().0)
-        {
+        if package.anchor_slot() < first_signable_anchor && !self.signer.has_signed(&package) {
             return Err(Reason::AnchoredBeforeStart.into());
         }
         self.get_or_create_job(core, package, term, origin)
     }
 
     /// Reserves memory for one copy of the job's bundle in parts and one in a single piece.
-    pub(super) fn reserve_bundle_memory(&self, job: &Job) -> Result<BytePermit, Refusal> {
-        let retry_delay = self.context.parameters().slot_duration() / 4;
-        (self.package_memory.try_acquire(2 * job.package.max_bundle_len()))
+    pub(super) async fn reserve_bundle_memory(
+        &self,
+        job: &Job,
+        sender: PeerId,
+    ) -> Result<MemoryPermit, Refusal> {
+        let retry_delay = self.chain.parameters().slot_duration() / 4;
+        (self
+            .state
+            .package_memory
+            .acquire_unless_full(sender, 2 * job.package.max_bundle_len())
+            .await)
             .ok_or(Reason::Overloaded.retry_after(retry_delay))
     }
 
@@ -60,9 +67,8 @@ impl Guarantor {
         anchor_slot: Slot,
         origin: Origin,
     ) -> Result<Term, Reason> {
-        let context = &self.context;
         let find_term = |slot| {
-            let term = Term::find(&*context.chain, &context.key.public(), core, anchor_slot, slot)?;
+            let term = Term::find(&*self.chain, &self.chain.own_key, core, anchor_slot, slot)?;
             match origin {
                 Origin::CoGuarantor(key) if term.find_co_guarantor(&key).is_none() => {
                     Err(Reason::Forbidden)
@@ -70,7 +76,7 @@ impl Guarantor {
                 _ => Ok(term),
             }
         };
-        let slot = context.get_current_slot();
+        let slot = self.chain.get_current_slot();
         let reason = match find_term(slot) {
             Ok(term) => return Ok(term),
             Err(reason) => reason,
@@ -79,11 +85,11 @@ impl Guarantor {
         if let (Origin::CoGuarantor(_), Ok(term)) = (origin, find_term(slot.saturating_sub(1))) {
             return Ok(term);
         }
-        let latest_slot = context.parameters().get_slot(context.clock.now() + MAX_CLOCK_SKEW);
+        let latest_slot = self.chain.parameters().get_slot(self.chain.now() + MAX_CLOCK_SKEW);
         let (slot, term) = (slot.saturating_add(1)..=latest_slot)
             .find_map(|slot| Some((slot, find_term(slot).ok()?)))
             .ok_or(reason)?;
-        sleep(context.get_time_until(slot)).await;
+        sleep(self.chain.get_time_until(slot)).await;
         Ok(term)
     }
 
@@ -93,15 +99,15 @@ impl Guarantor {
         authorizer: BuilderAuthorizer,
         package: &Package,
     ) -> Result<(), Reason> {
-        let (context, roster) = (&self.context, term.epoch.roster());
+        let roster = term.epoch.roster();
         if !roster.authorizers[usize::from(authorizer.core)].contains(&authorizer.hash())
-            || context.settings.denied_builders.contains(&authorizer.builder)
+            || self.settings.denied_builders.contains(&authorizer.builder)
         {
             return Err(Reason::Unauthorized);
         }
         authorizer.verify_token(package.contents())?;
         let is_runnable = |code_hash| {
-            roster.code_hashes.contains(code_hash) && context.refiner.has_program(code_hash)
+            roster.code_hashes.contains(code_hash) && self.refiner.has_program(code_hash)
         };
         if !package.contents().items.iter().all(|item| is_runnable(&item.code_hash)) {
             return Err(Reason::UnknownCode);
@@ -117,25 +123,27 @@ impl Guarantor {
         origin: Origin,
     ) -> Result<Arc<Job>, Refusal> {
         let (now, key) = (Instant::now(), (package.hash(), term.guarantee_slot()));
-        let mut jobs = self.jobs.lock();
+        let mut jobs = self.state.jobs.lock();
         jobs.retain(|_, job| job.deadline > now && !job.has_failed());
         if let Some(job) = jobs.get(&key) {
             return Ok(job.clone());
         }
         let is_lead = origin == Origin::Builder;
-        let (anchor_slot, current_slot) = (package.anchor_slot(), self.context.get_current_slot());
+        let (anchor_slot, current_slot) = (package.anchor_slot(), self.chain.get_current_slot());
         let arrival = Arrival { core, origin, anchor_slot, current_slot };
         if is_lead {
             self.check_load(arrival, jobs.values())?;
         }
-        self.rate_limiter
+        self.state
+            .rate_limiter
             .lock()
             .admit(arrival, now)
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
-        let job = Arc::new(Job::new(&self.context, core, package, term, is_lead));
+        let was_signed = self.signer.has_signed(&package);
+        let job = Arc::new(Job::new(&self.chain, core, package, term, is_lead, was_signed));
         jobs.insert(key, job.clone());
-        self.job_created.notify_waiters();
-        self.context.spawn(self.clone().run_job(job.clone()));
+        self.state.job_created.notify_waiters();
+        self.supervisor.spawn("package", self.clone().run_job(job.clone()));
         Ok(job)
     }
 
@@ -146,10 +154,10 @@ impl Guarantor {
         arrival: Arrival,
         mut jobs: impl Iterator<Item = &'a Arc<Job>>,
     ) -> Result<(), Refusal> {
-        let parameters = self.context.parameters();
+        let parameters = self.chain.parameters();
         let required_idle_time =
             parameters.slot_duration() * if arrival.is_recent() { 0 } else { BACKLOG_IDLE_SLOTS };
-        if self.context.load.is_overloaded()
+        if self.load.is_overloaded()
             && jobs.any(|job| job.is_in_progress(parameters) || job.get_age() < required_idle_time)
         {
             return Err(Reason::Overloaded.retry_after(parameters.slot_duration() / 4));

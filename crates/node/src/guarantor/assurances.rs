@@ -115,7 +115,7 @@ impl Guarantor {
         job.assurances.send_modify(|set| {
             assurances.into_iter().for_each(|assurance| set.insert(assurance, provenance))
         });
-        let (parameters, count) = (self.context.parameters(), job.assurances.borrow().len());
+        let (parameters, count) = (self.chain.parameters(), job.assurances.borrow().len());
         if count >= parameters.quorum() {
             job.record(Milestone::Assured);
         }

@@ -20,7 +20,7 @@ const FORWARD_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(20);
 
 impl Guarantor {
     pub(super) fn get_forward_interval(&self) -> Duration {
-        FORWARD_INTERVAL_PER_VALIDATOR * self.context.parameters().validator_count.into()
+        FORWARD_INTERVAL_PER_VALIDATOR * self.chain.parameters().validator_count.into()
     }
 
     /// Sends updates to both co-guarantors until `work` ends. This validator must have signed.
@@ -32,8 +32,8 @@ impl Guarantor {
         let finished = CancellationToken::new();
         for receiver in job.term.get_co_guarantors() {
             let (guarantor, job, finished) = (self.clone(), job.clone(), finished.clone());
-            self.context.spawn(async move {
-                let mut retry_delay = guarantor.context.parameters().slot_duration() / 24;
+            self.supervisor.spawn("group updates", async move {
+                let mut retry_delay = guarantor.chain.parameters().slot_duration() / 24;
                 while let Ok(Err(error)) =
                     timeout_at(job.deadline, guarantor.send_updates(&job, receiver, &finished))
                         .await
@@ -56,14 +56,13 @@ impl Guarantor {
         receiver: ValIndex,
         finished: &CancellationToken,
     ) -> Result<(), RequestError> {
-        let context = &self.context;
-        let mut stream = context
+        let mut stream = self
             .endpoint
             .open(&job.term.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical)
             .await?;
         stream.send(codec::encode(&job.package.hash())).await?;
         let signed = job.state.borrow().signatures[&job.term.own_index];
-        let is_released = job.term.check_release(context.parameters(), context.clock.now()).is_ok();
+        let is_released = job.term.check_release(self.chain.parameters(), self.chain.now()).is_ok();
         if is_released {
             stream.send(codec::encode(&GroupUpdate::Signed(signed))).await?;
         }
@@ -115,7 +114,7 @@ impl Guarantor {
                 GroupUpdate::Signed(signed) => job.add_signature(sender, signed)?,
                 GroupUpdate::Guaranteed(_) if job.state.borrow().guarantee.is_some() => {}
                 GroupUpdate::Guaranteed(guarantee) => {
-                    let guarantee = VerifiedGuarantee::verify(&*self.context.chain, *guarantee)?;
+                    let guarantee = VerifiedGuarantee::verify(&*self.chain, *guarantee)?;
                     if guarantee.package_hash() != package_hash {
                         return Err(Reason::BadGuarantee.into());
                     }

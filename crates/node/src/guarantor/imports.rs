@@ -11,8 +11,11 @@ use coreguard_protocol::{
 use coreguard_recovery::{FetchOptions, ProvenSegment, SegmentId, SegmentSelection, Source};
 use tokio::sync::watch;
 
-use super::feed::{FeedWriter, PART_LEN};
-use crate::{ImportPath, context::Context};
+use super::{
+    Guarantor,
+    feed::{FeedWriter, PART_LEN},
+};
+use crate::ImportPath;
 
 const SEGMENTS_PER_PART: usize = PART_LEN / SEGMENT_LEN;
 
@@ -30,7 +33,7 @@ pub struct ResolvedImports {
 pub type ArrivedSegments = watch::Sender<BTreeMap<SegmentId, ProvenSegment>>;
 
 impl ResolvedImports {
-    pub async fn resolve(context: &Context, package: &Package) -> Result<Self, Reason> {
+    pub async fn resolve(guarantor: &Guarantor, package: &Package) -> Result<Self, Reason> {
         let mut indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>> = BTreeMap::new();
         for import in package.contents().import_specs() {
             indices_by_key.entry(import.root.into()).or_default().push(import.index);
@@ -38,7 +41,7 @@ impl ResolvedImports {
         let prerequisites =
             package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
         let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
-        let mut guarantees_by_key = find_retained_guarantees(context, &keys).await?;
+        let mut guarantees_by_key = find_retained_guarantees(guarantor, &keys).await?;
         guarantees_by_key.truncate(indices_by_key.len());
 
         let mut resolved = Self {
@@ -70,23 +73,30 @@ impl ResolvedImports {
     }
 
     /// Fetches the imports into `arrived`.
-    pub async fn fetch(&self, context: &Context, arrived: &ArrivedSegments) -> Result<(), Reason> {
+    pub async fn fetch(
+        &self,
+        guarantor: &Guarantor,
+        arrived: &ArrivedSegments,
+    ) -> Result<(), Reason> {
         if self.segment_ids.is_empty() {
             return Ok(());
         }
         let options = FetchOptions {
-            source: match context.settings.import_path {
+            source: match guarantor.settings.import_path {
                 ImportPath::Any => Source::Any,
                 ImportPath::Shards => Source::Shards,
             },
             class: TrafficClass::Critical,
-            timeout: context.parameters().slot_duration() * 2,
+            timeout: guarantor.chain.parameters().slot_duration() * 2,
         };
         let on_progress = |segments: &[(SegmentId, ProvenSegment)]| {
             arrived.send_modify(|arrived| arrived.extend(segments.iter().cloned()))
         };
-        let fetch =
-            context.recovery.fetch_segments_with_progress(&self.selections, options, &on_progress);
+        let fetch = guarantor.recovery.fetch_segments_with_progress(
+            &self.selections,
+            options,
+            &on_progress,
+        );
         let segments = fetch.await.map_err(|error| {
             tracing::warn!(%error, "cannot fetch a package's imports");
             Refusal::from(error).reason
@@ -120,14 +130,14 @@ impl ResolvedImports {
 
 /// Returns, for each key, at least one guarantee that is inside retention.
 async fn find_retained_guarantees(
-    context: &Context,
+    guarantor: &Guarantor,
     keys: &[GuaranteeKey],
 ) -> Result<Vec<Vec<VerifiedGuarantee>>, Reason> {
     if keys.is_empty() {
         return Ok(Vec::new());
     }
-    let found = context.recovery.find_guarantees(keys, TrafficClass::Critical).await;
-    let slot = context.get_current_slot();
+    let found = guarantor.recovery.find_guarantees(keys, TrafficClass::Critical).await;
+    let slot = guarantor.chain.get_current_slot();
     (keys.iter().zip(found.map_err(|_| Reason::NotSynced)?))
         .map(|(key, mut guarantees)| {
             let first_report = guarantees.first().ok_or(Reason::UnknownRoot)?.report_hash();
@@ -136,7 +146,8 @@ async fn find_retained_guarantees(
             {
                 return Err(Reason::Disputed);
             }
-            guarantees.retain(|guarantee| !guarantee.is_expired(context.parameters(), slot));
+            guarantees
+                .retain(|guarantee| !guarantee.is_expired(guarantor.chain.parameters(), slot));
             if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }
         })
         .collect()

@@ -3,18 +3,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Package, Parameters, Reason, Refusal, SignedMessage, Slot, ValIndex, VerifiedBundle,
-    VerifiedGuarantee, get_guarantee_message,
+    CoreIndex, Package, Parameters, Reason, Refusal, SCATTER_SLOTS, SignedMessage, ValIndex,
+    VerifiedBundle, VerifiedGuarantee, get_guarantee_message,
     messages::{Progress, ReportSignature, Stage},
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use super::{assurances::AssuranceSet, term::Term};
-use crate::{Milestone, Timeline, context::Context};
-
-/// How long scattering may continue without a quorum. Builders give up sooner.
-pub const SCATTER_SLOTS: Slot = 6;
+use crate::{Milestone, Timeline, chain::Chain};
 
 pub struct Job {
     pub core: CoreIndex,
@@ -67,31 +64,32 @@ pub enum ShareState {
 
 impl Job {
     pub fn new(
-        context: &Context,
+        chain: &Chain,
         core: CoreIndex,
         package: Package,
         term: Term,
         is_lead: bool,
+        was_signed: bool,
     ) -> Self {
-        let release_deadline = context.get_instant(term.release_end_slot());
+        let release_deadline = chain.get_instant(term.release_end_slot());
         let timeline = Timeline {
             package_hash: package.hash(),
             core,
             anchor_slot: package.anchor_slot(),
             is_lead,
-            admission_time: context.clock.now(),
+            admission_time: chain.now(),
             milestones: Vec::new(),
             refusal: None,
         };
         Self {
-            was_signed: context.catalog.store.signing_log().contains(&package.hash().0),
+            was_signed,
             core,
             package,
             term,
             release_deadline,
-            deadline: release_deadline + context.parameters().slot_duration() * SCATTER_SLOTS,
+            deadline: release_deadline + chain.parameters().slot_duration() * SCATTER_SLOTS,
             state: watch::Sender::default(),
-            assurances: watch::Sender::new(AssuranceSet::new(context.parameters().validator_count)),
+            assurances: watch::Sender::new(AssuranceSet::new(chain.parameters().validator_count)),
             admission_instant: Instant::now(),
             timeline: Mutex::new(timeline),
         }

@@ -30,48 +30,73 @@ mod term;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use coreguard_protocol::{Slot, WorkPackageHash};
-use coreguard_runtime::ByteBudget;
+use coreguard_network::Endpoint;
+use coreguard_protocol::{Parameters, Slot, WorkPackageHash};
+use coreguard_recovery::Recovery;
+use coreguard_refine::Refiner;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
 };
 
-pub use self::job::SCATTER_SLOTS;
 use self::{job::Job, rate_limit::RateLimiter};
-use crate::{Timeline, assurer::Assurer, context::Context};
+use crate::{
+    Settings, Timeline,
+    assurer::Assurer,
+    chain::Chain,
+    custody::Custody,
+    events::EventSender,
+    limits::{LoadMonitor, MemoryBudget},
+    signer::Signer,
+    supervisor::Supervisor,
+};
 
 /// How long a stream waits for the job that it names, which another stream may be about to create.
 const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A builder and both co-guarantors that all stall their uploads leave one share for the pipeline.
+const MEMORY_SHARE_COUNT: usize = 4;
 
 pub struct Guarantor {
-    context: Arc<Context>,
-    assurer: Arc<Assurer>,
+    pub chain: Arc<Chain>,
+    pub custody: Arc<Custody>,
+    pub signer: Arc<Signer>,
+    pub assurer: Arc<Assurer>,
+    pub endpoint: Endpoint,
+    pub recovery: Recovery,
+    pub refiner: Arc<dyn Refiner>,
+    pub load: Arc<LoadMonitor>,
+    pub settings: Arc<Settings>,
+    pub events: EventSender,
+    pub supervisor: Supervisor,
+    pub state: GuarantorState,
+}
+
+/// The admitted jobs, and the limits on more.
+pub struct GuarantorState {
     /// Jobs by package and guarantee slot. The admission rate and their deadlines bound their number.
     jobs: Mutex<BTreeMap<(WorkPackageHash, Slot), Arc<Job>>>,
     job_created: Notify,
     rate_limiter: Mutex<RateLimiter>,
-    package_memory: ByteBudget,
+    package_memory: MemoryBudget,
+}
+
+impl GuarantorState {
+    pub fn new(parameters: &Parameters, settings: &Settings) -> Self {
+        let memory_bytes = (settings.package_memory_mib.get() as usize) << 20;
+        Self {
+            jobs: Mutex::default(),
+            job_created: Notify::new(),
+            rate_limiter: Mutex::new(RateLimiter::new(parameters.slot_duration())),
+            package_memory: MemoryBudget::new(memory_bytes, memory_bytes / MEMORY_SHARE_COUNT),
+        }
+    }
 }
 
 impl Guarantor {
-    pub fn new(context: Arc<Context>, assurer: Arc<Assurer>) -> Arc<Self> {
-        Arc::new(Self {
-            jobs: Mutex::default(),
-            job_created: Notify::new(),
-            rate_limiter: Mutex::new(RateLimiter::new(context.parameters().slot_duration())),
-            package_memory: ByteBudget::new(
-                (context.settings.package_memory_mib.get() as usize) << 20,
-            ),
-            context,
-            assurer,
-        })
-    }
-
     pub fn list_timelines(&self) -> Vec<Timeline> {
         let now = Instant::now();
-        let jobs = self.jobs.lock();
+        let jobs = self.state.jobs.lock();
         jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()
     }
 
@@ -83,10 +108,10 @@ impl Guarantor {
     ) -> Option<Arc<Job>> {
         let search = async {
             loop {
-                let job_created = self.job_created.notified();
+                let job_created = self.state.job_created.notified();
                 let key_range = (package_hash, 0)..=(package_hash, Slot::MAX);
                 if let Some((_, job)) =
-                    self.jobs.lock().range(key_range).rfind(|(_, job)| is_match(job))
+                    self.state.jobs.lock().range(key_range).rfind(|(_, job)| is_match(job))
                 {
                     return job.clone();
                 }

@@ -5,11 +5,10 @@ use std::{convert::Infallible, sync::Arc};
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Reason, ReportGuarantee, SEGMENT_LEN, ValSignature, VerifiedBundle, VerifiedGuarantee,
-    WorkReport, WorkReportHash, get_guarantee_message, hex::to_hex, messages::ReportSignature,
+    WorkReport, WorkReportHash, hex::to_hex,
 };
 use coreguard_refine::{ComputedReport, refine_bundle};
 use coreguard_runtime::{Pool, run_blocking};
-use coreguard_store::SigningError;
 use tokio::time::{sleep, timeout_at};
 
 use super::{
@@ -37,7 +36,7 @@ impl Guarantor {
                 tracing::debug!(package_hash, core, ?milestones, "a package is available")
             }
         }
-        self.context.emit(Event::PackageFinished(Box::new(timeline)));
+        self.events.emit(Event::PackageFinished(Box::new(timeline)));
     }
 
     async fn run_pipeline(self: &Arc<Self>, job: &Arc<Job>) -> Result<(), RequestError> {
@@ -46,18 +45,19 @@ impl Guarantor {
         job.update_silently(|state| bundle = state.bundle.take());
         let bundle = bundle.expect("a started job has a bundle, and only this task takes it");
 
-        let code = self.context.parameters().code();
+        let code = self.chain.parameters().code();
         let data_len = bundle.encoded().len() + job.package.export_count() * SEGMENT_LEN;
         let _memory = self
+            .state
             .package_memory
-            .acquire(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
+            .acquire_local(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
             .await;
         let ComputedReport { report, exports, shards } =
             self.compute_report(job, bundle.clone()).await?;
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         let report_hash = report.hash();
         self.sign_report(job, report_hash).await?;
-        self.context.cache.insert(bundle.encoded().clone(), exports, &shards);
+        self.custody.cache.insert(bundle.encoded().clone(), exports, &shards);
 
         let guarantee_and_scatter = async {
             let guarantee = tokio::select! {
@@ -76,7 +76,7 @@ impl Guarantor {
         };
         self.inform_group_during(job, guarantee_and_scatter).await?;
         // While `shards` is allocated, so that its memory is not the memory touched.
-        self.context.cache.prefault_growth().await;
+        self.custody.cache.prefault_growth().await;
         Ok(())
     }
 
@@ -85,48 +85,25 @@ impl Guarantor {
         job: &Arc<Job>,
         bundle: VerifiedBundle,
     ) -> Result<ComputedReport, RequestError> {
-        let (context, job) = (self.context.clone(), job.clone());
+        let (refiner, job) = (self.refiner.clone(), job.clone());
+        let code = self.chain.parameters().code();
         run_blocking(Pool::Long, move || {
-            let refined =
-                refine_bundle(&*context.refiner, &bundle).map_err(RequestError::from_local)?;
+            let refined = refine_bundle(&*refiner, &bundle).map_err(RequestError::from_local)?;
             job.record(Milestone::Refined);
-            let computed = refined.encode(context.parameters().code());
+            let computed = refined.encode(code);
             job.record(Milestone::Encoded);
             Ok(computed)
         })
         .await
     }
 
-    /// The only place where a report is signed. The signing log must accept it first.
     async fn sign_report(
         &self,
         job: &Job,
         report_hash: WorkReportHash,
     ) -> Result<(), RequestError> {
-        let context = &self.context;
-        let first_signable_anchor = context.sync.get_first_signable_anchor()?;
-        let (store, package) = (context.catalog.store.clone(), job.package.clone());
-        let record = move || {
-            store.signing_log().record(
-                package.hash().0,
-                report_hash.0,
-                package.anchor_slot(),
-                first_signable_anchor,
-            )
-        };
-        run_blocking(Pool::Short, record).await.map_err(|error| match error {
-            SigningError::Conflict { .. } => {
-                tracing::error!(%error, "refused to sign a second report for one package");
-                Reason::ConflictingReport.into()
-            }
-            SigningError::Unrecorded => Reason::AnchoredBeforeStart.into(),
-            SigningError::Store(error) => RequestError::from_local(error),
-        })?;
-        job.term.check_release(context.parameters(), context.clock.now())?;
-        let signed = ReportSignature {
-            report_hash,
-            signature: context.key.sign(&get_guarantee_message(report_hash)),
-        };
+        let signed = self.signer.sign_report(&job.package, report_hash).await?;
+        job.term.check_release(self.chain.parameters(), self.chain.now())?;
         job.record(Milestone::Signed);
         job.state.send_modify(|state| _ = state.signatures.insert(job.term.own_index, signed));
         Ok(())
@@ -157,10 +134,10 @@ impl Guarantor {
             return Ok(guarantee);
         }
         // The guarantee may be the first message in which this validator's signature leaves.
-        job.term.check_release(self.context.parameters(), self.context.clock.now())?;
+        job.term.check_release(self.chain.parameters(), self.chain.now())?;
         let signatures = signatures.try_into().expect("a guarantee has room for three signatures");
         let guarantee = ReportGuarantee { report, slot: job.term.guarantee_slot(), signatures };
-        Ok(job.set_guarantee(VerifiedGuarantee::verify(&*self.context.chain, guarantee)?))
+        Ok(job.set_guarantee(VerifiedGuarantee::verify(&*self.chain, guarantee)?))
     }
 
     /// Keeps offering the bundle to co-guarantors that have not signed, since its lead may have died.
@@ -169,7 +146,7 @@ impl Guarantor {
         job: &Arc<Job>,
         bundle: &VerifiedBundle,
     ) -> Infallible {
-        let slot_duration = self.context.parameters().slot_duration();
+        let slot_duration = self.chain.parameters().slot_duration();
         let mut delay = slot_duration / 12;
         loop {
             sleep(delay).await;

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Guarantor, assurances::Provenance, job::Job};
 use crate::{
+    custody::Arrival,
     relay::Rows,
     request::{MESSAGE_TIMEOUT, RequestError},
 };
@@ -47,10 +48,10 @@ impl<'a> Pusher<'a> {
         validator: ValIndex,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let (endpoint, shard) = (&self.guarantor.context.endpoint, self.get_shard(validator));
+        let (endpoint, shard) = (&self.guarantor.endpoint, self.get_shard(validator));
         let holder = self.get_holders()?.get_validator(validator).to_peer();
         let assurance = if holder.id == endpoint.local_id() {
-            self.guarantor.assurer.assure(self.guarantee.clone(), shard).await?
+            self.guarantor.assurer.assure(Arrival::new(self.guarantee.clone(), Some(shard))).await?
         } else {
             let mut stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;
             let Shard { bundle_shard, segment_shards, justification } = shard;
@@ -77,11 +78,11 @@ impl<'a> Pusher<'a> {
         rank: usize,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let (context, holders) = (&self.guarantor.context, self.get_holders()?);
-        let is_unreachable =
-            |peer: &PeerDetails| context.endpoint.get_peer_state(&peer.id).is_unreachable;
+        let Guarantor { chain, endpoint, load, supervisor, .. } = self.guarantor;
+        let holders = self.get_holders()?;
+        let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
         let list_relays = || -> Vec<PeerDetails> {
-            (Rows::new(context.parameters()).list_relays(validators[0], holders.index()))
+            (Rows::new(chain.parameters()).list_relays(validators[0], holders.index()))
                 .map(|index| holders.get_validator(index).to_peer())
                 .filter(|peer| !is_unreachable(peer))
                 .collect()
@@ -91,8 +92,8 @@ impl<'a> Pusher<'a> {
             let position = rank.checked_rem(relays.len()).ok_or(Reason::Timeout)?;
             let relay_is_lost = async {
                 // Under overload, live peers look unreachable too.
-                while !is_unreachable(&relays[position]) || context.load.is_overloaded() {
-                    sleep(context.load.scale_duration(LIVENESS_POLL_INTERVAL)).await;
+                while !is_unreachable(&relays[position]) || load.is_overloaded() {
+                    sleep(load.scale_duration(LIVENESS_POLL_INTERVAL)).await;
                 }
             };
             tokio::select! {
@@ -103,8 +104,8 @@ impl<'a> Pusher<'a> {
             // A dead peer is noticed only by sending to it. Its successors may be dead too, and
             // finding that out one after another would take the slot.
             for successor in relays.into_iter().skip(position + 1).take(PROBED_RELAY_COUNT) {
-                let endpoint = context.endpoint.clone();
-                context.spawn(async move {
+                let endpoint = endpoint.clone();
+                supervisor.spawn("relay probe", async move {
                     let probe = exchange(
                         &endpoint,
                         &successor,
@@ -129,8 +130,7 @@ impl<'a> Pusher<'a> {
             .iter()
             .map(|&validator| (validator, self.get_shard(validator).into()))
             .collect();
-        let mut stream =
-            self.guarantor.context.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
+        let mut stream = self.guarantor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
         stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {
@@ -140,12 +140,12 @@ impl<'a> Pusher<'a> {
     }
 
     fn get_holders(&self) -> Result<Arc<Epoch>, Reason> {
-        self.guarantor.context.get_assuring_epoch(&self.guarantee)
+        self.guarantor.chain.get_assuring_epoch(&self.guarantee)
     }
 
     fn get_shard(&self, validator: ValIndex) -> Shard {
         let shard_index =
-            self.guarantor.context.parameters().get_shard_index(self.job.core, validator);
+            self.guarantor.chain.parameters().get_shard_index(self.job.core, validator);
         self.shards.get_shard(shard_index).expect("every validator index has a shard")
     }
 

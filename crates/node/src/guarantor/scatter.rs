@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Reason, Slot, ValIndex, VerifiedGuarantee};
+use coreguard_protocol::{Reason, SCATTER_SLOTS, Slot, ValIndex, VerifiedGuarantee};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, Abortable},
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Guarantor,
     assurances::AssuranceSet,
-    job::{Job, JobState, SCATTER_SLOTS},
+    job::{Job, JobState},
     push::Pusher,
     scatter_plan::{ScatterPlan, ScatterView},
 };
@@ -60,10 +60,10 @@ impl Guarantor {
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
     ) -> Result<(), RequestError> {
-        let (parameters, start) = (self.context.parameters(), Instant::now());
-        let (slot_duration, load) = (parameters.slot_duration(), &self.context.load);
+        let (parameters, start) = (self.chain.parameters(), Instant::now());
+        let (slot_duration, load) = (parameters.slot_duration(), &self.load);
         let poll_interval = self.get_forward_interval().max(MIN_POLL_INTERVAL);
-        let relay_interval = get_relay_interval(&self.context, &guarantee);
+        let relay_interval = get_relay_interval(parameters, self.settings.shard_relay, &guarantee);
         let rows = relay_interval.map(|_| Rows::new(parameters));
         let forward_delay = 2 * poll_interval + relay_interval.unwrap_or_default() / 2;
         let mut plan = ScatterPlan::new(

@@ -40,7 +40,7 @@ impl Guarantor {
                 .for_each(|index| self.spawn_share(job, index, feed.clone()));
         }
         co_guarantors.sort_by_key(|&index| {
-            let peer = self.context.endpoint.get_peer_state(&job.term.get_peer(index).id);
+            let peer = self.endpoint.get_peer_state(&job.term.get_peer(index).id);
             (peer.is_unreachable, peer.rtt.unwrap_or(Duration::MAX))
         });
         let [relay, third] = co_guarantors;
@@ -48,7 +48,7 @@ impl Guarantor {
             state.shares.extend(co_guarantors.map(|index| (index, ShareState::Active)))
         });
         let (guarantor, job) = (self.clone(), job.clone());
-        self.context.spawn(async move {
+        self.supervisor.spawn("bundle share", async move {
             let direct_share = async {
                 let relay_failure = job.wait_for(|state| {
                     (state.shares.get(&relay) == Some(&ShareState::Failed)).then_some(())
@@ -69,14 +69,14 @@ impl Guarantor {
     pub(super) fn spawn_share(self: &Arc<Self>, job: &Arc<Job>, receiver: ValIndex, feed: Feed) {
         job.update_silently(|state| _ = state.shares.insert(receiver, ShareState::Active));
         let (guarantor, job) = (self.clone(), job.clone());
-        self.context.spawn(async move {
+        self.supervisor.spawn("bundle share", async move {
             guarantor.run_share(&job, receiver, kind::SHARE_BUNDLE, feed).await
         });
     }
 
     /// Waits for as long as a healthy link would need to forward `feed` as its parts arrive.
     async fn wait_for_expected_arrival(&self, mut feed: Feed) {
-        let link_mbit = self.context.settings.link_mbit.get();
+        let link_mbit = self.settings.link_mbit.get();
         let mut arrival = Instant::now();
         while let Ok(Some(part)) = feed.next_part().await {
             arrival = arrival.max(Instant::now())
@@ -110,12 +110,11 @@ impl Guarantor {
         feed: Feed,
     ) -> Result<(), RequestError> {
         let stream = self
-            .context
             .endpoint
             .open(&job.term.get_peer(receiver), stream_kind, TrafficClass::Critical)
             .await?;
         let (mut sender, mut replies) = stream.split();
-        let shard_count = self.context.parameters().validator_count;
+        let shard_count = self.chain.parameters().validator_count;
         let header = ShareHeader { core: job.core, shard_count, mappings: feed.mappings.clone() };
         // A refusal arrives on `replies`, also while the upload waits for its next part.
         let reply = tokio::select! {
@@ -129,7 +128,7 @@ impl Guarantor {
 
     pub async fn handle_share(self: &Arc<Self>, request: &mut Request) -> Result<(), RequestError> {
         let header: ShareHeader = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        if header.shard_count != self.context.parameters().validator_count {
+        if header.shard_count != self.chain.parameters().validator_count {
             return Err(Reason::BadMappings.into());
         }
         let Request { peer, kind, receiver, .. } = request;
@@ -144,9 +143,7 @@ impl Guarantor {
         }
 
         let read_share = async {
-            if ResolvedImports::resolve(&self.context, &job.package).await?.mappings
-                != header.mappings
-            {
+            if ResolvedImports::resolve(self, &job.package).await?.mappings != header.mappings {
                 return Err(Reason::BadMappings.into());
             }
             job.record(Milestone::Resolved);
@@ -170,7 +167,7 @@ impl Guarantor {
             job.start(writer.finish().await?);
             Ok(())
         };
-        if !self.race_source(&job, read_share).await? {
+        if !self.race_source(&job, *peer, read_share).await? {
             receiver.stop(CANCELLED);
         }
 
@@ -179,7 +176,7 @@ impl Guarantor {
             None => state.failure.map(Err),
         });
         let signed = signed.await?;
-        job.term.check_release(self.context.parameters(), self.context.clock.now())?;
+        job.term.check_release(self.chain.parameters(), self.chain.now())?;
         request.reply(&signed).await
     }
 }

@@ -59,7 +59,7 @@ impl Guarantor {
         job: &Job,
         guarantee: VerifiedGuarantee,
     ) -> Result<Certificate, Refusal> {
-        let parameters = self.context.parameters();
+        let parameters = self.chain.parameters();
         let (quorum, epoch) = (parameters.quorum(), parameters.get_epoch_index(guarantee.slot()));
         let mut assurances = job.assurances.subscribe();
         loop {
@@ -91,7 +91,7 @@ impl Guarantor {
             selected.retain(|&(_, provenance)| provenance != Provenance::Verified);
             let unverified: Vec<Assurance> =
                 selected.iter().map(|&(assurance, _)| assurance).collect();
-            let (chain, guarantee) = (self.context.chain.clone(), guarantee.clone());
+            let (chain, guarantee) = (self.chain.clone(), guarantee.clone());
             let validity = run_blocking(Pool::Short, move || {
                 Assurance::verify_all(&*chain, &guarantee, epoch, &unverified)
             })

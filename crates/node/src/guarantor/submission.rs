@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coreguard_network::{CANCELLED, ReceiveHalf, TrafficClass};
 use coreguard_protocol::{
-    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, Reason, SEGMENT_LEN, codec,
+    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, Reason, SEGMENT_LEN, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, kind},
 };
 use tokio::time::timeout;
@@ -31,8 +31,8 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let (core, package, mappings) = receive_header(request).await?;
         let job = self.admit(core, package, Origin::Builder).await?;
-        let Request { kind, sender, receiver, .. } = request;
-        let upload = self.receive_upload(&job, receiver, mappings);
+        let Request { peer, kind, sender, receiver, .. } = request;
+        let upload = self.receive_upload(&job, *peer, receiver, mappings);
         if *kind != kind::SUBMIT_AND_WATCH {
             upload.await?;
             sender.finish();
@@ -50,13 +50,17 @@ impl Guarantor {
     pub(super) async fn race_source(
         &self,
         job: &Job,
+        sender: PeerId,
         read_source: impl Future<Output = Result<(), RequestError>>,
     ) -> Result<bool, RequestError> {
         if job.state.borrow().is_started {
             return Ok(false);
         }
-        let _memory = self.reserve_bundle_memory(job)?;
         let _source = job.count(|state| &mut state.source_count);
+        let read_source = async {
+            let _memory = self.reserve_bundle_memory(job, sender).await?;
+            read_source.await
+        };
         tokio::select! {
             biased;
             result = read_source => {
@@ -70,17 +74,18 @@ impl Guarantor {
     async fn receive_upload(
         self: &Arc<Self>,
         job: &Arc<Job>,
+        sender: PeerId,
         receiver: &mut ReceiveHalf,
         mappings: Option<Mappings>,
     ) -> Result<(), RequestError> {
         let source_count = job.state.borrow().source_count;
         if source_count >= MAX_SOURCE_COUNT {
             return Err(Reason::Overloaded
-                .retry_after(self.context.parameters().slot_duration() / 4)
+                .retry_after(self.chain.parameters().slot_duration() / 4)
                 .into());
         }
         if !self
-            .race_source(job, self.build_bundle(job, receiver, mappings, source_count == 0))
+            .race_source(job, sender, self.build_bundle(job, receiver, mappings, source_count == 0))
             .await?
         {
             receiver.stop(CANCELLED);
@@ -96,11 +101,11 @@ impl Guarantor {
         builder_mappings: Option<Mappings>,
         is_only_source: bool,
     ) -> Result<(), RequestError> {
-        let (context, package) = (&self.context, &job.package);
+        let package = &job.package;
         if is_only_source {
             job.update_silently(|state| state.shares.clear());
         }
-        let imports = ResolvedImports::resolve(context, package).await?;
+        let imports = ResolvedImports::resolve(self, package).await?;
         job.record(Milestone::Resolved);
         if builder_mappings.as_ref().is_some_and(|mappings| *mappings != imports.mappings) {
             return Err(Reason::BadMappings.into());
@@ -126,7 +131,7 @@ impl Guarantor {
         } else {
             let arrived = ArrivedSegments::default();
             let fetch_imports = async {
-                imports.fetch(context, &arrived).await?;
+                imports.fetch(self, &arrived).await?;
                 job.record(Milestone::Imported);
                 Ok::<_, RequestError>(())
             };

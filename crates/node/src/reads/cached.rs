@@ -15,7 +15,7 @@ impl Reads {
     /// Serves CE 147.
     pub async fn serve_bundle(&self, request: &mut Request) -> Result<(), RequestError> {
         let erasure_root = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let bundle = self.context.cache.get_bundle(erasure_root).ok_or(Reason::NotFound)?;
+        let bundle = self.custody.cache.get_bundle(erasure_root).ok_or(Reason::NotFound)?;
         let read = self.start_read(request);
         read.quota.admit_cached_reply(bundle.len())?;
         read.reply(vec![bundle]).await
@@ -30,7 +30,7 @@ impl Reads {
             return Err(Reason::Oversize.into());
         }
         let find_exports = |part: SegmentsRequest| {
-            Some((self.context.cache.get_exports(&part.segments_root)?, part.segment_indices))
+            Some((self.custody.cache.get_exports(&part.segments_root)?, part.segment_indices))
         };
         let parts = parts.into_iter().map(find_exports).collect::<Option<Vec<_>>>();
         let parts = parts.ok_or(Reason::NotFound)?;

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
-    context::Context,
+    custody::Catalog,
     request::{MESSAGE_TIMEOUT, Request, RequestError},
 };
 
@@ -26,8 +26,8 @@ impl Reads {
     pub async fn serve_report(&self, request: &mut Request) -> Result<(), RequestError> {
         let key = GuaranteeKey::Report(request.receive_last(MAX_SMALL_MESSAGE_LEN).await?);
         let read = self.start_read(request);
-        let report = read.run_job(move |context| {
-            let guarantee = context.catalog.find_guarantees(key)?.pop().ok_or(Reason::NotFound)?;
+        let report = read.run_job(move |catalog| {
+            let guarantee = catalog.find_guarantees(key)?.pop().ok_or(Reason::NotFound)?;
             Ok(codec::encode(guarantee.report()))
         });
         let report = report.await?;
@@ -45,7 +45,7 @@ impl Reads {
             let batch: Vec<_> = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB).collect();
             let is_synced = read.is_synced();
             let messages =
-                read.run_job(move |context| look_up_keys(context, batch, is_synced)).await?;
+                read.run_job(move |catalog| look_up_keys(catalog, batch, is_synced)).await?;
             remaining_keys = &remaining_keys[messages.len()..];
             timeout(MESSAGE_TIMEOUT, read.request.sender.send_all(messages)).await??;
         }
@@ -58,17 +58,17 @@ impl Reads {
         let list_request: ListRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         let slot_count = list_request.end_slot.saturating_sub(list_request.first_slot);
         if list_request.core.is_some()
-            && slot_count > ListRequest::get_max_core_slots(self.context.parameters())
+            && slot_count > ListRequest::get_max_core_slots(self.chain.parameters())
         {
             return Err(Reason::Oversize.into());
         }
         // Read first: a range that becomes synced during the listing must not be reported as synced.
-        let is_synced = self.context.sync.is_synced(
+        let is_synced = self.custody.progress.is_synced(
             list_request.first_slot..list_request.end_slot,
-            self.context.get_current_slot(),
+            self.chain.get_current_slot(),
         );
         let read = self.start_read(request);
-        let entries = read.run_job(move |context| context.catalog.list(list_request)).await?;
+        let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         let entries = entries.into_iter().map(|(position, _)| position).collect();
         read.reply(vec![codec::encode(&ListResponse { is_synced, entries })]).await
     }
@@ -76,13 +76,13 @@ impl Reads {
 
 /// Returns the encoded [`GuaranteeLookup`] of the first one or more of `keys`.
 fn look_up_keys(
-    context: &Context,
+    catalog: &Catalog,
     keys: Vec<GuaranteeKey>,
     is_synced: bool,
 ) -> Result<Vec<Bytes>, RequestError> {
     let (mut messages, mut batch_len) = (Vec::new(), 0);
     for key in keys {
-        let mut guarantees = context.catalog.find_guarantees(key)?;
+        let mut guarantees = catalog.find_guarantees(key)?;
         // Backfill appends old guarantees after new ones.
         guarantees.sort_by_key(|guarantee| Reverse(guarantee.anchor_slot()));
         let newest = guarantees.iter().take(MAX_GUARANTEES_PER_KEY);

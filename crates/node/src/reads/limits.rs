@@ -1,16 +1,14 @@
 //! Bounds the threads, memory and bandwidth that reads take, and shares them between peers.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
-    time::Duration,
-};
+use std::time::Duration;
 
 use coreguard_network::get_transfer_time;
-use coreguard_protocol::{PeerId, Public, Reason, Refusal};
-use coreguard_runtime::{ByteBudget, BytePermit, Pool, run_blocking};
+use coreguard_protocol::{PeerId, Reason, Refusal};
+use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
+
+use crate::limits::{MemoryBudget, MemoryPermit, PeerEntry, PerPeer};
 
 /// The replies of one lane that are being built or sent.
 const LANE_MEMORY_BYTES: usize = 128 << 20;
@@ -25,35 +23,29 @@ const CACHE_RATE_DIVISOR: u32 = 2;
 /// The resources of one class of reads.
 pub struct Lane {
     threads: Semaphore,
-    memory: ByteBudget,
-    /// The peers that have requests in progress, with the number of those.
-    peers: Mutex<BTreeMap<Public, (usize, Arc<PeerShare>)>>,
+    memory: MemoryBudget,
+    /// Held while a job of the peer waits for a thread or runs, so that peers take turns.
+    turns: PerPeer<tokio::sync::Mutex<()>>,
     link_mbit: u32,
     max_cache_backlog: Duration,
     /// When the replies from the cache so far would end at their allowed rate.
     cache_backlog_end: Mutex<Instant>,
 }
 
-struct PeerShare {
-    /// Held while a job waits for a thread or runs, so that peers take turns.
-    turn: tokio::sync::Mutex<()>,
-    memory: ByteBudget,
-}
-
 /// One request's access to its [`Lane`].
 pub struct Quota<'a> {
     lane: &'a Lane,
     peer: PeerId,
-    share: Arc<PeerShare>,
-    permits: Option<[BytePermit; 2]>,
+    turn: PeerEntry<tokio::sync::Mutex<()>>,
+    memory: Option<MemoryPermit>,
 }
 
 impl Lane {
     pub fn new(thread_count: usize, link_mbit: u32, max_cache_backlog: Duration) -> Self {
         Self {
             threads: Semaphore::new(thread_count),
-            memory: ByteBudget::new(LANE_MEMORY_BYTES),
-            peers: Mutex::default(),
+            memory: MemoryBudget::new(LANE_MEMORY_BYTES, PEER_MEMORY_BYTES),
+            turns: PerPeer::default(),
             link_mbit,
             max_cache_backlog,
             cache_backlog_end: Mutex::new(Instant::now()),
@@ -61,23 +53,15 @@ impl Lane {
     }
 
     pub fn enter(&self, peer: PeerId) -> Quota<'_> {
-        let create_share = || {
-            Arc::new(PeerShare {
-                turn: Default::default(),
-                memory: ByteBudget::new(PEER_MEMORY_BYTES),
-            })
-        };
-        let mut peers = self.peers.lock();
-        let (request_count, share) = peers.entry(peer.0).or_insert_with(|| (0, create_share()));
-        *request_count += 1;
-        Quota { lane: self, peer, share: share.clone(), permits: None }
+        let turn = self.turns.get_or_insert_with(peer, Default::default);
+        Quota { lane: self, peer, turn, memory: None }
     }
 }
 
 impl Quota<'_> {
     /// Runs `job` off the executor, after at most one job of each other peer.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let _turn = self.share.turn.lock().await;
+        let _turn = self.turn.lock().await;
         let _thread = self.lane.threads.acquire().await;
         run_blocking(Pool::Short, job).await
     }
@@ -85,12 +69,10 @@ impl Quota<'_> {
     /// Holds the memory for a reply of `len` bytes, in place of the previous reservation. It waits
     /// for the peer's own earlier replies, but not for those of other peers.
     pub async fn reserve_memory(&mut self, len: usize) -> Result<(), Refusal> {
-        self.permits = None;
+        self.memory = None;
         if len >= MIN_COUNTED_REPLY_LEN {
-            let peer_permit = self.share.memory.acquire(len).await;
-            let lane_permit = (self.lane.memory.try_acquire(len))
-                .ok_or(Reason::Overloaded.retry_after(MEMORY_RETRY_DELAY))?;
-            self.permits = Some([peer_permit, lane_permit]);
+            let permit = self.lane.memory.acquire_unless_full(self.peer, len).await;
+            self.memory = Some(permit.ok_or(Reason::Overloaded.retry_after(MEMORY_RETRY_DELAY))?);
         }
         Ok(())
     }
@@ -109,19 +91,10 @@ impl Quota<'_> {
     }
 }
 
-impl Drop for Quota<'_> {
-    fn drop(&mut self) {
-        if let Entry::Occupied(mut entry) = self.lane.peers.lock().entry(self.peer.0) {
-            entry.get_mut().0 -= 1;
-            if entry.get().0 == 0 {
-                entry.remove();
-            }
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use futures::{FutureExt, future::join_all};
 
     use super::*;
@@ -143,7 +116,6 @@ mod tests {
         });
         tokio::join!(biased; join_all(jobs), async { drop(all_queued) });
         assert_eq!(*order.lock(), [1, 2, 1, 1, 1]);
-        assert!(lane.peers.lock().is_empty());
     }
 
     #[tokio::test]

@@ -10,13 +10,14 @@ mod shards;
 
 use std::{sync::Arc, time::Duration};
 
+use self::limits::{Lane, Quota};
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Reason, messages::kind};
-use limits::{Lane, Quota};
 
 use crate::{
-    context::Context,
+    chain::Chain,
+    custody::{Catalog, Custody},
     request::{Request, RequestError},
 };
 
@@ -30,23 +31,24 @@ const MAX_BULK_BACKLOG: Duration = Duration::from_secs(1);
 const LOOKUPS_PER_JOB: usize = 128;
 
 pub struct Reads {
-    context: Arc<Context>,
+    chain: Arc<Chain>,
+    custody: Arc<Custody>,
     import_lane: Lane,
     bulk_lane: Lane,
 }
 
 /// One read in progress.
 struct Read<'a> {
-    context: &'a Arc<Context>,
+    reads: &'a Reads,
     request: &'a mut Request,
     quota: Quota<'a>,
 }
 
 impl Reads {
-    pub fn new(context: Arc<Context>) -> Self {
-        let link_mbit = context.settings.link_mbit.get();
+    pub fn new(chain: Arc<Chain>, custody: Arc<Custody>, link_mbit: u32) -> Self {
         Self {
-            context,
+            chain,
+            custody,
             import_lane: Lane::new(IMPORT_THREAD_COUNT, link_mbit, MAX_IMPORT_BACKLOG),
             bulk_lane: Lane::new(BULK_THREAD_COUNT, link_mbit, MAX_BULK_BACKLOG),
         }
@@ -70,9 +72,9 @@ impl Reads {
         request.sender.set_class(class);
         // Only standard peers use CE 139. Our own readers pace their requests, which is faster.
         if request.kind == kind::GET_SEGMENT_SHARDS {
-            request.sender.set_fan_in(self.context.parameters().recovery_threshold());
+            request.sender.set_fan_in(self.chain.parameters().recovery_threshold());
         }
-        Read { context: &self.context, quota: lane.enter(request.peer), request }
+        Read { reads: self, quota: lane.enter(request.peer), request }
     }
 }
 
@@ -80,10 +82,10 @@ impl Read<'_> {
     /// Runs `job` off the executor. What it does not find may be in a range that is not synced.
     async fn run_job<T: Send + 'static>(
         &self,
-        job: impl FnOnce(&Context) -> Result<T, RequestError> + Send + 'static,
+        job: impl FnOnce(&Catalog) -> Result<T, RequestError> + Send + 'static,
     ) -> Result<T, RequestError> {
-        let (is_synced, context) = (self.is_synced(), self.context.clone());
-        match self.quota.run_job(move || job(&context)).await {
+        let (is_synced, catalog) = (self.is_synced(), self.reads.custody.catalog.clone());
+        match self.quota.run_job(move || job(&catalog)).await {
             Err(RequestError(refusal)) if refusal.reason == Reason::NotFound && !is_synced => {
                 Err(Reason::NotSynced.into())
             }
@@ -94,7 +96,8 @@ impl Read<'_> {
     /// Returns whether the whole retention window is synced. Call it before the lookup, during
     /// which a range may become synced.
     fn is_synced(&self) -> bool {
-        self.context.sync.get_first_synced_anchor(self.context.get_current_slot()) == 0
+        let Reads { chain, custody, .. } = self.reads;
+        custody.progress.get_first_synced_anchor(chain.get_current_slot()) == 0
     }
 
     /// Reserves the memory for `messages`, sends them and finishes the stream.

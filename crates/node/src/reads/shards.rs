@@ -1,7 +1,7 @@
 //! Shards and parts of shards.
 
 use bytes::Bytes;
-use coreguard_coding::{Shard, justify_bundle_shard, justify_segment_shards};
+use coreguard_coding::{Code, Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
     Reason,
     messages::{
@@ -12,7 +12,7 @@ use coreguard_protocol::{
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
-    context::Context,
+    custody::Catalog,
     request::{Request, RequestError},
 };
 
@@ -31,13 +31,12 @@ impl Reads {
     pub async fn serve_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested: ShardRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         let read = self.start_read(request);
-        let stored = read.run_job(move |context| {
-            context.catalog.read_shard(&context.catalog.find_shard(requested)?)
-        });
+        let stored =
+            read.run_job(move |catalog| catalog.read_shard(&catalog.find_shard(requested)?));
         let Shard { bundle_shard, segment_shards, justification } = match stored.await {
             Ok(stored) => stored.shard,
             Err(error) => {
-                let (cache, code) = (&self.context.cache, self.context.parameters().code());
+                let (cache, code) = (&self.custody.cache, self.chain.parameters().code());
                 let shards = cache.get_shards(code, requested.erasure_root).await.ok_or(error)?;
                 shards.copy_shard(requested.shard_index).ok_or(Reason::IndexOutOfRange)?
             }
@@ -49,9 +48,8 @@ impl Reads {
     pub async fn serve_bundle_shard(&self, request: &mut Request) -> Result<(), RequestError> {
         let requested = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         let read = self.start_read(request);
-        let stored = read.run_job(move |context| {
-            context.catalog.read_bundle_shard(&context.catalog.find_shard(requested)?)
-        });
+        let stored =
+            read.run_job(move |catalog| catalog.read_bundle_shard(&catalog.find_shard(requested)?));
         let (bundle_shard, digest, justification) = stored.await?;
         read.reply(vec![bundle_shard, justify_bundle_shard(&justification, &digest)]).await
     }
@@ -72,14 +70,14 @@ impl Reads {
             _ => (0, LOOKUPS_PER_JOB),
         };
         let mut read = self.start_read(request);
-        let shard_len = self.context.parameters().code().segment_shard_len();
-        read.quota.reserve_memory(shard_count * (shard_len + proof_len)).await?;
+        let code = self.chain.parameters().code();
+        read.quota.reserve_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
 
         let (mut reply, mut parts) = (SegmentShardsReply::default(), parts.into_iter());
         while parts.len() > 0 {
             let batch: Vec<_> = parts.by_ref().take(parts_per_job).collect();
-            let job = move |context: &Context| {
-                batch.iter().try_for_each(|part| reply.append(context, stream_kind, part))?;
+            let job = move |catalog: &Catalog| {
+                batch.iter().try_for_each(|part| reply.append(catalog, code, stream_kind, part))?;
                 Ok(reply)
             };
             reply = read.run_job(job).await?;
@@ -91,13 +89,13 @@ impl Reads {
 impl SegmentShardsReply {
     fn append(
         &mut self,
-        context: &Context,
+        catalog: &Catalog,
+        code: Code,
         stream_kind: u8,
         SegmentShardsRequest { shard, segment_indices }: &SegmentShardsRequest,
     ) -> Result<(), RequestError> {
-        let catalog = &context.catalog;
         let found = catalog.find_shard(*shard).and_then(|record| {
-            Ok((catalog.store.read_segment_shards(&record, segment_indices)?, record))
+            Ok((catalog.read_segment_shards(&record, segment_indices)?, record))
         });
         if stream_kind == kind::GET_HELD_SEGMENT_SHARDS {
             self.shards.push(found.is_ok().into());
@@ -108,7 +106,7 @@ impl SegmentShardsReply {
         let (data, record) = found?;
         self.shards.extend(data);
         if stream_kind == kind::GET_JUSTIFIED_SEGMENT_SHARDS {
-            let (stored, code) = (catalog.read_shard(&record)?, context.parameters().code());
+            let stored = catalog.read_shard(&record)?;
             let Shard { segment_shards, justification, .. } = &stored.shard;
             let justifications = justify_segment_shards(
                 code,

@@ -10,14 +10,14 @@ mod rows;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_network::TrafficClass;
+use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash,
+    Assurance, Parameters, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee,
+    WorkReportHash,
     codec::{self, Encode},
     messages::{MAX_BATCH_LEN, MAX_BATCH_REPLY_LEN, MAX_BATCHED_SHARDS, ShardParts, kind},
 };
 use coreguard_recovery::exchange;
-use coreguard_runtime::{ByteBudget, BytePermit};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc},
@@ -28,8 +28,10 @@ pub use self::rows::Rows;
 use crate::{
     ShardRelay,
     assurer::Assurer,
-    context::Context,
+    chain::Chain,
+    limits::{LoadMonitor, MemoryBudget, MemoryPermit},
     request::{MESSAGE_TIMEOUT, Request, RequestError},
+    supervisor::Supervisor,
 };
 
 /// A relay forwards at most this often per slot. An idle one forwards at once.
@@ -38,33 +40,39 @@ const ROUNDS_PER_SLOT: u32 = 40;
 const MAX_RELAYED_LEN: usize = 4 << 10;
 /// Smaller networks have too few packages per slot to fill batches.
 const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
-const QUEUE_MEMORY_BYTES: usize = 64 << 20;
+const QUEUE_MEMORY_BYTES: usize = 128 << 20;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Returns the time between a relay's rounds, if the shards of `guarantee` go through relays.
-pub fn get_relay_interval(context: &Context, guarantee: &VerifiedGuarantee) -> Option<Duration> {
-    let parameters = context.parameters();
-    let is_enabled = match context.settings.shard_relay {
+pub fn get_relay_interval(
+    parameters: &Parameters,
+    shard_relay: ShardRelay,
+    guarantee: &VerifiedGuarantee,
+) -> Option<Duration> {
+    let is_enabled = match shard_relay {
         ShardRelay::Auto => parameters.validator_count >= MIN_RELAYED_VALIDATOR_COUNT,
         ShardRelay::Always => true,
         ShardRelay::Never => false,
     };
     let len =
         guarantee.get_commitment(parameters).get_shard_len() + guarantee.guarantee().encoded_size();
-    (is_enabled && len <= MAX_RELAYED_LEN).then(|| get_round_interval(context))
+    (is_enabled && len <= MAX_RELAYED_LEN).then(|| get_round_interval(parameters))
 }
 
-fn get_round_interval(context: &Context) -> Duration {
-    context.parameters().slot_duration() / ROUNDS_PER_SLOT
+fn get_round_interval(parameters: &Parameters) -> Duration {
+    parameters.slot_duration() / ROUNDS_PER_SLOT
 }
 
 pub struct Relay {
-    context: Arc<Context>,
+    chain: Arc<Chain>,
+    endpoint: Endpoint,
+    load: Arc<LoadMonitor>,
+    supervisor: Supervisor,
     assurer: Arc<Assurer>,
     /// The next round's batch for each assurer.
     queues: Mutex<BTreeMap<Public, (PeerDetails, Vec<QueuedShard>)>>,
     shard_queued: Notify,
-    memory: ByteBudget,
+    memory: MemoryBudget,
 }
 
 struct QueuedShard {
@@ -79,37 +87,44 @@ struct RowRequest {
     encoded_guarantee: Bytes,
     assurances: mpsc::Sender<Assurance>,
     /// Held until the last shard is forwarded, even if the request fails sooner.
-    _memory: BytePermit,
+    _memory: MemoryPermit,
 }
 
 impl Relay {
-    pub fn start(context: Arc<Context>, assurer: Arc<Assurer>) -> Arc<Self> {
-        let memory = ByteBudget::new(QUEUE_MEMORY_BYTES);
+    pub fn start(
+        chain: Arc<Chain>,
+        endpoint: Endpoint,
+        load: Arc<LoadMonitor>,
+        supervisor: Supervisor,
+        assurer: Arc<Assurer>,
+    ) -> Arc<Self> {
+        let memory = MemoryBudget::for_validators(QUEUE_MEMORY_BYTES, chain.parameters());
         let relay = Arc::new(Self {
-            context,
+            chain,
+            endpoint,
+            load,
+            supervisor,
             assurer,
             queues: Mutex::default(),
             shard_queued: Notify::new(),
             memory,
         });
-        relay.context.spawn(relay.clone().run_rounds());
+        relay.supervisor.spawn_service("relay rounds", relay.clone().run_rounds());
         relay
     }
 
     /// Serves CE 212.
     pub async fn handle_shards(&self, request: &mut Request) -> Result<(), RequestError> {
-        let context = &self.context;
         let encoded_guarantee = request.receive_bytes(MAX_RELAYED_LEN).await?;
         // Two signatures take less time than a hand-over to another thread.
         let guarantee =
-            VerifiedGuarantee::verify(&*context.chain, codec::decode(&encoded_guarantee)?)?;
-        context.check_retained(&guarantee)?;
-        let message = request.receive_bytes(MAX_BATCH_LEN).await?;
+            VerifiedGuarantee::verify(&*self.chain, codec::decode(&encoded_guarantee)?)?;
+        let (message, memory) = request.receive_reserved(&self.memory, MAX_BATCH_LEN).await?;
         request.receive_end().await?;
         let shards = split_shards(&message)?;
-        let holders = context.get_assuring_epoch(&guarantee)?;
-        let members = Rows::new(context.parameters())
-            .get_members(context.get_own_index().ok_or(Reason::NotAssigned)?);
+        let holders = self.chain.get_assuring_epoch(&guarantee)?;
+        let members = Rows::new(self.chain.parameters())
+            .get_members(self.chain.get_own_index().ok_or(Reason::NotAssigned)?);
         if !shards.is_sorted_by(|left, right| left.0 < right.0)
             || !shards.iter().all(|(validator, _)| members.contains(validator))
         {
@@ -120,7 +135,7 @@ impl Relay {
             report_hash: guarantee.report_hash(),
             encoded_guarantee,
             assurances: sender,
-            _memory: self.memory.try_acquire(message.len()).ok_or(Reason::Overloaded)?,
+            _memory: memory,
         });
         for (validator, encoded_shard) in shards {
             let holder = holders.get_validator(validator).to_peer();
@@ -151,7 +166,7 @@ impl Relay {
     }
 
     fn get_scaled_round_interval(&self) -> Duration {
-        self.context.load.scale_duration(get_round_interval(&self.context))
+        self.load.scale_duration(get_round_interval(self.chain.parameters()))
     }
 
     async fn run_rounds(self: Arc<Self>) {
@@ -161,10 +176,10 @@ impl Relay {
                 while !queue.is_empty() {
                     let batch = take_batch(&mut queue);
                     let (relay, holder) = (self.clone(), holder.clone());
-                    self.context.spawn(async move {
+                    self.supervisor.spawn("relay batch", async move {
                         // The guarantor sends again whatever stays unassured.
                         let _ = timeout(
-                            relay.context.load.scale_duration(FORWARD_TIMEOUT),
+                            relay.load.scale_duration(FORWARD_TIMEOUT),
                             relay.forward(&holder, batch),
                         )
                         .await;
@@ -180,7 +195,7 @@ impl Relay {
         holder: &PeerDetails,
         batch: Vec<QueuedShard>,
     ) -> Result<(), RequestError> {
-        let endpoint = &self.context.endpoint;
+        let endpoint = &self.endpoint;
         let parts: Vec<&[u8]> = batch
             .iter()
             .flat_map(|shard| [&shard.row.encoded_guarantee[..], &shard.encoded_shard])

@@ -29,10 +29,10 @@ impl Session {
         self.sleep_until(timing.reachable_from()).await;
         let mut peers: Vec<ValIndex> = (0..parameters.validator_count).collect();
         peers.retain(|&index| Some(index) != self.member_index);
-        peers.shuffle(&mut self.context.create_rng("ticket peers"));
+        peers.shuffle(&mut self.handles.chain.create_rng("ticket peers"));
         let is_connected = |&index: &ValIndex| {
             let peer = self.lottery.members().get_validator(index).to_peer();
-            self.context.endpoint.get_peer_state(&peer.id).is_connected
+            self.handles.endpoint.get_peer_state(&peer.id).is_connected
         };
         let mut merged_count = 0;
         while merged_count < PEER_COUNT && self.now() < timing.end + (timing.end - timing.start) {
@@ -54,9 +54,9 @@ impl Session {
             return Ok(Vec::new());
         }
         self.charge_penalty(peer).await?;
-        let (pool, store) = (self.pool.clone(), self.context.catalog.store.clone());
+        let (pool, files) = (self.pool.clone(), self.handles.files.clone());
         let read = move || {
-            let tickets = pool.read_tickets(&store)?.into_iter();
+            let tickets = pool.read_tickets(&files)?.into_iter();
             let missing = tickets.filter(|ticket| !request.held.contains(&ticket.id()));
             Ok(missing.take(MAX_FETCHED_TICKETS).collect())
         };

@@ -16,7 +16,7 @@ mod session;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use coreguard_network::TrafficClass;
+use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     EpochIndex, Reason, ValIndex,
     messages::{
@@ -25,26 +25,41 @@ use coreguard_protocol::{
     },
 };
 use coreguard_runtime::{Pool, run_blocking};
+use coreguard_store::StateFiles;
 use coreguard_tickets::{Lottery, TicketPool, Timing};
 use tokio::{sync::Mutex, time::sleep};
 
 use self::session::Session;
 use crate::{
-    context::Context,
+    chain::Chain,
+    events::EventSender,
     request::{Request, RequestError},
+    signer::Signer,
+    supervisor::Supervisor,
 };
 
+/// What the lottery uses of the node.
+pub struct Handles {
+    pub chain: Arc<Chain>,
+    pub signer: Arc<Signer>,
+    pub endpoint: Endpoint,
+    pub files: Arc<StateFiles>,
+    pub events: EventSender,
+    pub supervisor: Supervisor,
+    pub is_generation_enabled: bool,
+}
+
 pub struct Tickets {
-    context: Arc<Context>,
+    handles: Arc<Handles>,
     /// By the epoch in which the tickets are used: the current one and the next.
     sessions: Mutex<BTreeMap<EpochIndex, Arc<Session>>>,
 }
 
 impl Tickets {
-    pub fn start(context: Arc<Context>) -> Arc<Self> {
-        let this = Arc::new(Self { context: context.clone(), sessions: Mutex::default() });
-        if context.parameters().tickets_per_validator > 0 {
-            context.spawn(this.clone().follow_epochs());
+    pub fn start(handles: Arc<Handles>) -> Arc<Self> {
+        let this = Arc::new(Self { handles: handles.clone(), sessions: Mutex::default() });
+        if handles.chain.parameters().tickets_per_validator > 0 {
+            handles.supervisor.spawn_service("lotteries", this.clone().follow_epochs());
         }
         this
     }
@@ -100,14 +115,14 @@ impl Tickets {
         let epoch = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         let mut status = self.get_status(epoch).await?;
         // Tickets are anonymous, so only the holder of this validator's key learns which it made.
-        status.own_tickets.take_if(|_| request.peer != self.context.endpoint.local_id());
+        status.own_tickets.take_if(|_| request.peer != self.handles.endpoint.local_id());
         request.reply(&status).await
     }
 
     /// Serves CE 223.
     pub async fn serve_tickets(&self, request: &mut Request) -> Result<(), RequestError> {
         request.sender.set_class(TrafficClass::Background);
-        let parameters = self.context.parameters();
+        let parameters = self.handles.chain.parameters();
         let ticket_count =
             usize::from(parameters.validator_count) * usize::from(parameters.tickets_per_validator);
         let max_len = MAX_SMALL_MESSAGE_LEN + ticket_count * size_of::<TicketId>();
@@ -138,52 +153,52 @@ impl Tickets {
     }
 
     async fn get_open_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
-        Timing::new(self.context.parameters(), epoch).check_open(self.context.clock.now())?;
+        Timing::new(self.handles.chain.parameters(), epoch).check_open(self.handles.chain.now())?;
         self.get_session(epoch).await
     }
 
     async fn get_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
-        if self.context.parameters().tickets_per_validator == 0 {
+        if self.handles.chain.parameters().tickets_per_validator == 0 {
             return Err(Reason::NoLottery.into());
         }
         let mut sessions = self.sessions.lock().await;
         if let Some(session) = sessions.get(&epoch) {
             return Ok(session.clone());
         }
-        let lottery = Lottery::new(&*self.context.chain, epoch).ok_or(Reason::UnknownEpoch)?;
+        let lottery = Lottery::new(&*self.handles.chain, epoch).ok_or(Reason::UnknownEpoch)?;
         let previous = sessions.values().next_back().map(Arc::as_ref);
-        let session = Session::open(self.context.clone(), lottery, previous).await?;
+        let session = Session::open(self.handles.clone(), lottery, previous).await?;
         Ok(sessions.entry(epoch).or_insert(session).clone())
     }
 
     fn get_current_epoch(&self) -> EpochIndex {
-        self.context.parameters().get_epoch_index(self.context.get_current_slot())
+        self.handles.chain.parameters().get_epoch_index(self.handles.chain.get_current_slot())
     }
 
     /// Opens each lottery when its epoch starts, and removes the pools of past epochs.
     async fn follow_epochs(self: Arc<Self>) {
-        let context = &self.context;
+        let handles = &self.handles;
         loop {
             let epoch = self.get_current_epoch();
             // After a restart, the previous lottery may have own tickets without an outcome.
             let _ = self.get_session(epoch).await;
             let next_slot = match self.get_session(epoch.saturating_add(1)).await {
-                Ok(_) => context.parameters().get_epoch_start(epoch.saturating_add(1)),
-                Err(_) => context.get_current_slot().saturating_add(1),
+                Ok(_) => handles.chain.parameters().get_epoch_start(epoch.saturating_add(1)),
+                Err(_) => handles.chain.get_current_slot().saturating_add(1),
             };
-            sleep(context.get_time_until(next_slot)).await;
+            sleep(handles.chain.get_time_until(next_slot)).await;
             self.expire_sessions().await;
         }
     }
 
     async fn expire_sessions(&self) {
         // A clock that jumped ahead must not delete acknowledged tickets.
-        let Some(time) = self.context.sync.get_agreed_time() else { return };
-        let parameters = self.context.parameters();
+        let Some(time) = self.handles.chain.agreement.get_agreed_time() else { return };
+        let parameters = self.handles.chain.parameters();
         let first_kept_epoch = parameters.get_epoch_index(parameters.get_slot(time));
         self.sessions.lock().await.retain(|&epoch, _| epoch >= first_kept_epoch);
-        let store = self.context.catalog.store.clone();
-        let expire = move || TicketPool::expire(&store, first_kept_epoch);
+        let files = self.handles.files.clone();
+        let expire = move || TicketPool::expire(&files, first_kept_epoch);
         if let Err(error) = run_blocking(Pool::Background, expire).await {
             tracing::warn!(%error, "cannot remove old ticket pools");
         }

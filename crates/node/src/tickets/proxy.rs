@@ -87,7 +87,7 @@ impl Session {
         let Assignment { ticket, accepted_at, recipients } = assignment;
         let id = ticket.id();
         let create_duty = || {
-            let mut forwarder = Forwarder::new(&self.lottery, id, self.context.key.public());
+            let mut forwarder = Forwarder::new(&self.lottery, id, self.handles.chain.own_key);
             forwarder.set_recipients(recipients, accepted_at);
             let duty = Arc::new(Duty {
                 id,
@@ -96,7 +96,9 @@ impl Session {
                 forwarder: Mutex::new(forwarder),
                 recipients_changed: Notify::new(),
             });
-            self.context.spawn(self.clone().perform_duty(duty.clone()));
+            self.handles
+                .supervisor
+                .spawn("ticket forwarding", self.clone().perform_duty(duty.clone()));
             duty
         };
         self.duties.lock().entry(id).or_insert_with(create_duty).clone()
@@ -118,7 +120,7 @@ impl Session {
         let window_end = self.lottery.timing().window_end;
         let is_reachable = |index| {
             let peer = self.lottery.recipients().get_validator(index).to_peer();
-            !self.context.endpoint.get_peer_state(&peer.id).is_unreachable
+            !self.handles.endpoint.get_peer_state(&peer.id).is_unreachable
         };
         let mut forwards = FuturesUnordered::new();
         while self.now() < window_end {

@@ -13,8 +13,8 @@ use tokio::{
     time::sleep,
 };
 
-use super::session::Session;
-use crate::{Event, context::Context, request::RequestError};
+use super::{Handles, session::Session};
+use crate::{Event, request::RequestError};
 
 /// More than one CPU verifies in a commit interval.
 const MAX_BATCH_LEN: usize = 1_024;
@@ -68,8 +68,7 @@ impl Session {
         let id = ticket.id();
         ignore_duplicate(self.receive(proxy, ticket).await)?;
         // A syncing validator stores tickets, but signs nothing.
-        self.context.sync.get_first_signable_anchor()?;
-        Ok(self.lottery.sign_acknowledgement(id, &self.context.key))
+        Ok(self.handles.signer.sign_ticket_acknowledgement(&self.lottery, id)?)
     }
 }
 
@@ -83,22 +82,22 @@ pub fn ignore_duplicate(result: Result<(), RequestError>) -> Result<(), RequestE
 
 /// Starts the task that commits deposits to `pool`. It ends when the returned sender is dropped.
 pub fn start_committer(
-    context: &Arc<Context>,
+    handles: &Arc<Handles>,
     lottery: &Lottery,
     pool: Arc<TicketPool>,
 ) -> mpsc::Sender<Deposit> {
     let (sender, mut deposits) = mpsc::channel::<Deposit>(MAX_BATCH_LEN);
     let (epoch, interval) = (lottery.epoch(), lottery.timing().commit_interval());
-    let task_context = context.clone();
-    context.spawn(async move {
+    let task_handles = handles.clone();
+    handles.supervisor.spawn("ticket commits", async move {
         let mut batch = Vec::new();
         while deposits.recv_many(&mut batch, MAX_BATCH_LEN).await > 0 {
             let split = |Deposit { ticket, reply }| (Entry::Received(*ticket), reply);
             let (entries, replies): (Vec<_>, Vec<_>) = batch.drain(..).map(split).unzip();
-            let (pool, context) = (pool.clone(), task_context.clone());
+            let (pool, handles) = (pool.clone(), task_handles.clone());
             let commit = move || {
                 for ticket in pool.commit(entries)? {
-                    context.emit(Event::TicketPooled { epoch, ticket });
+                    handles.events.emit(Event::TicketPooled { epoch, ticket });
                 }
                 Ok(())
             };

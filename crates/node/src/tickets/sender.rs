@@ -29,9 +29,8 @@ impl Session {
         if attempts.is_empty() || self.now() >= self.lottery.timing().on_time_end() {
             return;
         }
-        let (ring, entropy) = (self.lottery.get_ring(), self.lottery.entropy());
-        let secret = self.context.seed.derive_keyset().bandersnatch;
-        if ring[index] != secret.public() {
+        let (ring, signer) = (self.lottery.get_ring(), &self.handles.signer);
+        if !signer.is_ring_member(&self.lottery, index) {
             return tracing::error!(
                 index,
                 "the schedule has another Bandersnatch key for this validator"
@@ -39,9 +38,8 @@ impl Session {
         }
         let prover = Arc::new(run_blocking(Pool::Background, move || RingProver::new(&ring)).await);
         for attempt in attempts {
-            let (prover, secret) = (prover.clone(), secret.clone());
-            let prove = move || prover.prove(index, &secret, entropy, attempt);
-            if let Err(error) = self.submit(run_blocking(Pool::Background, prove).await).await {
+            let ticket = signer.prove_ticket(&self.lottery, prover.clone(), index, attempt).await;
+            if let Err(error) = self.submit(ticket).await {
                 return tracing::warn!(%error, attempt, "cannot submit a ticket");
             }
         }
@@ -67,7 +65,9 @@ impl Session {
     pub fn start_supervision(self: &Arc<Self>, ticket: TicketEnvelope) {
         let body = ticket.body();
         self.own_tickets.lock().entry(body.id).or_insert_with(|| {
-            self.context.spawn(self.clone().supervise(body, ticket));
+            self.handles
+                .supervisor
+                .spawn("ticket supervision", self.clone().supervise(body, ticket));
             OwnTicket { body, acknowledged_count: 0, outcome: None }
         });
     }
@@ -84,7 +84,7 @@ impl Session {
         let peer = self.lottery.members().get_validator(proxy).to_peer();
         let message = Some(codec::encode(&TicketMessage { epoch: self.lottery.epoch(), ticket }));
         let exchange = async {
-            let (endpoint, class) = (&self.context.endpoint, TrafficClass::Background);
+            let (endpoint, class) = (&self.handles.endpoint, TrafficClass::Background);
             send_request(endpoint, &peer, kind::SUBMIT_TICKET, class, message)
                 .await?
                 .receive_end()
@@ -108,7 +108,9 @@ impl Session {
             tracing::warn!(%failure, attempt = body.attempt, "a ticket was not delivered");
         }
         self.own_tickets.lock().insert(body.id, own_ticket.clone());
-        self.context.emit(Event::TicketDecided { epoch: self.lottery.epoch(), ticket: own_ticket });
+        self.handles
+            .events
+            .emit(Event::TicketDecided { epoch: self.lottery.epoch(), ticket: own_ticket });
     }
 
     /// Runs the ticket's [`Sender`], and publishes its progress through `own_ticket`.
@@ -117,10 +119,8 @@ impl Session {
         own_ticket: &mut OwnTicket,
         ticket: TicketEnvelope,
     ) -> TicketOutcome {
-        let (lottery, body) = (self.lottery.clone(), own_ticket.body);
-        let secret = self.context.seed.derive_keyset().bandersnatch;
-        let ownership =
-            run_blocking(Pool::Background, move || lottery.sign_ownership(body, &secret)).await;
+        let body = own_ticket.body;
+        let ownership = self.handles.signer.sign_ticket_ownership(&self.lottery, body).await;
         let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
         let mut sender = Sender::new(&self.lottery, body.id);
         let mut is_submission = self.now() < self.lottery.timing().on_time_end();

@@ -22,19 +22,17 @@ use tokio::{
 };
 
 use super::{
+    Handles,
     proxy::Duty,
     recipient::{self, Deposit},
 };
-use crate::{
-    context::Context,
-    request::{Request, RequestError},
-};
+use crate::request::{Request, RequestError};
 
 /// Proofs that may wait for verification: about a second of CPU time.
 const MAX_QUEUED_PROOFS: usize = 256;
 
 pub struct Session {
-    pub context: Arc<Context>,
+    pub handles: Arc<Handles>,
     pub lottery: Lottery,
     /// This validator's index among those that make and forward tickets.
     pub member_index: Option<ValIndex>,
@@ -55,27 +53,27 @@ pub struct Session {
 impl Session {
     /// Loads the lottery's pool and resumes the duties recorded in it.
     pub async fn open(
-        context: Arc<Context>,
+        handles: Arc<Handles>,
         lottery: Lottery,
         previous: Option<&Self>,
     ) -> Result<Arc<Self>, RequestError> {
-        let (store, epoch) = (context.catalog.store.clone(), lottery.epoch());
+        let (files, epoch) = (handles.files.clone(), lottery.epoch());
         let (pool, recovered) =
-            run_blocking(Pool::Background, move || TicketPool::open(&store, epoch)).await?;
+            run_blocking(Pool::Background, move || TicketPool::open(&files, epoch)).await?;
         let pool = Arc::new(pool);
         let same_ring =
             previous.filter(|previous| previous.lottery.get_ring() == lottery.get_ring());
         let decided = recovered.decided.into_iter().map(|ticket| (ticket.body.id, ticket));
         let this = Arc::new(Self {
-            member_index: lottery.members().find_validator(&context.key.public()),
-            deposits: recipient::start_committer(&context, &lottery, pool.clone()),
+            member_index: lottery.members().find_validator(&handles.chain.own_key),
+            deposits: recipient::start_committer(&handles, &lottery, pool.clone()),
             pending_tickets: Mutex::default(),
             duties: Mutex::default(),
             own_tickets: Mutex::new(decided.collect()),
             verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),
             penalties: Penalties::new(lottery.timing()).into(),
             proof_permits: Semaphore::new(MAX_QUEUED_PROOFS),
-            context,
+            handles,
             lottery,
             pool,
         });
@@ -85,9 +83,9 @@ impl Session {
         for ticket in recovered.undecided.into_values() {
             this.start_supervision(ticket);
         }
-        this.context.spawn(this.clone().prepare());
+        this.handles.supervisor.spawn("ticket generation", this.clone().prepare());
         if this.now() > this.lottery.timing().window_start {
-            this.context.spawn(this.clone().catch_up());
+            this.handles.supervisor.spawn("ticket catch-up", this.clone().catch_up());
         }
         Ok(this)
     }
@@ -98,7 +96,7 @@ impl Session {
     }
 
     pub fn now(&self) -> Duration {
-        self.context.clock.now()
+        self.handles.chain.now()
     }
 
     pub async fn sleep_until(&self, time: Duration) {
@@ -111,7 +109,7 @@ impl Session {
     }
 
     pub fn is_local(&self, peer: &PeerDetails) -> bool {
-        peer.id == self.context.endpoint.local_id()
+        peer.id == self.handles.endpoint.local_id()
     }
 
     /// Sends `message` and decodes the one reply.
@@ -122,7 +120,7 @@ impl Session {
         message: &impl Encode,
         max_reply_len: usize,
     ) -> Result<T, RequestError> {
-        let (endpoint, message) = (&self.context.endpoint, Some(codec::encode(message)));
+        let (endpoint, message) = (&self.handles.endpoint, Some(codec::encode(message)));
         let reply =
             exchange(endpoint, peer, kind, TrafficClass::Background, message, max_reply_len);
         Ok(codec::decode(&reply.await?)?)
@@ -179,14 +177,14 @@ impl Session {
     /// Builds the verifier ahead of the first ticket, then makes this validator's own tickets.
     async fn prepare(self: Arc<Self>) {
         let (timing, parameters) = (self.lottery.timing(), self.lottery.parameters());
-        let Some(index) = self.context.get_own_index() else { return };
+        let Some(index) = self.handles.chain.get_own_index() else { return };
         if self.now() >= timing.window_end {
             return;
         }
         let phase = f64::from(index) / f64::from(parameters.validator_count);
         self.sleep_until(timing.get_proving_time(self.now(), phase)).await;
         self.get_verifier().await;
-        if self.context.settings.is_ticket_generation_enabled {
+        if self.handles.is_generation_enabled {
             self.generate_tickets().await;
         }
     }

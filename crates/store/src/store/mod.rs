@@ -9,21 +9,16 @@ mod write;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
 
 use self::damage::DamageSet;
 pub use self::read::MAX_MATCHES;
 use self::write::Writer;
-use crate::directory::{Directory, SECTIONS, STATE, join_name};
-use crate::error::check_max_len;
+use crate::directory::{Directory, SECTIONS};
 use crate::identity::Header;
 use crate::index::Index;
-use crate::log::Logs;
 use crate::sections::Sections;
-use crate::{
-    Error, FileLock, FileSystem, Hash, Log, SigningLog, Stats, StoreConfig, Tuning, frame,
-};
+use crate::{Error, FileSystem, Hash, SigningLog, StateFiles, Stats, StoreConfig, Tuning};
 
 /// A section spans this fraction of the retention window, and outlives its oldest record by as much.
 const SECTIONS_PER_RETENTION: u32 = 8;
@@ -41,10 +36,8 @@ pub struct Store {
     scrub_position: Mutex<Option<(u32, Hash)>>,
     /// Expired sections whose files still exist.
     pending_removals: Mutex<BTreeSet<u32>>,
-    state_lock: Mutex<()>,
-    logs: Logs,
-    signing_log: SigningLog,
-    _lock: FileLock,
+    files: Arc<StateFiles>,
+    signing_log: Arc<SigningLog>,
 }
 
 impl Store {
@@ -59,8 +52,7 @@ impl Store {
         config: StoreConfig,
         tuning: Tuning,
     ) -> Result<Self, Error> {
-        let directory = Directory { file_system, root: config.directory };
-        let lock = directory.create_and_lock()?;
+        let directory = Directory::new(file_system, config.directory).create_and_lock()?;
         let header = Header::load_or_create(&directory, config.identity)?;
         let sections = Arc::new(Sections::open(directory.clone(), header.salt)?);
         let mut index = Index::open(sections.clone(), tuning)?;
@@ -76,10 +68,8 @@ impl Store {
             damage: Mutex::default(),
             scrub_position: Mutex::default(),
             pending_removals: Mutex::default(),
-            state_lock: Mutex::default(),
-            logs: Logs::new(directory.clone(), header.salt),
-            signing_log: SigningLog::open(directory, header.salt)?,
-            _lock: lock,
+            files: Arc::new(StateFiles::new(directory.clone(), header.salt)),
+            signing_log: Arc::new(SigningLog::open(directory, header.salt)?),
         };
         // A disk that refuses writes can still serve reads. `append` and `maintain` retry this
         // step and return its error.
@@ -138,46 +128,13 @@ impl Store {
         stats
     }
 
-    /// Returns the value last written under `name`, or [`Error::DamagedFile`].
-    pub fn read_state(&self, name: &str) -> Result<Option<Bytes>, Error> {
-        let (directory, name) = (&self.sections.directory, join_name(STATE, name)?);
-        let Some(data) = directory.read_file(&name)? else { return Ok(None) };
-        let value = self.header.salt.decode_frame(&data, 0);
-        value.map(Some).ok_or_else(|| Error::DamagedFile { path: directory.get_path(&name) })
-    }
-
-    /// Atomically and durably replaces the value under `name`, at the cost of two syncs.
-    pub fn write_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
-        check_max_len("a state value", value.len(), frame::MAX_BODY_LEN)?;
-        let mut data = Vec::new();
-        self.header.salt.encode_frame(&mut data, 0, |body| body.put_slice(value));
-        let _state_lock = self.state_lock.lock();
-        self.sections.directory.replace_file(&join_name(STATE, name)?, &data).map(drop)
-    }
-
-    /// Opens or creates the log `name`, and returns it with its intact items, all durable.
-    /// Only one [`Log`] per name may be alive.
-    pub fn open_log(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
-        self.logs.open(name)
-    }
-
-    /// Returns the intact items of the log `name`, which may be open. They are not necessarily durable.
-    pub fn read_log(&self, name: &str) -> Result<Vec<Bytes>, Error> {
-        self.logs.read(name)
-    }
-
-    /// Removes the log `name` if it exists.
-    pub fn remove_log(&self, name: &str) -> Result<(), Error> {
-        self.logs.remove(name)
-    }
-
-    /// Returns the sorted names of the logs.
-    pub fn list_logs(&self) -> Result<Vec<String>, Error> {
-        self.logs.list()
+    /// Returns the named values and logs, which are independent of the records.
+    pub fn files(&self) -> &Arc<StateFiles> {
+        &self.files
     }
 
     /// Returns the history of signed reports.
-    pub fn signing_log(&self) -> &SigningLog {
+    pub fn signing_log(&self) -> &Arc<SigningLog> {
         &self.signing_log
     }
 }

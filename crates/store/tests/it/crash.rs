@@ -48,10 +48,10 @@ impl Model {
         let _ = store.signing_log().prune(self.expired_slot_end);
         if step % 4 == 0 {
             let item = [step as u8; 300];
-            if store.open_log("log").and_then(|(log, _)| log.append(&[item])).is_ok() {
+            if store.files().open_log("log").and_then(|(log, _)| log.append(&[item])).is_ok() {
                 self.log_items.push(item);
             }
-            if store.write_state("state", &[step as u8; 700]).is_ok() {
+            if store.files().write_state("state", &[step as u8; 700]).is_ok() {
                 self.state_values.clear();
             }
             self.state_values.push(Some(step as u8));
@@ -77,11 +77,11 @@ impl Model {
                 Err(SigningError::Conflict { .. } | SigningError::Unrecorded)
             ));
         }
-        let (_, items) = store.open_log("log").unwrap();
+        let (_, items) = store.files().open_log("log").unwrap();
         assert!(
             self.log_items.iter().all(|expected| items.iter().any(|item| item == &expected[..]))
         );
-        let state = store.read_state("state").unwrap();
+        let state = store.files().read_state("state").unwrap();
         assert!(self.state_values.contains(&state.map(|value| value[699])));
     }
 

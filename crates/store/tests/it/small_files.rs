@@ -44,8 +44,8 @@ fn format_version_1_is_stable() {
     let store = open_store(&disk);
     append_and_maintain(&store, &create_records(12, 4));
     store.signing_log().record(PACKAGE, REPORT, 5, 0).unwrap();
-    store.open_log("log").unwrap().0.append(&[b"item"]).unwrap();
-    store.write_state("state", b"value").unwrap();
+    store.files().open_log("log").unwrap().0.append(&[b"item"]).unwrap();
+    store.files().write_state("state", b"value").unwrap();
     let mut content = Vec::new();
     for path in ["", "sections", "index", "logs", "state"].iter().flat_map(|d| list_files(&disk, d))
     {
@@ -145,32 +145,36 @@ fn exactly_one_of_several_concurrent_reports_is_recorded() {
 fn a_log_returns_its_intact_items_in_order() {
     let disk = MemoryFileSystem::new(7);
     let store = open_store(&disk);
-    let (log, items) = store.open_log("tickets-1").unwrap();
+    let (log, items) = store.files().open_log("tickets-1").unwrap();
     assert!(items.is_empty());
-    assert!(matches!(store.open_log("tickets-1"), Err(Error::LogInUse { .. })));
+    assert!(matches!(store.files().open_log("tickets-1"), Err(Error::LogInUse { .. })));
     log.append(&["first", "second", ""]).and_then(|()| log.append(&["last"])).unwrap();
     flip_byte(&disk, "/data/logs/tickets-1".as_ref(), 35);
     disk.crash();
 
     let store = open_store(&disk);
-    assert_eq!(store.open_log("tickets-1").unwrap().1, ["first", "", "last"]);
-    store.open_log("tickets-2").unwrap();
-    store.remove_log("tickets-1").and_then(|()| store.remove_log("absent")).unwrap();
-    assert_eq!(store.list_logs().unwrap(), ["tickets-2"]);
+    assert_eq!(store.files().open_log("tickets-1").unwrap().1, ["first", "", "last"]);
+    store.files().open_log("tickets-2").unwrap();
+    store
+        .files()
+        .remove_log("tickets-1")
+        .and_then(|()| store.files().remove_log("absent"))
+        .unwrap();
+    assert_eq!(store.files().list_logs().unwrap(), ["tickets-2"]);
 }
 
 #[test]
 fn state_is_checksummed_and_names_are_validated() {
     let disk = MemoryFileSystem::new(8);
     let store = open_store(&disk);
-    assert_eq!(store.read_state("schedule").unwrap(), None);
-    store.write_state("schedule", b"a long value").unwrap();
-    store.write_state("schedule", b"short").unwrap();
-    assert_eq!(store.read_state("schedule").unwrap().unwrap(), "short");
+    assert_eq!(store.files().read_state("schedule").unwrap(), None);
+    store.files().write_state("schedule", b"a long value").unwrap();
+    store.files().write_state("schedule", b"short").unwrap();
+    assert_eq!(store.files().read_state("schedule").unwrap().unwrap(), "short");
     flip_byte(&disk, "/data/state/schedule".as_ref(), 22);
-    assert!(matches!(store.read_state("schedule"), Err(Error::DamagedFile { .. })));
+    assert!(matches!(store.files().read_state("schedule"), Err(Error::DamagedFile { .. })));
     for name in ["", "..", "../identity", "schedule~"] {
-        assert!(matches!(store.write_state(name, b""), Err(Error::InvalidName { .. })));
-        assert!(matches!(store.remove_log(name), Err(Error::InvalidName { .. })));
+        assert!(matches!(store.files().write_state(name, b""), Err(Error::InvalidName { .. })));
+        assert!(matches!(store.files().remove_log(name), Err(Error::InvalidName { .. })));
     }
 }

@@ -30,7 +30,7 @@ fn ticket_is_new_once_across_retries_failures_and_power_loss() {
     let [low, high] = prove_sorted_tickets();
     let receive = |ticket: &VerifiedTicket| Entry::Received(ticket.clone());
     let disk = MemoryFileSystem::new(1);
-    let (pool, _) = TicketPool::open(&open_store(&disk), 1).unwrap();
+    let (pool, _) = TicketPool::open(open_store(&disk).files(), 1).unwrap();
     assert_eq!(pool.commit(vec![receive(&high), receive(&high)]).unwrap(), [high.body()]);
     assert_eq!(pool.commit(vec![receive(&high)]).unwrap(), []);
 
@@ -39,7 +39,7 @@ fn ticket_is_new_once_across_retries_failures_and_power_loss() {
     assert!(!pool.contains(low.body().id));
 
     disk.crash();
-    let (pool, _) = TicketPool::open(&open_store(&disk), 1).unwrap();
+    let (pool, _) = TicketPool::open(open_store(&disk).files(), 1).unwrap();
     assert_eq!(pool.commit(vec![receive(&high), receive(&low)]).unwrap(), [low.body()]);
     assert_eq!(pool.list_tickets(), [low.body(), high.body()]);
 }
@@ -53,7 +53,7 @@ fn duties_survive_power_loss() {
     let outcome = Some(TicketOutcome::Failed(TicketFailure::NoProxy));
     let own_ticket = OwnTicket { body: decided.body(), acknowledged_count: 0, outcome };
     let disk = MemoryFileSystem::new(2);
-    let (pool, _) = TicketPool::open(&open_store(&disk), 1).unwrap();
+    let (pool, _) = TicketPool::open(open_store(&disk).files(), 1).unwrap();
     let entries = vec![
         Entry::Submitted(decided),
         Entry::Submitted(undecided),
@@ -63,7 +63,7 @@ fn duties_survive_power_loss() {
     pool.commit(entries).unwrap();
 
     disk.crash();
-    let (pool, recovered) = TicketPool::open(&open_store(&disk), 1).unwrap();
+    let (pool, recovered) = TicketPool::open(open_store(&disk).files(), 1).unwrap();
     assert_eq!(pool.list_tickets(), []);
     assert_eq!(recovered.assignments, [assignment]);
     assert_eq!(recovered.undecided, [(ticket.id(), ticket)].into());
@@ -74,9 +74,9 @@ fn duties_survive_power_loss() {
 fn expiry_removes_older_pools_only() {
     let store = open_store(&MemoryFileSystem::new(3));
     for epoch in 1..=4 {
-        TicketPool::open(&store, epoch).unwrap();
+        TicketPool::open(store.files(), epoch).unwrap();
     }
-    store.open_log("other-1").unwrap();
-    TicketPool::expire(&store, 3).unwrap();
-    assert_eq!(store.list_logs().unwrap(), ["other-1", "tickets-3", "tickets-4"]);
+    store.files().open_log("other-1").unwrap();
+    TicketPool::expire(store.files(), 3).unwrap();
+    assert_eq!(store.files().list_logs().unwrap(), ["other-1", "tickets-3", "tickets-4"]);
 }

@@ -20,8 +20,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::Synchronizer;
-use crate::{catalog::decode_guarantee, request::RequestError};
+use super::{Arrival, Origin, Synchronizer, record::decode_guarantee};
+use crate::request::RequestError;
 
 /// Shards past this are dropped from the queue, and found again by the sweep.
 const MAX_QUEUE_LEN: usize = 65_536;
@@ -97,7 +97,7 @@ impl Synchronizer {
     async fn run_repair_worker(&self, next_start: &Mutex<Instant>) {
         loop {
             let (method, position) = self.repairs.pop().await;
-            self.context.load.defer(self.context.parameters().slot_duration()).await;
+            self.load.defer(self.chain.parameters().slot_duration()).await;
             let next_method =
                 self.repair(position, method, next_start).await.unwrap_or_else(|error| {
                     tracing::debug!(%error, ?position, "a repair failed; the sweep retries it");
@@ -125,10 +125,9 @@ impl Synchronizer {
         next_start: &Mutex<Instant>,
     ) -> Result<Option<Method>, RequestError> {
         let Some(guarantee) = self.find_missing(position).await? else { return Ok(None) };
-        let parameters = self.context.parameters();
+        let parameters = self.chain.parameters();
         let shard_count = if method == Method::Copy { 1 } else { parameters.recovery_threshold() };
-        let (settings, validator_count) =
-            (&self.context.settings, u32::from(parameters.validator_count));
+        let (settings, validator_count) = (&self.settings, u32::from(parameters.validator_count));
         let shard_len = guarantee.get_commitment(parameters).get_shard_len();
         let transfer_time = get_transfer_time(shard_len, settings.repair_mbit.get());
         let requests_per_slot = settings
@@ -158,7 +157,7 @@ impl Synchronizer {
         &self,
         position: ListPosition,
     ) -> Result<Option<VerifiedGuarantee>, RequestError> {
-        let catalog = self.context.catalog.clone();
+        let catalog = self.custody.catalog.clone();
         let record =
             run_blocking(Pool::Short, move || catalog.find_record(position.report_hash)).await?;
         let guarantee = record
@@ -166,7 +165,9 @@ impl Synchronizer {
             .as_ref()
             .map(decode_guarantee)
             .transpose()?;
-        Ok(guarantee.filter(|guarantee| self.context.check_retained(guarantee).is_ok()))
+        Ok(guarantee.filter(|guarantee| {
+            !guarantee.is_expired(self.chain.parameters(), self.chain.get_current_slot())
+        }))
     }
 
     async fn restore(
@@ -175,25 +176,26 @@ impl Synchronizer {
         method: Method,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let context = &self.context;
-        let own_index = context.get_own_index().ok_or(Reason::NotAssigned)?;
-        let shard_index = context.parameters().get_shard_index(guarantee.core(), own_index);
+        let own_index = self.chain.get_own_index().ok_or(Reason::NotAssigned)?;
+        let shard_index = self.chain.parameters().get_shard_index(guarantee.core(), own_index);
         let options = FetchOptions { source: Source::Any, class, timeout: FETCH_TIMEOUT };
         let shard = match method {
-            Method::Copy => context.recovery.copy_shard(&guarantee, shard_index, options).await,
+            Method::Copy => self.recovery.copy_shard(&guarantee, shard_index, options).await,
             Method::Reconstruct { .. } => {
-                context.recovery.reconstruct_shard(&guarantee, shard_index, options).await
+                self.recovery.reconstruct_shard(&guarantee, shard_index, options).await
             }
         };
-        self.assurer.assure(guarantee, shard.map_err(|_| Reason::NotFound)?).await.map(drop)
+        let arrival = Arrival::new(guarantee, Some(shard.map_err(|_| Reason::NotFound)?));
+        self.custody.ingest.store(Origin::History, arrival).await.map(drop)
     }
 
     async fn sample_holders(&self, position: ListPosition) -> usize {
         let peers =
-            self.sample_peers(&mut self.context.create_rng("holders")).take(HOLDER_SAMPLE_SIZE);
+            self.peers.sample(&mut self.chain.create_rng("holders")).take(HOLDER_SAMPLE_SIZE);
         let queries = peers.map(|peer| async move {
             let message = Some(codec::encode(&position.report_hash));
-            self.query::<Assurance>(&peer, kind::GET_ASSURANCE, message, MAX_SMALL_MESSAGE_LEN)
+            self.peers
+                .query::<Assurance>(&peer, kind::GET_ASSURANCE, message, MAX_SMALL_MESSAGE_LEN)
                 .await
         });
         join_all(queries).await.iter().flatten().count()

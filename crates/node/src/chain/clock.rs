@@ -3,14 +3,15 @@
 use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    MAX_CLOCK_SKEW, PeerDetails, Public,
+    ChainView, MAX_CLOCK_SKEW, PeerDetails, Public,
     messages::{MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
 };
 use futures::{StreamExt, stream};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Synchronizer;
+use super::{Chain, Peers, ScheduleFollower};
+use crate::supervisor::Supervisor;
 
 const CONCURRENT_QUERY_COUNT: usize = 16;
 /// The nearest peers answer first, and are the likeliest to share this clock's error.
@@ -20,23 +21,35 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// This many disagreeing peers in a row suggest that the local clock has drifted.
 const MAX_CONSECUTIVE_DISAGREEMENTS: usize = 3;
 
-impl Synchronizer {
-    pub(super) async fn follow_peers(self: Arc<Self>) {
-        let (context, mut rng) = (&self.context, self.context.create_rng("clock"));
+pub struct ClockChecker {
+    chain: Arc<Chain>,
+    peers: Peers,
+    schedule: Arc<ScheduleFollower>,
+}
+
+impl ClockChecker {
+    pub fn start(peers: Peers, schedule: Arc<ScheduleFollower>, supervisor: &Supervisor) {
+        let this = Arc::new(Self { chain: peers.chain.clone(), peers, schedule });
+        supervisor.spawn_service("clock agreement", this.clone().follow_peers());
+        supervisor.spawn_service("expiry time", this.follow_expiry_time());
+    }
+
+    async fn follow_peers(self: Arc<Self>) {
+        let mut rng = self.chain.create_rng("clock");
         let mut disagreement_count = 0;
         loop {
-            if context.sync.get_agreed_time().is_none()
+            if self.chain.agreement.get_agreed_time().is_none()
                 || disagreement_count >= MAX_CONSECUTIVE_DISAGREEMENTS
             {
                 self.confirm_clock(&mut rng).await;
                 disagreement_count = 0;
             }
             // Polling one peer per slot also spreads schedule records in a logarithmic number of slots.
-            let interval = context.parameters().slot_duration();
+            let interval = self.chain.parameters().slot_duration();
             let is_schedule_behind =
-                context.chain.get_epoch_at(context.get_current_slot().saturating_add(1)).is_none();
+                self.chain.get_epoch_at(self.chain.get_current_slot().saturating_add(1)).is_none();
             sleep(if is_schedule_behind { interval.min(MAX_RETRY_DELAY) } else { interval }).await;
-            if let Some(peer) = self.sample_peers(&mut rng).next() {
+            if let Some(peer) = self.peers.sample(&mut rng).next() {
                 match self.compare_with(&peer).await {
                     Some(true) => disagreement_count = 0,
                     Some(false) => disagreement_count += 1,
@@ -48,22 +61,23 @@ impl Synchronizer {
 
     /// Keeps the time by which data expires confirmed by two thirds of the validators. The R peers
     /// that suffice for signing may be cut off together and share a wrong time source.
-    pub(super) async fn follow_expiry_time(self: Arc<Self>) {
-        let (context, parameters) = (&self.context, self.context.parameters());
-        let (mut rng, required_count) = (context.create_rng("expiry"), parameters.quorum() - 2);
+    async fn follow_expiry_time(self: Arc<Self>) {
+        let parameters = self.chain.parameters();
+        let (mut rng, required_count) = (self.chain.create_rng("expiry"), parameters.quorum() - 2);
         loop {
             sleep(parameters.slot_duration()).await;
-            let (Some(time), instant) = (context.sync.get_agreed_time(), Instant::now()) else {
+            let (Some(time), instant) = (self.chain.agreement.get_agreed_time(), Instant::now())
+            else {
                 continue;
             };
-            let is_confirmed = (context.sync.get_expiry_time())
+            let is_confirmed = (self.chain.agreement.get_expiry_time())
                 .is_some_and(|confirmed| time <= confirmed + MAX_CLOCK_SKEW);
             let can_expire = parameters.get_oldest_retained_anchor(parameters.get_slot(time)) > 0;
-            if is_confirmed || !can_expire || !self.is_connected_to_two_thirds() {
+            if is_confirmed || !can_expire || !self.peers.is_connected_to_two_thirds() {
                 continue;
             }
             let this = &self;
-            let agreeing_count = stream::iter(self.sample_peers(&mut rng).collect::<Vec<_>>())
+            let agreeing_count = stream::iter(self.peers.sample(&mut rng).collect::<Vec<_>>())
                 .map(|peer| async move { this.compare_with(&peer).await })
                 .buffer_unordered(CONCURRENT_QUERY_COUNT)
                 .filter(|&comparison| ready(comparison == Some(true)))
@@ -71,27 +85,27 @@ impl Synchronizer {
                 .count()
                 .await;
             if agreeing_count == required_count && !self.has_clock_jumped(time, instant) {
-                context.sync.confirm_expiry_time(time, instant);
+                self.chain.agreement.confirm_expiry_time(time, instant);
             }
         }
     }
 
     /// Returns whether the clock has been set since it read `time` at `instant`.
     fn has_clock_jumped(&self, time: Duration, instant: Instant) -> bool {
-        self.context.clock.now().abs_diff(time + instant.elapsed()) > MAX_CLOCK_SKEW
+        self.chain.now().abs_diff(time + instant.elapsed()) > MAX_CLOCK_SKEW
     }
 
     /// Returns once R peers agree with the clock and no more disagree. Meanwhile it is distrusted
     /// if R peers disagree.
     async fn confirm_clock(&self, rng: &mut impl Rng) {
-        let (context, parameters) = (&self.context, self.context.parameters());
+        let parameters = self.chain.parameters();
         let required_count = parameters.recovery_threshold();
-        let (mut time, mut instant) = (context.clock.now(), Instant::now());
+        let (mut time, mut instant) = (self.chain.now(), Instant::now());
         let mut agreeing: BTreeSet<Public> = BTreeSet::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let peers: Vec<_> =
-                self.sample_peers(rng).filter(|peer| !agreeing.contains(&peer.id.0)).collect();
+                self.peers.sample(rng).filter(|peer| !agreeing.contains(&peer.id.0)).collect();
             let mut comparisons = stream::iter(peers)
                 .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) })
                 .buffer_unordered(CONCURRENT_QUERY_COUNT);
@@ -113,21 +127,21 @@ impl Synchronizer {
 
             if self.has_clock_jumped(time, instant) {
                 // The clock jumped, so the peers so far agreed with another one.
-                (time, instant) = (context.clock.now(), Instant::now());
+                (time, instant) = (self.chain.now(), Instant::now());
                 agreeing.clear();
             } else if agreeing.len() >= required_count.max(disagreeing_count) {
                 // No earlier run can have signed a later anchor: `time` is after the start, and that
                 // run's clock was at most one skew ahead of the peers' as this one is behind.
                 let first_signable_anchor =
                     parameters.get_slot(time + 2 * MAX_CLOCK_SKEW).saturating_add(1);
-                context.sync.confirm_clock(time, instant, first_signable_anchor);
+                self.chain.agreement.confirm_clock(time, instant, first_signable_anchor);
                 return;
             } else if disagreeing_count >= required_count {
                 tracing::warn!(
                     disagreeing_count,
                     "peers disagree with the local clock; signing is suspended"
                 );
-                context.sync.distrust_clock();
+                self.chain.agreement.distrust_clock();
                 agreeing.clear();
                 retry_delay = MAX_RETRY_DELAY.max(parameters.slot_duration() / 2);
             }
@@ -138,12 +152,15 @@ impl Synchronizer {
 
     /// Fetches any records that `peer` has in addition, and returns whether its clock agrees.
     async fn compare_with(&self, peer: &PeerDetails) -> Option<bool> {
-        let send_time = self.context.clock.now();
-        let status: NodeStatus =
-            self.query(peer, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN).await.ok()?;
+        let send_time = self.chain.now();
+        let status: NodeStatus = self
+            .peers
+            .query(peer, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN)
+            .await
+            .ok()?;
         let plausible_times =
-            send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.context.clock.now() + MAX_CLOCK_SKEW;
-        self.fetch_schedule(peer, status.schedule_end_epoch).await;
+            send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.chain.now() + MAX_CLOCK_SKEW;
+        self.schedule.fetch_schedule(peer, status.schedule_end_epoch).await;
         Some(plausible_times.contains(&Duration::from_millis(status.time_ms)))
     }
 }

@@ -8,7 +8,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    Reason, Slot, codec,
+    Reason, SCATTER_SLOTS, Slot, codec,
     messages::{
         ListPosition, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
     },
@@ -18,8 +18,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
 use tokio::time::sleep;
 
-use super::{SETTLED_END_STATE, Synchronizer, guarantees::Listing};
-use crate::{guarantor::SCATTER_SLOTS, request::RequestError};
+use super::{Synchronizer, adoption::Listing, progress::SETTLED_END_STATE};
+use crate::request::RequestError;
 
 /// The shards of younger anchor slots are normally still being pushed.
 const RECENT_AGE_SLOTS: Slot = 1;
@@ -55,13 +55,13 @@ impl Synchronizer {
     }
 
     async fn follow_recent(&self) {
-        let (context, mut rng) = (&self.context, self.context.create_rng("recent"));
+        let mut rng = self.chain.create_rng("recent");
         let slot = self.wait_for_agreed_slot().await;
         // Only packages in the signing window can still be signed. Older ones can wait for spare time.
         let window =
-            slot.saturating_sub(context.parameters().window_slots())..slot.saturating_add(1);
+            slot.saturating_sub(self.chain.parameters().window_slots())..slot.saturating_add(1);
         self.reconcile(window, PageRequirements::STARTUP, &mut rng).await;
-        context.sync.set_caught_up();
+        self.custody.progress.set_caught_up();
         tracing::info!(slot, "synced with peers");
         let start = self.get_settled_limit(slot);
         let mut end = start;
@@ -74,59 +74,63 @@ impl Synchronizer {
             self.reconcile(end..new_end, requirements, &mut rng).await;
             // If the network's time went back, `end` follows it.
             end = new_end;
-            context.sync.set_recent(start..end);
-            sleep(context.parameters().slot_duration()).await;
+            self.custody.progress.set_recent(start..end);
+            sleep(self.chain.parameters().slot_duration()).await;
         }
     }
 
     async fn follow_settled(&self) {
-        let (context, mut rng) = (&self.context, self.context.create_rng("settled"));
-        let mut saved_end = context.sync.get_settled_end();
+        let mut rng = self.chain.create_rng("settled");
+        let mut saved_end = self.custody.progress.get_settled_end();
         loop {
             let slot = self.wait_for_agreed_slot().await;
             let (oldest, limit) = (
-                context.parameters().get_oldest_retained_anchor(slot),
+                self.chain.parameters().get_oldest_retained_anchor(slot),
                 self.get_settled_limit(slot),
             );
-            let start = context.sync.get_settled_end().min(limit).max(oldest);
+            let start = self.custody.progress.get_settled_end().min(limit).max(oldest);
             let mut remaining = Some(build_request(start..limit.max(start)));
             while let Some(request) = remaining {
                 remaining = self.reconcile_page(request, PageRequirements::SETTLED, &mut rng).await;
                 let end = remaining.map_or(request.end_slot, |next| next.first_slot);
-                context.sync.set_settled_end(end);
+                self.custody.progress.set_settled_end(end);
                 if end.abs_diff(saved_end) >= SAVE_INTERVAL_SLOTS {
-                    let store = context.catalog.store.clone();
-                    let save = move || store.write_state(SETTLED_END_STATE, &codec::encode(&end));
+                    let store = self.custody.catalog.store.clone();
+                    let save =
+                        move || store.files().write_state(SETTLED_END_STATE, &codec::encode(&end));
                     // A failure only makes the next start compare more slots.
                     saved_end =
                         run_blocking(Pool::Background, save).await.map_or(saved_end, |()| end);
                 }
             }
-            sleep(context.parameters().slot_duration() * SETTLE_INTERVAL_SLOTS).await;
+            sleep(self.chain.parameters().slot_duration() * SETTLE_INTERVAL_SLOTS).await;
         }
     }
 
     async fn sweep(&self) {
-        let (context, mut rng) = (&self.context, self.context.create_rng("sweep"));
+        let mut rng = self.chain.create_rng("sweep");
         let mut remaining = None;
         loop {
-            let oldest =
-                context.parameters().get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
-            let request = remaining
-                .unwrap_or(build_request(oldest..context.sync.get_settled_end().max(oldest)));
+            let oldest = self
+                .chain
+                .parameters()
+                .get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
+            let request = remaining.unwrap_or(build_request(
+                oldest..self.custody.progress.get_settled_end().max(oldest),
+            ));
             remaining = self.reconcile_page(request, PageRequirements::SWEEP, &mut rng).await;
-            let interval = context.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
+            let interval = self.chain.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
             sleep(interval.mul_f64(rng.random_range(0.5..1.5))).await;
         }
     }
 
     async fn wait_for_agreed_slot(&self) -> Slot {
-        self.context.parameters().get_slot(self.context.sync.wait_for_agreed_time().await)
+        self.chain.parameters().get_slot(self.chain.agreement.wait_for_agreed_time().await)
     }
 
     /// Returns the first anchor slot that can still gain guarantees or shards in `slot`.
     fn get_settled_limit(&self, slot: Slot) -> Slot {
-        slot.saturating_sub(self.context.parameters().window_slots() + SCATTER_SLOTS + 1)
+        slot.saturating_sub(self.chain.parameters().window_slots() + SCATTER_SLOTS + 1)
     }
 
     async fn reconcile(
@@ -152,11 +156,8 @@ impl Synchronizer {
             return None;
         }
         // A node signs nothing until its first pass has ended, so that one is not deferred.
-        if self.context.sync.get_first_signable_anchor().is_ok() {
-            self.context
-                .load
-                .defer(self.context.parameters().slot_duration() * MAX_DEFERRAL_SLOTS)
-                .await;
+        if self.custody.progress.is_caught_up() {
+            self.load.defer(self.chain.parameters().slot_duration() * MAX_DEFERRAL_SLOTS).await;
         }
         let mut retry_delay = RETRY_DELAY;
         loop {
@@ -171,7 +172,7 @@ impl Synchronizer {
                 Err(error) => tracing::debug!(%error, ?request, "cannot compare listings"),
             }
             sleep(retry_delay).await;
-            retry_delay = self.context.parameters().slot_duration().min(retry_delay * 2);
+            retry_delay = self.chain.parameters().slot_duration().min(retry_delay * 2);
         }
     }
 
@@ -182,9 +183,9 @@ impl Synchronizer {
         requirements: PageRequirements,
         rng: &mut impl Rng,
     ) -> Result<Option<ListPosition>, RequestError> {
-        let was_connected = self.is_connected_to_two_thirds();
+        let was_connected = self.peers.is_connected_to_two_thirds();
         let mut remote_pages = self.list_peers(request, requirements.weight, rng).await?;
-        let catalog = self.context.catalog.clone();
+        let catalog = self.custody.catalog.clone();
         let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
         let local_page: Vec<ListPosition> =
             local_entries.iter().map(|&(position, _)| position).collect();
@@ -204,7 +205,9 @@ impl Synchronizer {
                 .filter(|&(_, has_shard)| !has_shard)
                 .map(|(position, _)| position),
         );
-        if requirements.needs_two_thirds && !(was_connected && self.is_connected_to_two_thirds()) {
+        if requirements.needs_two_thirds
+            && !(was_connected && self.peers.is_connected_to_two_thirds())
+        {
             return Err(Reason::NotSynced.into());
         }
         Ok(last)
@@ -220,12 +223,13 @@ impl Synchronizer {
         let query = |peer| async move {
             let message = Some(codec::encode(&request));
             let response: ListResponse = self
+                .peers
                 .query(&peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN)
                 .await
                 .ok()?;
             is_valid_page(&request, &response.entries).then_some((peer, response))
         };
-        let (mut peers, mut queries) = (self.sample_peers(rng), FuturesUnordered::new());
+        let (mut peers, mut queries) = (self.peers.sample(rng), FuturesUnordered::new());
         let mut pages = Vec::new();
         while missing_weight > 0 {
             let query_count = missing_weight.div_ceil(SYNCED_WEIGHT).saturating_sub(queries.len());
@@ -238,7 +242,7 @@ impl Synchronizer {
                 }
                 Some(None) => {}
                 // After a restart of all nodes, none has synced.
-                None if pages.len() >= self.context.parameters().recovery_threshold() => break,
+                None if pages.len() >= self.chain.parameters().recovery_threshold() => break,
                 None => return Err(Reason::NotSynced),
             }
         }

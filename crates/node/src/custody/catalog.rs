@@ -5,24 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
-    Parameters, Reason, VerifiedGuarantee, WorkReportHash,
-    codec::{self, Encode},
+    Reason, VerifiedGuarantee, WorkReportHash,
     messages::{GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, ShardRequest},
 };
-use coreguard_store::{Entry, Key, Record, ShardData, Store, StoredRecord, Summary};
+use coreguard_store::{Key, ShardData, Store, StoredRecord, Summary};
 
+use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
-
-/// A shard that verified against its erasure root.
-pub struct VerifiedShard {
-    pub index: u16,
-    pub shard: Shard,
-    pub digest: ShardDigest,
-}
 
 #[derive(Clone)]
 pub struct Catalog {
-    pub store: Arc<Store>,
+    pub(super) store: Arc<Store>,
 }
 
 impl Catalog {
@@ -77,6 +70,27 @@ impl Catalog {
         })
     }
 
+    /// Reads the shard of `report_hash`, to check that it is still intact.
+    pub fn check_shard(&self, report_hash: WorkReportHash) -> Result<AssurableShard, RequestError> {
+        let record = self.find_record(report_hash)?.ok_or(Reason::NotFound)?;
+        let index = self.read_shard(&record)?.index;
+        Ok(AssurableShard { guarantee: decode_guarantee(&record)?, index })
+    }
+
+    /// Concatenates the segment shards at `indices`.
+    pub fn read_segment_shards(
+        &self,
+        record: &StoredRecord,
+        indices: &[u16],
+    ) -> Result<Vec<u8>, RequestError> {
+        Ok(self.store.read_segment_shards(record, indices)?)
+    }
+
+    /// Returns the store's counters. It does not block.
+    pub fn get_stats(&self) -> coreguard_store::Stats {
+        self.store.get_stats()
+    }
+
     /// Returns the bundle shard, the digest and the justification, without reading segment shards.
     pub fn read_bundle_shard(
         &self,
@@ -86,44 +100,4 @@ impl Catalog {
         let (digest, justification) = decode_proof(proof)?;
         Ok((bundle_shard, digest, justification))
     }
-}
-
-pub fn build_record(
-    parameters: &Parameters,
-    guarantee: &VerifiedGuarantee,
-    shard: Option<VerifiedShard>,
-) -> Record {
-    let entry = Entry {
-        report_hash: guarantee.report_hash().0,
-        package_hash: guarantee.package_hash().0,
-        erasure_root: guarantee.erasure_root().0,
-        segments_root: guarantee.segments_root().0,
-        core: guarantee.core(),
-        anchor_slot: guarantee.anchor_slot(),
-        guarantee: guarantee.encode(),
-    };
-    let shard = shard.map(|VerifiedShard { index, shard, digest }| {
-        // The digest is stored so that CE 138 need not hash the segment shards again.
-        let mut proof = (digest.bundle_shard_hash, digest.segment_shards_root).encode();
-        proof.extend_from_slice(&shard.justification);
-        ShardData {
-            index,
-            bundle_shard: shard.bundle_shard,
-            segment_shards: shard.segment_shards,
-            segment_shard_len: parameters.code().segment_shard_len(),
-            proof: proof.into(),
-        }
-    });
-    Record { entry, shard }
-}
-
-pub fn decode_guarantee(record: &StoredRecord) -> Result<VerifiedGuarantee, RequestError> {
-    VerifiedGuarantee::decode_trusted(&record.entry.guarantee).map_err(RequestError::from_local)
-}
-
-fn decode_proof(proof: Bytes) -> Result<(ShardDigest, Bytes), RequestError> {
-    let mut justification = &proof[..];
-    let (bundle_shard_hash, segment_shards_root) =
-        codec::decode_prefix(&mut justification).map_err(RequestError::from_local)?;
-    Ok((ShardDigest { bundle_shard_hash, segment_shards_root }, proof.slice_ref(justification)))
 }

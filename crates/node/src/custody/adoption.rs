@@ -7,14 +7,9 @@ use coreguard_protocol::{
     PeerDetails, Reason, ReportGuarantee, VerifiedGuarantee, WorkReportHash,
     messages::{GuaranteeKey, ListPosition, MAX_GUARANTEE_KEYS, MAX_GUARANTEE_LEN},
 };
-use coreguard_runtime::{Pool, run_blocking};
 
-use super::Synchronizer;
-use crate::{
-    Event,
-    catalog::build_record,
-    request::{Request, RequestError},
-};
+use super::{Arrival, Origin, Synchronizer};
+use crate::request::{Request, RequestError};
 
 /// A peer, and guarantees that it claims to hold.
 pub(super) type Listing = (PeerDetails, Vec<ListPosition>);
@@ -26,12 +21,8 @@ impl Synchronizer {
     /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
     pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
         let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
-        let chain = self.context.chain.clone();
-        let guarantee =
-            run_blocking(Pool::Short, move || VerifiedGuarantee::verify(&*chain, guarantee))
-                .await?;
-        self.context.check_retained(&guarantee)?;
-        self.store_guarantees(vec![guarantee.clone()]).await?;
+        let arrival = Arrival::from_unverified(guarantee, None);
+        let guarantee = self.custody.ingest.store(Origin::Live, arrival).await?.guarantee;
         request.sender.finish();
         self.pull_announced_shard(guarantee).await;
         Ok(())
@@ -49,8 +40,7 @@ impl Synchronizer {
             let mut report_hashes = list_hashes(listing);
             report_hashes.retain(|hash| missing.contains(hash));
             for batch in report_hashes.chunks(COPY_BATCH_SIZE) {
-                let copy =
-                    self.context.recovery.copy_guarantees(peer, batch, TrafficClass::Background);
+                let copy = self.recovery.copy_guarantees(peer, batch, TrafficClass::Background);
                 let Ok(guarantees) = copy.await else { break };
                 for guarantee in &guarantees {
                     missing.remove(&guarantee.report_hash());
@@ -68,42 +58,21 @@ impl Synchronizer {
     ) -> Result<(), RequestError> {
         for report_hashes in report_hashes.chunks(MAX_GUARANTEE_KEYS) {
             let keys: Vec<_> = report_hashes.iter().copied().map(GuaranteeKey::Report).collect();
-            let found =
-                self.context.recovery.find_guarantees(&keys, TrafficClass::Background).await;
+            let found = self.recovery.find_guarantees(&keys, TrafficClass::Background).await;
             // A listed hash that nobody can back with a guarantee was a lie.
             self.adopt_guarantees(found.map_err(|_| Reason::NotSynced)?.concat()).await?;
         }
         Ok(())
     }
 
-    /// Stores the retained ones of `guarantees`, and queues their shards for repair.
+    /// Stores the acceptable ones of `guarantees`, and queues their shards for repair.
     async fn adopt_guarantees(
-        &self,
-        mut guarantees: Vec<VerifiedGuarantee>,
-    ) -> Result<(), RequestError> {
-        guarantees.retain(|guarantee| self.context.check_retained(guarantee).is_ok());
-        let positions: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
-        self.store_guarantees(guarantees).await?;
-        self.repairs.extend(positions);
-        Ok(())
-    }
-
-    async fn store_guarantees(
         &self,
         guarantees: Vec<VerifiedGuarantee>,
     ) -> Result<(), RequestError> {
-        let context = self.context.clone();
-        run_blocking(Pool::Short, move || {
-            let records: Vec<_> = guarantees
-                .iter()
-                .map(|guarantee| build_record(context.parameters(), guarantee, None))
-                .collect();
-            context.catalog.store.append(&records)?;
-            guarantees
-                .into_iter()
-                .for_each(|guarantee| context.emit(Event::Stored { guarantee, has_shard: false }));
-            Ok(())
-        })
-        .await
+        let arrivals = guarantees.into_iter().map(|guarantee| Arrival::new(guarantee, None));
+        let stored = self.store_history(arrivals.collect()).await?;
+        self.repairs.extend(stored.iter().map(ListPosition::from));
+        Ok(())
     }
 }

@@ -1,0 +1,123 @@
+//! What JAM reads from its chain: the time, the schedule and the other validators.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `agreement` | Records which readings of the clock peers have confirmed |
+//! | `clock` | Compares the clock with those of peers |
+//! | `schedule` | Follows, stores and serves the schedule records, and keeps the mesh current |
+//! | `peers` | Samples and queries connected validators |
+
+mod agreement;
+mod clock;
+mod peers;
+mod schedule;
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
+    Schedule, Slot, ValIndex, VerifiedGuarantee, codec::Encode,
+};
+use coreguard_runtime::Clock;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::Instant;
+
+pub use self::{
+    agreement::ClockAgreement,
+    clock::ClockChecker,
+    peers::Peers,
+    schedule::{ScheduleFollower, load_schedule},
+};
+
+/// The schedule and the slot clock, as one validator sees them.
+pub struct Chain {
+    pub schedule: Arc<Schedule>,
+    pub agreement: ClockAgreement,
+    pub own_key: Public,
+    clock: Arc<dyn Clock>,
+    random_seed: Hash,
+}
+
+impl Chain {
+    pub fn new(
+        schedule: Arc<Schedule>,
+        clock: Arc<dyn Clock>,
+        own_key: Public,
+        random_seed: Hash,
+    ) -> Self {
+        Self {
+            schedule,
+            agreement: ClockAgreement::new(clock.clone()),
+            own_key,
+            clock,
+            random_seed,
+        }
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        self.schedule.parameters()
+    }
+
+    /// Returns the time since the Unix epoch by the local clock, which peers may not have confirmed.
+    pub fn now(&self) -> Duration {
+        self.clock.now()
+    }
+
+    pub fn get_current_slot(&self) -> Slot {
+        self.parameters().get_slot(self.now())
+    }
+
+    /// Returns the earliest slot that the network can be in at `confirmed_time`, which can be ahead
+    /// by the allowed skew plus the confirmation's round trip.
+    pub fn get_earliest_slot(&self, confirmed_time: Duration) -> Slot {
+        let margin = peers::REQUEST_TIMEOUT + MAX_CLOCK_SKEW;
+        self.parameters().get_slot(confirmed_time.saturating_sub(margin))
+    }
+
+    /// Returns the time until `slot` starts, or zero if it has.
+    pub fn get_time_until(&self, slot: Slot) -> Duration {
+        self.parameters().get_slot_start(slot).saturating_sub(self.now())
+    }
+
+    /// Returns when `slot` starts on the monotonic clock, or now if it has.
+    pub fn get_instant(&self, slot: Slot) -> Instant {
+        Instant::now() + self.get_time_until(slot)
+    }
+
+    /// Returns the previous, current and next epochs, as far as the schedule covers them.
+    pub fn get_adjacent_epochs(&self) -> impl Iterator<Item = Arc<Epoch>> {
+        let current = self.parameters().get_epoch_index(self.get_current_slot());
+        (current.saturating_sub(1)..=current.saturating_add(1))
+            .filter_map(|index| self.get_epoch(index))
+    }
+
+    /// Returns the index whose shards this validator holds, also one epoch before and after its term.
+    pub fn get_own_index(&self) -> Option<ValIndex> {
+        self.get_adjacent_epochs().find_map(|epoch| epoch.find_validator(&self.own_key))
+    }
+
+    /// Returns the epoch whose validators should assure `guarantee` now. Custody may have passed to
+    /// new keys, and a certificate accepts those of the guarantee's epoch and the next.
+    pub fn get_assuring_epoch(&self, guarantee: &VerifiedGuarantee) -> Result<Arc<Epoch>, Reason> {
+        let first = self.parameters().get_epoch_index(guarantee.slot());
+        let current = self.parameters().get_epoch_index(self.get_current_slot());
+        self.get_epoch(current.clamp(first, first.saturating_add(1))).ok_or(Reason::UnknownEpoch)
+    }
+
+    /// Returns a generator that peers cannot predict, but that a simulation's seed determines.
+    pub fn create_rng(&self, purpose: &str) -> ChaCha8Rng {
+        let input = (purpose, self.now().as_millis() as u64).encode();
+        ChaCha8Rng::from_seed(blake3::keyed_hash(&self.random_seed, &input).into())
+    }
+}
+
+impl ChainView for Chain {
+    fn network(&self) -> &Network {
+        self.schedule.network()
+    }
+
+    fn get_epoch(&self, index: EpochIndex) -> Option<Arc<Epoch>> {
+        self.schedule.get_epoch(index)
+    }
+}

@@ -1,0 +1,284 @@
+//! The one path by which guarantees and shards enter the store.
+//!
+//! Arrivals during one fsync share the next one, and one signature batch.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use coreguard_coding::Shard;
+use coreguard_protocol::{
+    CoreIndex, MAX_CLOCK_SKEW, Reason, ReportGuarantee, Slot, VerifiedGuarantee,
+};
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_store::Record;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    Catalog,
+    quota::{GroupQuota, MAX_UNCONFIRMED_REPORTS_PER_ANCHOR},
+    record::{AssurableShard, HeldGuarantee, VerifiedShard},
+};
+use crate::{
+    Event, chain::Chain, events::EventSender, limits::LoadMonitor, request::RequestError,
+    supervisor::Supervisor,
+};
+
+const QUEUE_CAPACITY: usize = 4_096;
+const MAX_REQUESTS_PER_COMMIT: usize = 256;
+
+/// How a guarantee reached this validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A peer pushed or announced it, which is allowed only in its distribution window.
+    Live,
+    /// This validator asked a peer that listed it.
+    History,
+    /// As `History`, and more than a third of the validators hold it, so no quota applies.
+    ConfirmedHistory,
+}
+
+/// A guarantee, with this validator's shard if that came too. Ingest verifies the shard.
+#[derive(Clone)]
+pub struct Arrival {
+    guarantee: ArrivedGuarantee,
+    shard: Option<Shard>,
+}
+
+#[derive(Clone)]
+enum ArrivedGuarantee {
+    Verified(VerifiedGuarantee),
+    Unverified(Box<ReportGuarantee>),
+}
+
+impl Arrival {
+    pub fn new(guarantee: VerifiedGuarantee, shard: Option<Shard>) -> Self {
+        Self { guarantee: ArrivedGuarantee::Verified(guarantee), shard }
+    }
+
+    /// Leaves the signatures of `guarantee` to the commit's batch.
+    pub fn from_unverified(guarantee: ReportGuarantee, shard: Option<Shard>) -> Self {
+        Self { guarantee: ArrivedGuarantee::Unverified(Box::new(guarantee)), shard }
+    }
+}
+
+/// An arrival that is durable.
+pub struct Stored {
+    pub guarantee: VerifiedGuarantee,
+    shard_index: Option<u16>,
+    is_witnessed: bool,
+}
+
+impl Stored {
+    /// Returns `None` for an arrival without a shard, or whose guarantee was not witnessed.
+    pub fn into_assurable(self) -> Option<AssurableShard> {
+        let index = self.shard_index.filter(|_| self.is_witnessed)?;
+        Some(AssurableShard { guarantee: self.guarantee, index })
+    }
+}
+
+pub type Outcome = Result<Stored, RequestError>;
+
+struct CommitRequest {
+    origin: Origin,
+    arrivals: Vec<Arrival>,
+    reply: oneshot::Sender<Vec<Outcome>>,
+}
+
+pub struct Ingest {
+    requests: mpsc::Sender<CommitRequest>,
+}
+
+impl Ingest {
+    pub(super) fn start(
+        catalog: Catalog,
+        chain: Arc<Chain>,
+        load: Arc<LoadMonitor>,
+        events: EventSender,
+        supervisor: &Supervisor,
+    ) -> Self {
+        let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let committer = Committer { catalog, chain, events, quota: GroupQuota::default() };
+        supervisor.spawn_service("ingest", committer.run(receiver, load));
+        Self { requests }
+    }
+
+    pub async fn store(&self, origin: Origin, arrival: Arrival) -> Outcome {
+        self.store_all(origin, vec![arrival]).await?.pop().expect("each arrival has an outcome")
+    }
+
+    /// Makes the valid ones of `arrivals` durable, and returns one outcome for each.
+    pub async fn store_all(
+        &self,
+        origin: Origin,
+        arrivals: Vec<Arrival>,
+    ) -> Result<Vec<Outcome>, Reason> {
+        let (reply, outcomes) = oneshot::channel();
+        let request = CommitRequest { origin, arrivals, reply };
+        // Both channels close only at shutdown.
+        self.requests.send(request).await.map_err(|_| Reason::LocalFailure)?;
+        outcomes.await.map_err(|_| Reason::LocalFailure)
+    }
+}
+
+struct Committer {
+    catalog: Catalog,
+    chain: Arc<Chain>,
+    events: EventSender,
+    quota: GroupQuota,
+}
+
+/// The records of one commit.
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    /// The reports stored or in `records`, for the anchors to which history adds in this commit.
+    report_counts: BTreeMap<(Slot, CoreIndex), usize>,
+}
+
+impl Committer {
+    async fn run(mut self, mut receiver: mpsc::Receiver<CommitRequest>, load: Arc<LoadMonitor>) {
+        let mut requests = Vec::new();
+        while receiver.recv_many(&mut requests, MAX_REQUESTS_PER_COMMIT).await > 0 {
+            let (mut all_arrivals, mut replies) = (Vec::new(), Vec::new());
+            for CommitRequest { origin, arrivals, reply } in requests.drain(..) {
+                replies.push((reply, arrivals.len()));
+                all_arrivals.extend(arrivals.into_iter().map(|arrival| (origin, arrival)));
+            }
+            let job = run_blocking(Pool::Short, move || (self.commit(all_arrivals), self));
+            let outcomes;
+            (outcomes, self) = load.monitor_commit(job).await;
+            let mut outcomes = outcomes.into_iter();
+            for (reply, arrival_count) in replies {
+                // The records stay stored if their sender has gone.
+                let _ = reply.send(outcomes.by_ref().take(arrival_count).collect());
+            }
+        }
+    }
+
+    fn commit(&mut self, arrivals: Vec<(Origin, Arrival)>) -> Vec<Outcome> {
+        let (guarantees, others): (Vec<_>, Vec<_>) = (arrivals.into_iter())
+            .map(|(origin, Arrival { guarantee, shard })| (guarantee, (origin, shard)))
+            .unzip();
+        let mut batch = Batch::default();
+        let accepted: Vec<Outcome> = (self.verify_guarantees(guarantees).zip(others))
+            .map(|(guarantee, (origin, shard))| self.accept(&mut batch, origin, guarantee?, shard))
+            .collect();
+        let durability = self.catalog.store.append(&batch.records).map_err(RequestError::from);
+        let finish = |outcome: Outcome| {
+            let stored = outcome?;
+            durability?;
+            let (guarantee, has_shard) = (stored.guarantee.clone(), stored.shard_index.is_some());
+            self.events.emit(Event::Stored { guarantee, has_shard });
+            Ok(stored)
+        };
+        accepted.into_iter().map(finish).collect()
+    }
+
+    fn verify_guarantees(
+        &self,
+        guarantees: Vec<ArrivedGuarantee>,
+    ) -> impl Iterator<Item = Result<VerifiedGuarantee, RequestError>> + use<> {
+        let mut unverified = Vec::new();
+        let already_verified: Vec<_> = (guarantees.into_iter())
+            .map(|guarantee| match guarantee {
+                ArrivedGuarantee::Verified(guarantee) => Some(guarantee),
+                ArrivedGuarantee::Unverified(guarantee) => {
+                    unverified.push(*guarantee);
+                    None
+                }
+            })
+            .collect();
+        let mut results = VerifiedGuarantee::verify_all(&*self.chain, unverified).into_iter();
+        already_verified.into_iter().map_while(move |guarantee| match guarantee {
+            Some(guarantee) => Some(Ok(guarantee)),
+            None => Some(results.next()?.map_err(RequestError::from)),
+        })
+    }
+
+    /// Adds a record to `batch`. The quota is charged before `shard` is hashed.
+    fn accept(
+        &mut self,
+        batch: &mut Batch,
+        origin: Origin,
+        guarantee: VerifiedGuarantee,
+        shard: Option<Shard>,
+    ) -> Outcome {
+        let is_witnessed = self.admit(batch, origin, &guarantee)?;
+        let shard = shard.map(|shard| self.verify_shard(&guarantee, shard)).transpose()?;
+        let shard_index = shard.as_ref().map(|shard| shard.index);
+        let held = HeldGuarantee { guarantee, is_witnessed };
+        batch.records.push(held.to_record(self.chain.parameters(), shard));
+        Ok(Stored { guarantee: held.guarantee, shard_index, is_witnessed })
+    }
+
+    /// Checks that `guarantee` may be stored now, and returns whether this validator witnessed it.
+    fn admit(
+        &mut self,
+        batch: &mut Batch,
+        origin: Origin,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<bool, RequestError> {
+        let (parameters, time) = (self.chain.parameters(), self.chain.now());
+        // Retention counts from the anchor, so a future anchor would be stored for too long.
+        if guarantee.slot() > parameters.get_slot(time + 2 * MAX_CLOCK_SKEW) {
+            return Err(Reason::FutureAnchor.into());
+        }
+        if guarantee.is_expired(parameters, parameters.get_slot(time)) {
+            return Err(Reason::Expired.into());
+        }
+
+        let earliest_slot = parameters.get_slot(time.saturating_sub(2 * MAX_CLOCK_SKEW));
+        self.quota.expire(earliest_slot);
+        let is_in_window = earliest_slot < guarantee.get_distribution_end(parameters);
+        if is_in_window && self.quota.try_charge(parameters, guarantee) {
+            // By a clock that is far behind, any old window is still open.
+            return Ok(self.chain.agreement.get_agreed_time().is_some());
+        }
+        if origin == Origin::Live {
+            return Err(if is_in_window { Reason::RateLimited } else { Reason::StaleAnchor }.into());
+        }
+
+        if let Some(record) = self.catalog.find_record(guarantee.report_hash())? {
+            return Ok(HeldGuarantee::decode(&record)?.is_witnessed);
+        }
+        if origin == Origin::History {
+            self.charge_anchor(batch, guarantee.anchor_slot(), guarantee.core())?;
+        }
+        Ok(false)
+    }
+
+    /// A past group can still sign, so what history adds is limited too.
+    fn charge_anchor(
+        &self,
+        batch: &mut Batch,
+        anchor_slot: Slot,
+        core: CoreIndex,
+    ) -> Result<(), RequestError> {
+        let limit = MAX_UNCONFIRMED_REPORTS_PER_ANCHOR;
+        let count = match batch.report_counts.get(&(anchor_slot, core)) {
+            Some(&count) => count,
+            None => self
+                .catalog
+                .store
+                .list(anchor_slot..anchor_slot + 1, Some(core), None, limit)?
+                .len(),
+        };
+        if count >= limit {
+            return Err(Reason::RateLimited.into());
+        }
+        batch.report_counts.insert((anchor_slot, core), count + 1);
+        Ok(())
+    }
+
+    fn verify_shard(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        shard: Shard,
+    ) -> Result<VerifiedShard, Reason> {
+        let parameters = self.chain.parameters();
+        let own_index = self.chain.get_own_index().ok_or(Reason::NotAssigned)?;
+        let index = parameters.get_shard_index(guarantee.core(), own_index);
+        let commitment = guarantee.get_commitment(parameters);
+        let digest = shard.verify(&commitment, index).map_err(|_| Reason::BadShard)?;
+        Ok(VerifiedShard { index, shard, digest })
+    }
+}

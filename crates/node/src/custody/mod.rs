@@ -1,0 +1,97 @@
+//! The only owner of the stored guarantees and shards.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `ingest` | The one path into the store: verifies, applies the `quota`, appends and syncs |
+//! | `catalog` | Looks records up, and `record` defines what they hold |
+//! | `cache` | Keeps the whole data of packages that this validator signed |
+//! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
+//! | `progress` | Records how far those tasks have come |
+
+mod adoption;
+mod cache;
+mod catalog;
+mod confirmation;
+mod history;
+mod ingest;
+mod maintenance;
+mod progress;
+mod quota;
+mod record;
+mod repair;
+mod synchronizer;
+
+use std::sync::Arc;
+
+use coreguard_coding::Exports;
+use coreguard_protocol::{SegmentTreeRoot, VerifiedGuarantee, messages::GuaranteeKey};
+use coreguard_recovery::LocalSource;
+use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
+
+use self::{cache::PackageCache, ingest::Ingest};
+pub use self::{
+    catalog::Catalog,
+    ingest::{Arrival, Origin},
+    progress::SyncProgress,
+    record::AssurableShard,
+    synchronizer::Synchronizer,
+};
+use crate::{chain::Chain, events::EventSender, limits::LoadMonitor, supervisor::Supervisor};
+
+/// An open data directory, split between the owners of its parts.
+pub struct DataDirectory {
+    pub files: Arc<StateFiles>,
+    pub signing_log: Arc<SigningLog>,
+    store: Arc<Store>,
+    progress: SyncProgress,
+}
+
+impl DataDirectory {
+    /// Locks and recovers the directory. It blocks on the disk.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        config: StoreConfig,
+    ) -> Result<Self, coreguard_store::Error> {
+        let store = Arc::new(Store::open(file_system, config)?);
+        let (files, signing_log) = (store.files().clone(), store.signing_log().clone());
+        Ok(Self { progress: SyncProgress::load(&files), files, signing_log, store })
+    }
+}
+
+pub struct Custody {
+    pub ingest: Ingest,
+    pub catalog: Catalog,
+    pub cache: PackageCache,
+    pub progress: Arc<SyncProgress>,
+}
+
+impl Custody {
+    pub fn start(
+        DataDirectory { store, progress, .. }: DataDirectory,
+        cache_bytes: usize,
+        chain: Arc<Chain>,
+        load: Arc<LoadMonitor>,
+        events: EventSender,
+        supervisor: &Supervisor,
+    ) -> Arc<Self> {
+        let catalog = Catalog { store };
+        Arc::new(Self {
+            ingest: Ingest::start(catalog.clone(), chain, load, events, supervisor),
+            catalog,
+            cache: PackageCache::new(cache_bytes),
+            progress: Arc::new(progress),
+        })
+    }
+}
+
+/// The cheapest source of a fetch.
+impl LocalSource for Custody {
+    fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {
+        // After a disk error, peers answer instead.
+        self.catalog.find_guarantees(key).unwrap_or_default()
+    }
+
+    fn get_exports(&self, root: &SegmentTreeRoot) -> Option<Exports> {
+        self.cache.get_exports(root)
+    }
+}

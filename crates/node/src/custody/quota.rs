@@ -1,0 +1,44 @@
+//! Each guarantor group's share of the disk.
+//!
+//! Two guarantors can sign any number of reports, and an assurer cannot tell whether a builder sent
+//! them. So it stores no more of one group's reports than admission lets an honest group sign.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coreguard_protocol::{
+    CoreIndex, DISTRIBUTION_SLOTS, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
+};
+
+/// Three guarantors admit independently, and each report needs two of them.
+const MAX_REPORTS_PER_SLOT: usize = 6;
+const MAX_REPORT_BURST: usize = 24;
+
+/// The reports of one core and anchor slot that are adopted from history on one peer's listing.
+pub const MAX_UNCONFIRMED_REPORTS_PER_ANCHOR: usize = 8;
+
+/// The reports of each group that may still be distributing, by its rotation's end and its core.
+#[derive(Default)]
+pub struct GroupQuota {
+    reports: BTreeMap<(Slot, CoreIndex), BTreeSet<WorkReportHash>>,
+}
+
+impl GroupQuota {
+    /// Counts `guarantee`, unless its group is at the limit. A repeated report is free.
+    pub fn try_charge(&mut self, parameters: &Parameters, guarantee: &VerifiedGuarantee) -> bool {
+        let rotation = parameters.get_rotation(guarantee.slot());
+        let reports = self.reports.entry((rotation.end, guarantee.core())).or_default();
+        if reports.len() < MAX_REPORTS_PER_SLOT * rotation.len() + MAX_REPORT_BURST {
+            reports.insert(guarantee.report_hash());
+        }
+        reports.contains(&guarantee.report_hash())
+    }
+
+    /// Forgets the groups whose distribution window ended by `slot`.
+    pub fn expire(&mut self, slot: Slot) {
+        while let Some(oldest) = self.reports.first_entry()
+            && oldest.key().0.saturating_add(DISTRIBUTION_SLOTS) <= slot
+        {
+            oldest.remove();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Memory that peers cause this node to hold, limited per peer and in total.
+
+use coreguard_protocol::{Parameters, PeerId};
+use coreguard_runtime::{ByteBudget, BytePermit};
+
+use super::{PeerEntry, PerPeer};
+
+pub struct MemoryBudget {
+    total: ByteBudget,
+    bytes_per_peer: usize,
+    peers: PerPeer<ByteBudget>,
+}
+
+/// Bytes taken from a [`MemoryBudget`] and returned on drop.
+#[must_use]
+pub struct MemoryPermit {
+    _permits: [BytePermit; 2],
+    _peer: PeerEntry<ByteBudget>,
+}
+
+impl MemoryBudget {
+    pub fn new(total_bytes: usize, bytes_per_peer: usize) -> Self {
+        Self { total: ByteBudget::new(total_bytes), bytes_per_peer, peers: PerPeer::default() }
+    }
+
+    /// Creates a budget of which a third stays free if a third of the validators use all they can.
+    pub fn for_validators(total_bytes: usize, parameters: &Parameters) -> Self {
+        Self::new(total_bytes, 2 * total_bytes / usize::from(parameters.validator_count))
+    }
+
+    /// Waits for `len` bytes. A peer at its limit waits for its own permits, and delays no other.
+    pub async fn acquire(&self, peer: PeerId, len: usize) -> MemoryPermit {
+        let peer = self.get_peer_budget(peer);
+        let permits = [peer.acquire(len).await, self.total.acquire(len).await];
+        MemoryPermit { _permits: permits, _peer: peer }
+    }
+
+    /// Waits for the permits of `peer` itself, but returns `None` rather than wait for other peers.
+    pub async fn acquire_unless_full(&self, peer: PeerId, len: usize) -> Option<MemoryPermit> {
+        let peer = self.get_peer_budget(peer);
+        let permits = [peer.acquire(len).await, self.total.try_acquire(len)?];
+        Some(MemoryPermit { _permits: permits, _peer: peer })
+    }
+
+    /// Waits for `len` bytes whose release depends on no peer.
+    pub async fn acquire_local(&self, len: usize) -> BytePermit {
+        self.total.acquire(len).await
+    }
+
+    fn get_peer_budget(&self, peer: PeerId) -> PeerEntry<ByteBudget> {
+        self.peers.get_or_insert_with(peer, || ByteBudget::new(self.bytes_per_peer))
+    }
+}

@@ -1,0 +1,11 @@
+//! Budgets of which each peer has a share, and the detection of overload.
+
+mod load;
+mod memory;
+mod per_peer;
+
+pub use self::{
+    load::LoadMonitor,
+    memory::{MemoryBudget, MemoryPermit},
+    per_peer::{PeerEntry, PerPeer},
+};

@@ -1,0 +1,136 @@
+//! Routes each incoming stream to its service, and turns a handler's error into a refusal.
+
+use std::sync::Arc;
+
+use coreguard_network::Endpoint;
+use coreguard_protocol::{
+    Reason,
+    messages::{NodeStatus, kind},
+};
+use futures::{FutureExt, future::BoxFuture};
+
+use crate::{
+    assurer::Assurer,
+    chain::{Chain, ScheduleFollower},
+    custody::{Custody, Synchronizer},
+    guarantor::Guarantor,
+    reads::Reads,
+    relay::Relay,
+    request::{Request, RequestError},
+    signer::Signer,
+    supervisor::Supervisor,
+    tickets::Tickets,
+};
+
+/// Who may open a stream of some kind.
+#[derive(PartialEq, Eq)]
+enum Access {
+    Anyone,
+    Validators,
+}
+
+/// Boxed, so that a stream's task is only as large as its own handler.
+type Handler<'a> = BoxFuture<'a, Result<(), RequestError>>;
+
+pub struct Server {
+    pub chain: Arc<Chain>,
+    pub custody: Arc<Custody>,
+    pub signer: Arc<Signer>,
+    pub guarantor: Arc<Guarantor>,
+    pub assurer: Arc<Assurer>,
+    pub relay: Arc<Relay>,
+    pub reads: Reads,
+    pub schedule: Arc<ScheduleFollower>,
+    pub synchronizer: Arc<Synchronizer>,
+    pub tickets: Arc<Tickets>,
+}
+
+impl Server {
+    /// Serves streams until the endpoint closes. The endpoint bounds their number.
+    pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
+        while let Some(incoming) = endpoint.accept().await {
+            let (server, mut request) = (self.clone(), Request::new(incoming));
+            supervisor.spawn("stream handler", async move {
+                if let Err(RequestError(refusal)) = server.handle(&mut request).await {
+                    let Request { peer, kind, .. } = request;
+                    tracing::debug!(%peer, kind, %refusal, "refused a stream");
+                    request.refuse(refusal);
+                }
+            });
+        }
+    }
+
+    pub fn get_node_status(&self) -> NodeStatus {
+        let Self { chain, custody, signer, .. } = self;
+        NodeStatus {
+            time_ms: chain.now().as_millis() as u64,
+            schedule_end_epoch: chain.schedule.end_epoch(),
+            first_signable_anchor: signer.get_first_signable_anchor().ok(),
+            first_synced_anchor: custody.progress.get_first_synced_anchor(chain.get_current_slot()),
+        }
+    }
+
+    /// Serves CE 209. A syncing node answers too, so that a restart of all nodes cannot deadlock.
+    async fn serve_status(&self, request: &mut Request) -> Result<(), RequestError> {
+        request.receive_end().await?;
+        request.reply(&self.get_node_status()).await
+    }
+
+    async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
+        let is_validator = request.is_validator;
+        let (access, handler) = self.route(request).ok_or(Reason::Unsupported)?;
+        if access == Access::Validators && !is_validator {
+            return Err(Reason::Forbidden.into());
+        }
+        handler.await
+    }
+
+    fn route<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
+        use Access::{Anyone, Validators};
+        let Self { guarantor, assurer, relay, reads, schedule, synchronizer, tickets, .. } = self;
+        Some(match request.kind {
+            kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => {
+                (Anyone, guarantor.handle_submission(request).boxed())
+            }
+            kind::WATCH_PACKAGE => (Anyone, guarantor.handle_watch(request).boxed()),
+            kind::SHARE_BUNDLE | kind::RELAY_BUNDLE => {
+                (Validators, guarantor.handle_share(request).boxed())
+            }
+            kind::UPDATE_GROUP => (Validators, guarantor.handle_group_updates(request).boxed()),
+
+            kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),
+            kind::PUSH_SHARDS => (Validators, assurer.handle_batch(request).boxed()),
+            kind::GET_ASSURANCE => (Anyone, assurer.serve_assurance(request).boxed()),
+            kind::RELAY_SHARDS => (Validators, relay.handle_shards(request).boxed()),
+            kind::ANNOUNCE_GUARANTEE => {
+                (Validators, synchronizer.handle_announcement(request).boxed())
+            }
+
+            kind::GET_REPORT => (Anyone, reads.serve_report(request).boxed()),
+            kind::FIND_GUARANTEES => (Anyone, reads.serve_guarantees(request).boxed()),
+            kind::LIST_GUARANTEES => (Anyone, reads.serve_list(request).boxed()),
+            kind::GET_SHARD => (Validators, reads.serve_shard(request).boxed()),
+            kind::GET_BUNDLE_SHARD => (Anyone, reads.serve_bundle_shard(request).boxed()),
+            kind::GET_SEGMENT_SHARDS
+            | kind::GET_JUSTIFIED_SEGMENT_SHARDS
+            | kind::GET_HELD_SEGMENT_SHARDS => {
+                (Anyone, reads.serve_segment_shards(request).boxed())
+            }
+            kind::GET_BUNDLE => (Anyone, reads.serve_bundle(request).boxed()),
+            kind::GET_SEGMENTS => (Anyone, reads.serve_segments(request).boxed()),
+
+            kind::GET_NODE_STATUS => (Anyone, self.serve_status(request).boxed()),
+            kind::GET_SCHEDULE => (Anyone, schedule.serve_schedule(request).boxed()),
+            kind::OFFER_SCHEDULE => (Anyone, schedule.handle_schedule_offer(request).boxed()),
+
+            kind::GET_LOTTERY_STATUS => (Anyone, tickets.serve_status(request).boxed()),
+            kind::SUBMIT_TICKET => (Validators, tickets.handle_submission(request).boxed()),
+            kind::FETCH_TICKETS => (Validators, tickets.serve_tickets(request).boxed()),
+            kind::DELEGATE_TICKET => (Validators, tickets.handle_delegation(request).boxed()),
+            kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
+                (Validators, tickets.handle_forward(request).boxed())
+            }
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,21 @@
+//! When a guarantee may be distributed.
+//!
+//! A guarantor's signature names no slot, so a past group can sign at any later time. What makes a
+//! guarantee current is that validators *witness* it: they receive it in its distribution window.
+
+use crate::{Parameters, Slot, VerifiedGuarantee};
+
+/// How long scattering may continue without a quorum. Builders give up sooner.
+pub const SCATTER_SLOTS: Slot = 6;
+
+/// How long a distribution window outlasts its group's term: one slot to sign, and the scatter.
+pub const DISTRIBUTION_SLOTS: Slot = 1 + SCATTER_SLOTS;
+
+impl VerifiedGuarantee {
+    /// Returns the first slot after the distribution window.
+    pub fn get_distribution_end(&self, parameters: &Parameters) -> Slot {
+        let signing_window = parameters.get_signing_window(self.anchor_slot());
+        let term_end = parameters.get_rotation(self.slot()).end.min(signing_window.end);
+        term_end.saturating_add(DISTRIBUTION_SLOTS)
+    }
+}
