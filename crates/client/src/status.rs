@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     CoreIndex, Epoch, EpochIndex, Group, Slot, ValIndex, Validator, codec,
-    messages::{LotteryStatus, MAX_LOTTERY_STATUS_LEN, MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
+    messages::{
+        CustodyStatus, LotteryStatus, MAX_LOTTERY_STATUS_LEN, MAX_SMALL_MESSAGE_LEN, NodeStatus,
+        kind,
+    },
 };
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -82,6 +85,20 @@ impl Client {
     ) -> Result<NodeStatus, RequestError> {
         self.send_request(validator.to_peer(), kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN)
             .await
+    }
+
+    /// Asks one validator how complete its shards are. The answer is that validator's word.
+    pub async fn fetch_custody_status(
+        &self,
+        validator: &Validator,
+    ) -> Result<CustodyStatus, RequestError> {
+        self.send_request(
+            validator.to_peer(),
+            kind::GET_CUSTODY_STATUS,
+            None,
+            MAX_SMALL_MESSAGE_LEN,
+        )
+        .await
     }
 
     /// Asks one validator for its tickets of `epoch`: the current epoch or, by default, the next.

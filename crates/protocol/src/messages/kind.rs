@@ -70,3 +70,10 @@ pub const FORWARD_ACKNOWLEDGED_TICKET: u8 = 221;
 pub const GET_LOTTERY_STATUS: u8 = 222;
 /// `-> PoolRequest`, `<- len++[Ticket]` that the initiator lacks, between validators.
 pub const FETCH_TICKETS: u8 = 223;
+
+/// `-> FIN`, `<- CustodyStatus`.
+pub const GET_CUSTODY_STATUS: u8 = 230;
+/// `-> [ListPosition]`, then `<- Option<ShardParts>` for each position, between validators.
+pub const COPY_SHARDS: u8 = 231;
+/// `-> [ListPosition]`, `<- len++[Bool]`: whether each shard is held. Between validators.
+pub const CHECK_SHARDS: u8 = 232;

@@ -1,11 +1,13 @@
 //! Stream kinds and message types. `docs/protocol.md` has the byte layouts.
 
+mod custody;
 pub mod kind;
 mod package;
 mod read;
 mod sync;
 mod ticket;
 
+pub use custody::*;
 pub use package::*;
 pub use read::*;
 pub use sync::*;
