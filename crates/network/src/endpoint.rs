@@ -151,6 +151,12 @@ impl Endpoint {
         self.engine.lock().get_peer_state(peer)
     }
 
+    /// Pings up to `max_count` validators with idle connections, others on each call. Those that do
+    /// not answer become unreachable. Without this, only traffic reveals a validator's death.
+    pub fn ping_silent_validators(&self, max_count: usize) {
+        self.engine.lock().ping_silent_validators(max_count);
+    }
+
     /// Returns the current counters.
     pub fn get_stats(&self) -> EndpointStats {
         self.engine.lock().get_stats()

@@ -38,8 +38,7 @@ impl QuicSettings {
             return Err(Error::from_setup("link_mbit must be at least 1"));
         }
         let tls = Tls::new(&config).map_err(Error::from_setup)?;
-        let mut server = ServerConfig::with_crypto(tls.server.clone());
-        server.migration(false);
+        let server = ServerConfig::with_crypto(tls.server.clone());
         Ok(Self { config, tls, server })
     }
 

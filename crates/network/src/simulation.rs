@@ -22,6 +22,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::{Endpoint, EndpointConfig};
 
 const UDP_OVERHEAD: usize = 28;
+/// The port on which every host is always reachable, as through a NAT's forwarding rule.
+const PUBLISHED_PORT: u16 = 9_000;
 
 /// A host's connection to the network. The rate and the queue apply in each direction.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +77,8 @@ struct State {
     hosts: BTreeMap<SocketAddr, Host>,
     /// Pairs of source and destination between which every datagram is lost.
     cuts: BTreeSet<(SocketAddr, SocketAddr)>,
+    /// The source port of each flow that has carried a datagram, by source and destination host.
+    source_ports: BTreeMap<(SocketAddr, SocketAddr), u16>,
     rng: ChaCha8Rng,
     sequence: u64,
 }
@@ -86,7 +90,7 @@ pub struct Network(Arc<Mutex<State>>);
 /// Returns the address of host `index`.
 pub fn get_address(index: u16) -> SocketAddr {
     let [high, low] = index.to_be_bytes();
-    ([192, 0, high, low], 9_000).into()
+    ([192, 0, high, low], PUBLISHED_PORT).into()
 }
 
 impl Network {
@@ -96,6 +100,7 @@ impl Network {
         Self(Arc::new(Mutex::new(State {
             hosts: BTreeMap::new(),
             cuts: BTreeSet::new(),
+            source_ports: BTreeMap::new(),
             rng,
             sequence: 0,
         })))
@@ -123,6 +128,7 @@ impl Network {
             generation,
         };
         state.hosts.insert(address, host);
+        state.source_ports.retain(|&(from, to), _| from != address && to != address);
         Arc::new(Socket { network: self.clone(), address, generation })
     }
 
@@ -135,6 +141,13 @@ impl Network {
     pub fn set_cuts(&self, cuts: impl IntoIterator<Item = (u16, u16)>) {
         self.0.lock().cuts =
             cuts.into_iter().map(|(from, to)| (get_address(from), get_address(to))).collect();
+    }
+
+    /// Gives each established flow of host `index` a new source port, as a NAT that lost its table.
+    pub fn rebind_flows(&self, index: u16) {
+        let source_ports = &mut self.0.lock().source_ports;
+        let flows = source_ports.iter_mut().filter(|((from, _), _)| *from == get_address(index));
+        flows.for_each(|(_, port)| *port += 1);
     }
 
     /// Changes the link of host `index`.
@@ -159,12 +172,16 @@ impl Socket {
         let sender = self.get_host(state)?;
         let link = sender.link;
         let departure = link.pass(&mut sender.egress_free_at, Instant::now(), data.len())?;
-        let receiver = state.hosts.get_mut(&destination)?;
-        let is_cut = state.cuts.contains(&(self.address, destination));
+        let (from, to) = (self.address, SocketAddr::new(destination.ip(), PUBLISHED_PORT));
+        let source_port = *state.source_ports.entry((from, to)).or_insert(PUBLISHED_PORT);
+        let is_port_open =
+            destination == to || state.source_ports.get(&(to, from)) == Some(&destination.port());
+        let receiver = state.hosts.get_mut(&to).filter(|_| is_port_open)?;
+        let is_cut = state.cuts.contains(&(from, to));
         if !is_cut && !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
             state.sequence += 1;
             let key = (departure + link.delay, state.sequence);
-            receiver.in_transit.insert(key, (self.address, data.to_vec()));
+            receiver.in_transit.insert(key, ((from.ip(), source_port).into(), data.to_vec()));
             receiver.waker.take()?.wake();
         }
         Some(())

@@ -5,7 +5,6 @@
 
 use std::{
     collections::VecDeque,
-    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -93,10 +92,7 @@ impl Engine {
     pub(super) fn dial(&mut self, id: PeerId, now: Instant) {
         let Some(peer) = self.peers.get_mut(&id.0) else { return };
         peer.dialed_at = Some(now);
-        let address = match peer.address {
-            SocketAddr::V4(v4) if self.is_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
-            address => address,
-        };
+        let address = peer.get_destination(self.is_ipv6);
         let path = Path::new(self.settings.get_config().get_link_rate(), now);
         let config = self.settings.build_client(address, &path);
         match self.quic.connect(now, config, address, id.to_text().as_str()) {

@@ -150,10 +150,11 @@ impl Driver {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
                 received_bytes += meta.len + 64;
                 let mut batch = BytesMut::from(&buffer[..meta.len]);
-                while !batch.is_empty() {
-                    let datagram = batch.split_to(meta.stride.clamp(1, batch.len()));
+                for original in buffer[..meta.len].chunks(meta.stride.max(1)) {
+                    let datagram = batch.split_to(original.len());
                     let mut reply = Vec::new();
-                    if let Some(transmit) = engine.handle_datagram(meta, datagram, &mut reply, now)
+                    if let Some(transmit) =
+                        engine.handle_datagram(meta, datagram, original, &mut reply, now)
                     {
                         // The peer repeats its datagram if this stateless reply is dropped.
                         let _ = self.socket.try_send(&describe_transmit(&transmit, &reply));
@@ -207,6 +208,14 @@ impl Driver {
                 break;
             };
             engine.record_transmission(key, &transmit, now);
+            if std::mem::take(&mut engine.connections[key].liveness.has_unsent_probe)
+                && let Some(destination) = engine.find_fallback_address(key)
+            {
+                let size = transmit.segment_size.unwrap_or(transmit.size);
+                let copy = Transmit { destination, size, segment_size: None, ..transmit };
+                // The next probe is copied too, so an error costs only time.
+                let _ = self.socket.try_send(&describe_transmit(&copy, &self.send_buffer));
+            }
             self.unsent = Some(transmit);
             ready!(self.flush(context))?;
         }

@@ -16,17 +16,25 @@ const MAX_INCOMING_HANDSHAKES: usize = 1_024;
 
 impl Engine {
     /// Processes one datagram. Returns a reply that belongs to no connection, written to `buffer`.
+    ///
+    /// `original` has the same bytes as `datagram`, which quinn consumes.
     pub(super) fn handle_datagram(
         &mut self,
         meta: &RecvMeta,
         datagram: BytesMut,
+        original: &[u8],
         buffer: &mut Vec<u8>,
         now: Instant,
     ) -> Option<Transmit> {
         let len = datagram.len();
         self.stats.received_bytes += len as u64;
         let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
-        match self.quic.handle(now, meta.addr, meta.dst_ip, ecn, datagram, buffer)? {
+        let mut event = self.quic.handle(now, meta.addr, meta.dst_ip, ecn, datagram, buffer)?;
+        if let Some(dialed) = self.find_dialed_address(&event).filter(|&dialed| dialed != meta.addr)
+        {
+            event = self.quic.handle(now, dialed, meta.dst_ip, ecn, original.into(), buffer)?;
+        }
+        match event {
             DatagramEvent::Response(transmit) => Some(transmit),
             DatagramEvent::NewConnection(incoming) => self.handle_initial(incoming, buffer, now),
             DatagramEvent::ConnectionEvent(handle, event) => {

@@ -6,12 +6,14 @@
 
 use std::{
     collections::VecDeque,
+    ops::Bound::{Excluded, Unbounded},
     time::{Duration, Instant},
 };
 
 use super::{
     ConnectionKey, Engine,
     connection::{CloseReason, Connection},
+    get_now,
 };
 use crate::{
     Error, PeerId,
@@ -67,6 +69,8 @@ pub(super) struct Liveness {
     first_received_at: Option<Instant>,
     received_at: Instant,
     pinged_at: Instant,
+    /// Whether the next datagram carries a ping that follows unanswered traffic.
+    pub has_unsent_probe: bool,
     /// When a stream was last opened or released.
     pub used_at: Instant,
 }
@@ -80,6 +84,7 @@ impl Liveness {
             first_received_at: None,
             received_at: now,
             pinged_at: now,
+            has_unsent_probe: false,
             used_at: now,
         }
     }
@@ -107,7 +112,7 @@ impl Connection {
         self.path.allow_probe();
         self.quic.ping();
         self.liveness.pinged_at = now;
-
+        self.liveness.has_unsent_probe = self.liveness.unanswered_since.is_some();
         self.liveness.expect_acknowledgement(0, now);
     }
 
@@ -175,11 +180,18 @@ pub(super) struct Prober {
     queue: VecDeque<(Instant, PeerId)>,
     next_probe_at: Instant,
     extra_probe_count: usize,
+    /// The validator after which `ping_silent_validators` continues.
+    last_pinged_id: PeerId,
 }
 
 impl Prober {
-    pub fn new(now: Instant) -> Self {
-        Self { queue: VecDeque::new(), next_probe_at: now, extra_probe_count: 0 }
+    pub fn new(local_id: PeerId, now: Instant) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            next_probe_at: now,
+            extra_probe_count: 0,
+            last_pinged_id: local_id,
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -276,6 +288,31 @@ impl Engine {
             && !std::mem::replace(&mut peer.is_in_probe_queue, true)
         {
             self.prober.queue.push_back((now + PROBE_INTERVAL, id));
+        }
+    }
+
+    /// Pings the next `max_count` validators whose connections have been silent for `PING_INTERVAL`.
+    ///
+    /// They take turns in key order, which is unrelated to their indices and locations.
+    pub fn ping_silent_validators(&mut self, max_count: usize) {
+        let (now, cursor) = (get_now(), self.prober.last_pinged_id.0);
+        let is_silent = |connection: &Connection| {
+            let Liveness { unanswered_since, received_at, .. } = connection.liveness;
+            connection.is_established
+                && unanswered_since.is_none()
+                && received_at + PING_INTERVAL <= now
+        };
+        let silent: Vec<_> = (self.peers.range((Excluded(cursor), Unbounded)))
+            .chain(self.peers.range(..=cursor))
+            .filter(|(_, peer)| peer.is_validator)
+            .filter_map(|(id, peer)| Some((PeerId(*id), peer.connection?)))
+            .filter(|&(_, key)| is_silent(&self.connections[key]))
+            .take(max_count)
+            .collect();
+        for (id, key) in silent {
+            self.prober.last_pinged_id = id;
+            self.connections[key].send_ping(now);
+            self.mark_dirty(key);
         }
     }
 

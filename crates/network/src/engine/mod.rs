@@ -12,6 +12,7 @@ mod events;
 mod liveness;
 mod outsiders;
 mod peers;
+mod rebinding;
 mod receiving;
 mod sending;
 mod streams;
@@ -94,7 +95,7 @@ impl Engine {
             deadlines: BTreeSet::new(),
             peers: BTreeMap::new(),
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
-            prober: Prober::new(now),
+            prober: Prober::new(settings.get_local_id(), now),
             outsiders: BTreeSet::new(),
             buffered_bytes: [0; 2],
             unowned_streams: VecDeque::new(),

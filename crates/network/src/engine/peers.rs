@@ -46,6 +46,14 @@ impl Peer {
             waiters: Wakers::default(),
         }
     }
+
+    /// Returns `address` in the form that the endpoint's socket uses.
+    pub fn get_destination(&self, is_socket_ipv6: bool) -> SocketAddr {
+        match self.address {
+            SocketAddr::V4(v4) if is_socket_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+            address => address,
+        }
+    }
 }
 
 /// Returns whether JAMNP-S prefers `a` over `b` as the initiator of their connection.

@@ -88,6 +88,21 @@ async fn peer_that_dies_before_replying_is_detected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pings_take_turns_and_find_exactly_the_dead_idle_validators() {
+    let network = Network::new(1);
+    let mesh = start_mesh(&network, 18).await;
+    (11..18).for_each(|index| network.unbind(index));
+    for round in 1..=9 {
+        sleep(millis(2_000)).await;
+        assert!(mesh[0].get_stats().unreachable_validators < 2 * round);
+        mesh[0].ping_silent_validators(2);
+    }
+    sleep(millis(2_000)).await;
+    let stats = mesh[0].get_stats();
+    assert_eq!((stats.connected_validators, stats.unreachable_validators), (10, 7));
+}
+
+#[tokio::test(start_paused = true)]
 async fn peer_with_three_seconds_of_delay_stays_usable() {
     let network = Network::new(1);
     let mesh = start_mesh(&network, 2).await;

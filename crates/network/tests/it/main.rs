@@ -6,6 +6,7 @@ mod failures;
 mod fixtures;
 mod handshakes;
 mod outsiders;
+mod rebinding;
 mod scheduling;
 mod sockets;
 mod streams;

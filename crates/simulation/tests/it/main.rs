@@ -5,6 +5,7 @@ mod bad_input;
 mod guarantors;
 mod imports;
 mod random;
+mod rebinding;
 mod shard_relays;
 mod signing;
 mod standard_streams;

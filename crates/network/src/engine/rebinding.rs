@@ -1,0 +1,34 @@
+//! Keeps a connection working when a NAT gives one side a new source address.
+//!
+//! QUIC's migration covers one case: the dialing side was rebound, and it sends first. This module
+//! covers the other two, without keep-alives or handshakes. See `journal/nat-rebinding.md`.
+
+use std::net::SocketAddr;
+
+use quinn_proto::DatagramEvent;
+
+use super::{ConnectionKey, Engine};
+
+impl Engine {
+    /// Returns the dialed address, if `event` belongs to an established connection that this
+    /// endpoint dialed.
+    ///
+    /// quinn discards a datagram from any other source, so one from a rebound acceptor is attributed
+    /// to this address. It is authenticated either way, and it cannot redirect what is sent.
+    pub(super) fn find_dialed_address(&self, event: &DatagramEvent) -> Option<SocketAddr> {
+        let DatagramEvent::ConnectionEvent(handle, _) = event else { return None };
+        let connection = &self.connections[*self.connection_keys.get(handle)?];
+        (connection.is_dialed() && connection.is_established)
+            .then(|| connection.quic.remote_address())
+    }
+
+    /// Returns the peer's published address, if the peer dialed the connection from another one.
+    ///
+    /// A rebound dialer no longer receives at its former source address. A copy of a ping to the
+    /// published address draws an acknowledgement from the new one, and the connection migrates.
+    pub(super) fn find_fallback_address(&self, key: ConnectionKey) -> Option<SocketAddr> {
+        let peer = self.peers.get(&self.get_primary_peer(key)?.0)?;
+        let (connection, address) = (&self.connections[key], peer.get_destination(self.is_ipv6));
+        (!connection.is_dialed() && address != connection.quic.remote_address()).then_some(address)
+    }
+}

@@ -1,0 +1,50 @@
+//! A NAT gives established flows new source ports. All times are virtual.
+
+use coreguard_network::{Role, TrafficClass};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    echo::{Request, get_details},
+    fixtures::*,
+    simulation::Network,
+};
+
+#[tokio::test(start_paused = true)]
+async fn transfer_survives_a_rebinding_of_either_side_at_any_time() {
+    for rebound_index in [0, 1] {
+        let network = Network::new(1);
+        let (server, client) = (start_server(&network, 0), start_host(&network, 1, Role::Builder));
+        let details = get_details(&server);
+        send_small_request(&client, &server).await.unwrap();
+        let upload = Request::new(TrafficClass::Critical, 2_000_000);
+        let request = Request { reply_len: 2_000_000, reply_delay: millis(50), ..upload };
+        for delay_ms in (0..150).step_by(15) {
+            let transfer = timeout(millis(2_000), request.send(&client, &details));
+            let (result, ()) = tokio::join!(transfer, async {
+                sleep(millis(delay_ms)).await;
+                network.rebind_flows(rebound_index);
+            });
+            assert_eq!(result, Ok(Ok(())), "host {rebound_index} rebound after {delay_ms} ms");
+            sleep(millis(6_000)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_validators_keep_their_connection_whichever_is_rebound_and_sends_first() {
+    for rebound_indices in [&[0][..], &[1], &[0, 1]] {
+        for sender in [0, 1] {
+            let network = Network::new(1);
+            let mesh = start_mesh(&network, 2).await;
+            // From the second rebinding on, the previous source port is closed.
+            for round in 0..10 {
+                rebound_indices.iter().for_each(|&index| network.rebind_flows(index));
+                let request = send_small_request(&mesh[sender], &mesh[1 - sender]);
+                let result = timeout(millis(1_500), request).await;
+                assert_eq!(result, Ok(Ok(())), "{rebound_indices:?}, {sender}, round {round}");
+                sleep(millis(6_000)).await;
+            }
+            assert_eq!(mesh[0].get_stats().dial_count + mesh[1].get_stats().dial_count, 1);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+# NAT rebinding
+
+## Problem
+
+Connections had QUIC migration disabled, and an unanswered connection is probed for 300 s before it
+is replaced. A NAT that gave a flow a new source port therefore cut off its host for five minutes.
+The simulated network now models this (`Network::rebind_flows`): established flows get new source
+ports, the former ones close, and the published port stays forwarded.
+
+## Cases
+
+| Rebound side | Sends first | What goes wrong | Remedy |
+|---|---|---|---|
+| Dialer | Dialer | The acceptor discards the new source | QUIC migration |
+| Dialer | Acceptor | It sends to a closed port, and the idle dialer never reveals the new one | Copy probes to the published address |
+| Acceptor | Either | A QUIC client discards every datagram from another source | Attribute them to the dialed address |
+
+Enabling migration looks like the whole fix, and it is for builders, which always send first. In the
+mesh each validator accepts half of its connections, so the other two cases are as common.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+- **Keep-alives from the dialer** cover the second case only. To recover within a slot at 1,023
+  validators, each would send 511 pings per slot, more than its 341 shard exchanges.
+- **Redialing an unreachable peer** covers all cases, but fails open streams, and turns every
+  overload into a storm of handshakes. Avoiding that is why connections are probed and not replaced.
+- **Keeping the connection** costs nothing where source and published addresses are equal. It departs
+  from RFC 9000, which has a client discard packets from an unknown server address. Ours accepts them
+  only after the handshake, when they are authenticated, and never changes where it sends.
+
+## Limits
+
+A rebinding during a handshake stalls it until the 15 s handshake timeout. A validator without a
+working published address is reached again only once it sends.
