@@ -1,6 +1,6 @@
 //! The simulated hosts, their network and the operations on them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig, PackageBuilder, SignedPackage};
 use coreguard_network::{
@@ -14,6 +14,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::build_development_network;
 use coreguard_runtime::{Clock, TokioClock};
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep};
@@ -34,7 +35,11 @@ pub fn get_builder_key() -> SigningKey {
 
 /// Returns what is needed to connect to host `index`.
 pub fn get_peer(index: HostIndex) -> PeerDetails {
-    Validator::new(&development::get_seed(index.into()), get_address(index)).to_peer()
+    // Deriving a validator's keys costs more than most requests.
+    static PEERS: Mutex<BTreeMap<HostIndex, PeerDetails>> = Mutex::new(BTreeMap::new());
+    let derive_peer =
+        || Validator::new(&development::get_seed(index.into()), get_address(index)).to_peer();
+    PEERS.lock().entry(index).or_insert_with(derive_peer).clone()
 }
 
 /// What a [`Cluster`] starts from.
@@ -127,6 +132,14 @@ impl Cluster {
     /// Returns the indices of all hosts.
     pub fn list_hosts(&self) -> std::ops::Range<HostIndex> {
         0..self.hosts.len() as HostIndex
+    }
+
+    /// Returns the host whose key has index `validator` in `slot`.
+    pub fn get_holder(&self, validator: ValIndex, slot: Slot) -> HostIndex {
+        let epoch = self.schedule.get_epoch_at(slot).expect("the schedule covers `slot`");
+        let key = epoch.get_validator(validator).ed25519;
+        (self.list_hosts().find(|&host| self.get_host(host).public_key == key))
+            .expect("every validator has a host")
     }
 
     /// Returns the true slot.

@@ -2,6 +2,10 @@
 
 use std::{
     cell::{Cell, RefCell},
+    future::poll_fn,
+    panic,
+    pin::pin,
+    sync::Once,
     time::Duration,
 };
 
@@ -15,6 +19,7 @@ use crate::{Cluster, ClusterConfig, Violation};
 thread_local! {
     static LATENCY_RNG: RefCell<ChaCha8Rng> = RefCell::new(ChaCha8Rng::seed_from_u64(0));
     static EXTRA_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The result of one run.
@@ -32,7 +37,8 @@ pub struct Outcome<T> {
 /// inline.
 ///
 /// # Panics
-/// If the scenario or any task of a node or client panics.
+/// If the scenario or any task of a node or client panics. A test injects a panic that is
+/// exempt with [`panic::resume_unwind`].
 pub fn simulate<T>(
     config: ClusterConfig,
     scenario: impl AsyncFnOnce(&mut Cluster) -> T,
@@ -42,15 +48,35 @@ pub fn simulate<T>(
     let mut builder = Builder::new_current_thread();
     builder.enable_time().start_paused(true);
     #[cfg(tokio_unstable)]
-    builder
-        .rng_seed(tokio::runtime::RngSeed::from_bytes(&config.seed.to_le_bytes()))
-        .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
-    builder.build().expect("a runtime without I/O needs no resources").block_on(async {
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&config.seed.to_le_bytes()));
+    let runtime = builder.build().expect("a runtime without I/O needs no resources");
+    runtime.block_on(propagate_task_panics(async {
         let mut cluster = Cluster::start(config).await;
         let output = scenario(&mut cluster).await;
         let (violations, digest) = cluster.observer.get_results();
         Outcome { output, violations, digest }
+    }))
+}
+
+/// Runs `future`, and panics once any task on this thread has panicked. Tokio and a node's
+/// supervisor both catch panics, so only the panic hook sees all of them.
+async fn propagate_task_panics<T>(future: impl Future<Output = T>) -> T {
+    static INSTALL_HOOK: Once = Once::new();
+    INSTALL_HOOK.call_once(|| {
+        let previous_hook = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            HAS_PANICKED.set(true);
+            previous_hook(info);
+        }));
+    });
+    HAS_PANICKED.set(false);
+    let mut future = pin!(future);
+    poll_fn(|context| {
+        let poll = future.as_mut().poll(context);
+        assert!(!HAS_PANICKED.get(), "a task panicked");
+        poll
     })
+    .await
 }
 
 /// Makes the blocking job that calls it take `duration` longer in virtual time.

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use coreguard_network::MessageContext;
 use coreguard_node::{Node, Settings, Status};
-use coreguard_protocol::{Seed, SigningKey, ValIndex, development};
+use coreguard_protocol::{Public, Seed, SigningKey, ValIndex, development};
 use coreguard_runtime::{Clock, TokioClock};
 use coreguard_store::MemoryFileSystem;
 use parking_lot::Mutex;
@@ -60,6 +60,7 @@ pub struct Host {
     pub behavior: Arc<Mutex<Behavior>>,
     /// Its running process.
     pub node: Option<Node>,
+    pub(crate) public_key: Public,
     pub(crate) clock: Arc<SkewedClock>,
     pub(crate) start_count: u32,
 }
@@ -72,9 +73,11 @@ impl Host {
         true_clock: TokioClock,
         disk_seed: u64,
     ) -> Self {
+        let seed = development::get_seed(index.into());
         Self {
             validator,
-            seed: development::get_seed(index.into()),
+            public_key: seed.derive_signing_key().public(),
+            seed,
             settings,
             disk: MemoryFileSystem::new(disk_seed),
             behavior: Arc::default(),

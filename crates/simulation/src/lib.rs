@@ -7,6 +7,8 @@
 mod cluster;
 mod disks;
 mod executor;
+mod faulty_peer;
+mod forgery;
 mod host;
 mod observer;
 mod package;
@@ -15,6 +17,8 @@ mod violation;
 
 pub use cluster::{Cluster, ClusterConfig, get_builder_key, get_peer};
 pub use executor::{Outcome, delay_current_job, simulate};
+pub use faulty_peer::{FaultyPeer, Route};
+pub use forgery::{Forgery, Pair, RepeatedKey};
 pub use host::{Behavior, Host, HostIndex, Rewrite};
 pub use observer::Observer;
 pub use package::TestPackage;

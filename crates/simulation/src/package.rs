@@ -60,10 +60,33 @@ impl TestPackage {
 
     /// Returns whether the bundle and the exports that `reader` fetches are this package's.
     pub async fn read_back(&self, reader: &Client, source: Source) -> Result<bool, Error> {
-        let guarantee = reader.find_guarantee(GuaranteeKey::Package(self.hash())).await?;
-        let bundle = reader.fetch_bundle(&guarantee, source).await?;
-        let indices: Vec<u16> = (0..guarantee.export_count()).collect();
-        let exports = reader.fetch_segments(&guarantee, &indices, source).await?;
-        Ok(bundle.encoded() == self.bundle.encoded() && exports == self.exports.data())
+        self.read_by_key(reader, GuaranteeKey::Package(self.hash()), source).await
+    }
+
+    /// Returns the keys that name this package. Packages without exports share one segments root.
+    pub fn list_keys(&self) -> Vec<GuaranteeKey> {
+        let root = GuaranteeKey::SegmentsRoot(self.exports.root().into());
+        [GuaranteeKey::Report(self.report.hash()), GuaranteeKey::Package(self.hash())]
+            .into_iter()
+            .chain((self.exports.count() > 0).then_some(root))
+            .collect()
+    }
+
+    /// Returns whether all that `reader` fetches by `key` is this package's. A segments root names
+    /// only exports, since several packages may have it.
+    pub async fn read_by_key(
+        &self,
+        reader: &Client,
+        key: GuaranteeKey,
+        source: Source,
+    ) -> Result<bool, Error> {
+        let indices: Vec<u16> = (0..self.exports.count() as u16).collect();
+        if let GuaranteeKey::SegmentsRoot(_) = key {
+            return Ok(reader.fetch_segments_by_key(key, &indices).await? == self.exports.data());
+        }
+        let guarantee = reader.find_guarantee(key).await?;
+        Ok(*guarantee.report() == self.report
+            && reader.fetch_bundle(&guarantee, source).await?.encoded() == self.bundle.encoded()
+            && reader.fetch_segments(&guarantee, &indices, source).await? == self.exports.data())
     }
 }

@@ -43,3 +43,12 @@ fn observer_detects_unexpected_refines_and_signatures_and_lost_shards() {
         "{violations:?}"
     );
 }
+
+#[test]
+#[should_panic = "a task panicked"]
+fn panic_of_a_detached_task_fails_the_run() {
+    simulate(ClusterConfig::new(1, 6), async |cluster| {
+        tokio::spawn(async { panic!("injected") });
+        cluster.wait_slots(1).await;
+    });
+}

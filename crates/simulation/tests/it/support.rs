@@ -8,8 +8,7 @@ use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitError, SubmitOptions};
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Assurance, CoreIndex, Reason, Refusal, ReportGuarantee, ValSignature, VerifiedGuarantee,
-    VerifiedReceipt, WorkReport, codec, get_guarantee_message,
+    Assurance, CoreIndex, Reason, Refusal, VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
     messages::{GuaranteeKey, ShareHeader, kind},
 };
 use coreguard_recovery::find_refusal;
@@ -147,14 +146,8 @@ pub async fn share(
 
 /// Signs `report` with the keys of the first two current guarantors of its core.
 pub fn sign_guarantee(cluster: &Cluster, report: WorkReport) -> VerifiedGuarantee {
-    let message = get_guarantee_message(report.hash());
-    let signatures = cluster.get_guarantors(report.core_index).map(|val_index| ValSignature {
-        val_index,
-        signature: cluster.get_host(val_index).get_key().sign(&message),
-    });
-    let signatures = signatures[..2].to_vec().try_into().unwrap();
-    let guarantee = ReportGuarantee { report, slot: cluster.get_slot(), signatures };
-    VerifiedGuarantee::verify(&*cluster.schedule, guarantee).unwrap()
+    let pair = cluster.get_pair(report.core_index);
+    cluster.sign_report(report, pair, cluster.get_slot())
 }
 
 /// Requires that `reply` is one valid assurance of `guarantee` by `validator`.
