@@ -113,7 +113,13 @@ impl Network {
 
     /// Returns the socket of host `index`, and cuts off any earlier one.
     pub fn bind(&self, index: u16, link: Link) -> Arc<dyn AsyncUdpSocket> {
-        let (address, now) = (get_address(index), Instant::now());
+        self.bind_address(get_address(index), link)
+    }
+
+    /// As [`bind`](Self::bind), for any IP address with the port of [`get_address`].
+    pub fn bind_address(&self, address: SocketAddr, link: Link) -> Arc<dyn AsyncUdpSocket> {
+        assert_eq!(address.port(), PUBLISHED_PORT, "hosts differ only in their IP addresses");
+        let now = Instant::now();
         let mut state = self.0.lock();
         state.sequence += 1;
         let generation = state.sequence;
