@@ -5,11 +5,15 @@ use std::{
     net::SocketAddr,
     num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
+    thread::available_parallelism,
 };
 
 use coreguard_protocol::{PeerDetails, Public, hex::Hex};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
+
+/// The executor only moves bytes; coding, refine and disk access have their own threads.
+const MAX_DEFAULT_WORKER_THREADS: NonZeroUsize = NonZeroUsize::new(2).expect("2 is not zero");
 
 /// A validator's configuration file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +50,11 @@ pub enum ConfigError {
 }
 
 impl Config {
+    /// Returns the default of `worker_threads` on the CPUs that this process may use.
+    pub fn get_default_worker_threads() -> NonZeroUsize {
+        available_parallelism().unwrap_or(NonZeroUsize::MIN).min(MAX_DEFAULT_WORKER_THREADS)
+    }
+
     /// Reads the file at `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = fs::read_to_string(path)

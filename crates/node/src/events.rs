@@ -88,6 +88,17 @@ pub struct Timeline {
     pub admission_time: Duration,
     /// The milestones reached, in order, with the time since admission.
     pub milestones: Vec<(Milestone, Duration)>,
+    /// The CPU time within those intervals.
+    pub cpu_times: CpuTimes,
     /// The first reason for which work on the package failed, if it did not reach a quorum.
     pub refusal: Option<Refusal>,
+}
+
+/// The CPU time that computing one report took. It is zero until [`Milestone::Encoded`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTimes {
+    /// Up to [`Milestone::Refined`].
+    pub refine: Duration,
+    /// From there to [`Milestone::Encoded`].
+    pub encode: Duration,
 }

@@ -38,6 +38,6 @@ mod tickets;
 
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;
-pub use events::{Event, Milestone, Timeline};
+pub use events::{CpuTimes, Event, Milestone, Timeline};
 pub use node::{Node, StartError, Status};
 pub use supervisor::TaskFailure;

@@ -1,7 +1,8 @@
-//! Wall-clock time, behind a trait so that tests can skew or simulate it.
+//! Wall-clock time, behind a trait so that tests can skew or simulate it, and CPU time.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 /// A source of wall-clock time. It may jump in either direction.
@@ -38,4 +39,10 @@ impl Clock for TokioClock {
     fn now(&self) -> Duration {
         self.start_time + self.start_instant.elapsed()
     }
+}
+
+/// Returns the CPU time that the calling thread has used. It is not simulated, so it must serve
+/// measurements only.
+pub fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }

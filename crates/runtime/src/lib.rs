@@ -7,7 +7,7 @@ mod clock;
 mod workers;
 
 pub use budget::{ByteBudget, BytePermit};
-pub use clock::{Clock, SystemClock, TokioClock};
+pub use clock::{Clock, SystemClock, TokioClock, get_thread_cpu_time};
 pub use workers::{
     LatencyModel, Pool, enable_inline_execution, enable_inline_execution_with_latency, run_blocking,
 };

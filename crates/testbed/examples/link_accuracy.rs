@@ -39,7 +39,7 @@ async fn bind_link(mut profile: LinkProfile) -> io::Result<Socket> {
     let mut poller = socket.clone().create_io_poller();
     poll_fn(|context| poller.as_mut().poll_writable(context)).await?;
     profile.regions = vec![0; 1 << 16];
-    Ok(if profile.is_transparent() { socket } else { Link::new(socket, profile) })
+    Ok(if profile.is_transparent() { socket } else { Link::new(socket, profile)? })
 }
 
 fn send(sender: &Socket, destination: SocketAddr, contents: &[u8]) -> io::Result<()> {

@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{tickets::TicketEvent, timebase::Timestamp};
+use crate::{tickets::TicketEvent, timebase::Timestamp, usage::Usage};
 
 /// One entry of a validator's history file, which spans its restarts.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -28,8 +28,10 @@ pub struct ValidatorRecord {
 pub enum ValidatorEvent {
     /// The process started.
     Started,
-    /// The refiner ran for a package.
-    Refined { package_hash: WorkPackageHash },
+    /// The settings that differ from those of `coreguard node`, as `key = value`.
+    Configured { changed_settings: Vec<String> },
+    /// The refiner ran for a package. `usage` is the whole process's during that time.
+    Refined { package_hash: WorkPackageHash, usage: Usage },
     /// A report signature left the process: each time on its own, or for the first time inside a
     /// guarantee. A reply to a shared bundle does not name the package.
     ReportSigned { package_hash: Option<WorkPackageHash>, report_hash: WorkReportHash },
@@ -38,8 +40,18 @@ pub enum ValidatorEvent {
     /// An assurance left the process. The prefix is that of the package hash, or of the report hash
     /// if the assurance was requested by that.
     Assured { subject_prefix: [u8; 8] },
-    /// The time that a package spent in each pipeline stage, in pipeline order.
-    Timeline { package_hash: WorkPackageHash, is_lead: bool, stages: Vec<NamedValue> },
+    /// The time that a package spent in each pipeline stage, in pipeline order. A record with the
+    /// `package_hash` and `admission_time` of an earlier one repeats it.
+    Timeline {
+        package_hash: WorkPackageHash,
+        admission_time: u64,
+        is_lead: bool,
+        stages: Vec<NamedValue>,
+        refine_cpu_us: u64,
+        encode_cpu_us: u64,
+    },
+    /// What the process used in one of the scenario's slots.
+    SlotEnded { run_slot: u32, usage: Usage },
     /// Counters since the last `Started`. Names of import sources start with `imports.`.
     Counters(Vec<NamedValue>),
     /// Something happened in a lottery.

@@ -15,6 +15,7 @@ pub mod scenario;
 pub mod summary;
 pub mod tickets;
 pub mod timebase;
+pub mod usage;
 pub mod validator;
 pub mod workload;
 

@@ -73,6 +73,11 @@ fn check_support(scenario: &Scenario, deployment: &Deployment) -> Result<(), Not
     if scenario.hardware == Hardware::Cluster && deployment.hosts.is_empty() {
         return Err(NotRunnable("hardware = \"cluster\" needs --hosts".into()));
     }
+    if scenario.cluster.bottleneck.is_some() && deployment.hosts.len() > 1 {
+        return Err(NotRunnable(
+            "bottleneck is emulated in shared memory, on one host only".into(),
+        ));
+    }
     Ok(())
 }
 
@@ -84,7 +89,7 @@ fn summarize_host(
     outcome: Outcome,
     end_time: Timestamp,
 ) -> anyhow::Result<Summary> {
-    let ValidatorHistory { signatures, guarantees, timelines, mut counters } =
+    let ValidatorHistory { signatures, guarantees, timelines, mut counters, slot_usage, settings } =
         ValidatorHistory::read(layout)?;
     let (mut tallies, guarantees) =
         check_host(layout, &outcome.plan, &clients, guarantees, end_time)?;
@@ -114,6 +119,8 @@ fn summarize_host(
         signatures,
         timelines,
         counters,
+        slot_usage,
+        settings,
         injections,
         samples: outcome.samples,
         disk_samples: outcome.disk_samples,
@@ -132,7 +139,9 @@ fn describe_hardware(path: &Path) -> anyhow::Result<String> {
     let cpu_count = std::thread::available_parallelism()?;
     let model = read_field("/proc/cpuinfo", "model name")?;
     let memory = read_field("/proc/meminfo", "MemTotal")?;
+    // Equal machines differ by a few kB, which would give each its own description.
+    let memory_gib = memory.trim_end_matches(" kB").parse::<f64>()? / f64::from(1 << 20);
     let is_in_memory = rustix::fs::statfs(path)?.f_type == TMPFS_MAGIC;
     let warning = if is_in_memory { "; data on a tmpfs, where fsync costs nothing" } else { "" };
-    Ok(format!("{cpu_count} CPUs ({model}), {memory} of memory{warning}"))
+    Ok(format!("{cpu_count} CPUs ({model}), {memory_gib:.0} GiB of memory{warning}"))
 }

@@ -3,7 +3,7 @@
 //! Points in time are fractional slots of the run, so summaries of different hosts compare.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{Add, Range},
 };
 
@@ -18,6 +18,7 @@ use crate::{
     scenario::{Defect, Overrides},
     tickets::TicketSummary,
     timebase::Timebase,
+    usage::{SlotUsage, Usage},
 };
 
 /// One host's share of a run.
@@ -36,6 +37,9 @@ pub struct Summary {
     pub timelines: Vec<Timeline>,
     /// Totals over this host's validators and builders.
     pub counters: BTreeMap<String, u64>,
+    pub slot_usage: SlotUsage,
+    /// The validators' settings that differ from those of `coreguard node`, as `key = value`.
+    pub settings: BTreeSet<String>,
     /// The faults of this host's validators, as they were applied.
     pub injections: Vec<Injection>,
     pub samples: Vec<ResourceSample>,
@@ -111,6 +115,11 @@ pub struct PackageOutcome {
     pub guarantee_ms: Option<f64>,
     /// From the due time to the verified receipt.
     pub receipt_ms: Option<f64>,
+    /// The hash under which it got its receipt.
+    #[serde_as(as = "Option<Hex>")]
+    pub receipt_hash: Option<WorkPackageHash>,
+    /// The signers of the guarantee in its receipt.
+    pub signers: Vec<ValIndex>,
     /// What each validator stores of it, if it has a receipt.
     pub custody: Option<Custody>,
     /// The builder's log: milliseconds after the due time, and an event.
@@ -178,6 +187,30 @@ pub struct Timeline {
     #[serde_as(as = "Hex")]
     pub package_hash: WorkPackageHash,
     pub stages: Vec<NamedValue>,
+    /// Present if the guarantor refined the package.
+    pub computation: Option<Computation>,
+}
+
+/// One guarantor's refine and encoding of one package.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Computation {
+    /// When refine ended. Unlike the node's own times, it is not subject to `clock_skew`.
+    pub refined_slot: f64,
+    /// The CPU time of refine.
+    pub refine_cpu_us: u64,
+    /// The CPU time of erasure coding.
+    pub encode_cpu_us: u64,
+    /// What the whole process used during refine.
+    pub refine_usage: Usage,
+}
+
+impl Timeline {
+    /// Returns the time from admission to the end of `stage`, if the package reached it.
+    pub fn get_elapsed_ms(&self, stage: &str) -> Option<f64> {
+        let last = self.stages.iter().position(|(name, _)| name == stage)?;
+        let durations_us = self.stages[..=last].iter().map(|(_, duration_us)| duration_us);
+        Some(durations_us.sum::<u64>() as f64 / 1e3)
+    }
 }
 
 impl LocalTallies {

@@ -1,9 +1,6 @@
 //! `coreguard node`.
 
-use std::{
-    io, net::SocketAddr, num::NonZeroUsize, os::fd::AsFd, path::PathBuf, sync::Arc,
-    thread::available_parallelism,
-};
+use std::{io, net::SocketAddr, os::fd::AsFd, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use coreguard_node::{Config, Environment, Node};
@@ -17,9 +14,6 @@ use crate::{
     process::{build_runtime, listen_for_shutdown},
 };
 
-/// The executor only moves bytes; coding, refine and disk access have their own threads.
-const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).expect("2 is not zero");
-
 #[derive(clap::Args)]
 pub struct Args {
     /// The validator's config.toml
@@ -32,8 +26,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let config = Config::load(&args.config)?;
-    let default_thread_count = available_parallelism()?.min(MAX_DEFAULT_THREAD_COUNT);
-    let runtime = build_runtime(config.worker_threads.unwrap_or(default_thread_count))?;
+    let thread_count = config.worker_threads.unwrap_or_else(Config::get_default_worker_threads);
+    let runtime = build_runtime(thread_count)?;
     runtime.block_on(run_node(config, args.exit_on_stdin_close))?;
     Ok(Report::default())
 }

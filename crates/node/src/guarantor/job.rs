@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use super::{assurances::AssuranceSet, term::Term};
-use crate::{Milestone, Timeline, chain::Chain};
+use crate::{CpuTimes, Milestone, Timeline, chain::Chain};
 
 pub struct Job {
     pub core: CoreIndex,
@@ -79,6 +79,7 @@ impl Job {
             is_lead,
             admission_time: chain.now(),
             milestones: Vec::new(),
+            cpu_times: CpuTimes::default(),
             refusal: None,
         };
         Self {
@@ -201,6 +202,10 @@ impl Job {
         if milestones.iter().all(|&(reached, _)| reached != milestone) {
             milestones.push((milestone, self.get_age()));
         }
+    }
+
+    pub fn record_cpu_times(&self, cpu_times: CpuTimes) {
+        self.timeline.lock().cpu_times = cpu_times;
     }
 
     /// Notes why a source or the pipeline failed, unless an earlier failure explains it.

@@ -8,7 +8,7 @@ use coreguard_protocol::{
     WorkReport, WorkReportHash, hex::to_hex,
 };
 use coreguard_refine::{ComputedReport, refine_bundle};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, get_thread_cpu_time, run_blocking};
 use tokio::time::{sleep, timeout_at};
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     feed::Feed,
     job::{Job, ShareState},
 };
-use crate::{Event, Milestone, request::RequestError};
+use crate::{CpuTimes, Event, Milestone, request::RequestError};
 
 impl Guarantor {
     pub(super) async fn run_job(self: Arc<Self>, job: Arc<Job>) {
@@ -88,9 +88,13 @@ impl Guarantor {
         let (refiner, job) = (self.refiner.clone(), job.clone());
         let code = self.chain.parameters().code();
         run_blocking(Pool::Long, move || {
+            let start = get_thread_cpu_time();
             let refined = refine_bundle(&*refiner, &bundle).map_err(RequestError::from_local)?;
+            let refine = get_thread_cpu_time() - start;
             job.record(Milestone::Refined);
             let computed = refined.encode(code);
+            let encode = get_thread_cpu_time() - start - refine;
+            job.record_cpu_times(CpuTimes { refine, encode });
             job.record(Milestone::Encoded);
             Ok(computed)
         })

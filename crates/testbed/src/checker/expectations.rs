@@ -26,6 +26,7 @@ pub fn check_expectations(run: &MergedRun) -> Vec<Check> {
             checks.push(Check { is_passed: check.is_passed || is_excused, ..check.clone() });
         }
         let slots = expectation.slots;
+        checks.extend(expectation.lost_share_max.map(|max| check_lost_share(run, slots, max)));
         checks.extend(expectation.rss_mb_max.map(|max| check_memory(run, slots, max)));
         checks.extend(expectation.disk_ratio_max.map(|max| check_disk_ratio(run, slots, max)));
         checks.extend(expectation.ticket_peak_max.map(|max| tickets::check_peak(run, slots, max)));
@@ -73,6 +74,12 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
         Some(check)
     })
     .collect()
+}
+
+fn check_lost_share(run: &MergedRun, slots: SlotRange, max_share: f64) -> Check {
+    let usage = run.sum_usage(&[slots]);
+    let (name, share) = (format!("lost_share_max {slots}"), usage.get_lost_share());
+    Check::from_bound(name, usage.datagram_count as usize, share, Bound::Max(max_share))
 }
 
 fn check_memory(run: &MergedRun, slots: SlotRange, max_mb: f64) -> Check {

@@ -26,7 +26,7 @@ pub fn check_invariants(run: &MergedRun) -> Vec<Check> {
             Check::from_tally("invariant 1: guarantees and signatures", tallies.guarantees),
             Check::from_tally("invariant 2: shards and rebuilds", tallies.shards),
             Check::from_tally("invariant 3: recomputed reports", tallies.reports),
-            Check::from_tally("invariant 5: receipts verify offline", tallies.receipts),
+            Check::from_tally("invariant 5: receipts and rejections are true", tallies.receipts),
         ]);
         if run.scenario.faults.is_empty() {
             let name = "invariant 6: every eligible package has a receipt";

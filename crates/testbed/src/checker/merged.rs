@@ -7,8 +7,9 @@ use coreguard_protocol::ValIndex;
 
 use crate::{
     history::ResourceSample,
-    scenario::{FaultKind, Scenario},
+    scenario::{FaultKind, Scenario, SlotRange},
     summary::{HostDescription, PackageOutcome, Summary, add_counters},
+    usage::{Usage, add_slot_usage},
 };
 
 /// A whole run.
@@ -101,6 +102,14 @@ impl MergedRun {
         validators
     }
 
+    /// Returns the validators' total usage in the slots that overlap any of `ranges`.
+    pub fn sum_usage(&self, ranges: &[SlotRange]) -> Usage {
+        let overlaps =
+            |start: f64| ranges.iter().any(|range| range.start < start + 1.0 && start < range.end);
+        let slots = self.records.slot_usage.iter();
+        slots.filter(|&(&slot, _)| overlaps(slot.into())).map(|(_, usage)| usage).sum()
+    }
+
     fn compute_eligibility(&self, package: &PackageOutcome) -> bool {
         let (start, next_slot) = (package.due_slot, package.due_slot.floor() + 1.0);
         // Health declines only when a fault starts or the guarantors change.
@@ -132,6 +141,8 @@ fn merge_summaries(mut total: Summary, other: Summary) -> Summary {
     total.samples.extend(other.samples);
     total.disk_samples.extend(other.disk_samples);
     add_counters(&mut total.counters, other.counters);
+    add_slot_usage(&mut total.slot_usage, other.slot_usage);
+    total.settings.extend(other.settings);
     total.tallies = total.tallies + other.tallies;
     total.tickets = total.tickets + other.tickets;
     total

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
     ChainView, Mappings, Package, Receipt, RootIdentifier, Seed, VerifiedBundle, VerifiedGuarantee,
-    codec::Encode, hex::to_hex,
+    WorkPackageHash, codec::Encode, hex::to_hex,
 };
 use coreguard_refine::{BuiltinRefiner, Program, compute_report};
 
 use crate::{
     cluster::Layout,
     summary::LocalTallies,
-    workload::{Content, PackageRecord, ReadDigests, ReadRecord},
+    workload::{Content, PackageRecord, ReadDigests, ReadRecord, Rejection},
 };
 
 /// Checks one package against every guarantee of it that was seen anywhere on this host, and
@@ -33,6 +33,11 @@ pub fn check_package(
     }
     for path in &record.receipt_paths {
         let result = verify_receipt(layout, record, path);
+        tallies.receipts.record(outcome.due_slot, result.map_err(describe));
+    }
+    for rejection in &record.rejections {
+        let result =
+            check_rejection(rejection, guarantees.iter().map(VerifiedGuarantee::package_hash));
         tallies.receipts.record(outcome.due_slot, result.map_err(describe));
     }
 
@@ -74,6 +79,21 @@ fn verify_receipt(layout: &Layout, record: &PackageRecord, path: &Path) -> anyho
         check_subject(record, receipt.guarantee())
     };
     verify().with_context(|| format!("receipt {}", path.display()))
+}
+
+pub(super) fn check_rejection(
+    rejection: &Rejection,
+    guaranteed_hashes: impl IntoIterator<Item = WorkPackageHash>,
+) -> anyhow::Result<()> {
+    for hash in guaranteed_hashes {
+        ensure!(
+            rejection.package_hash.is_some_and(|rejected| rejected != hash),
+            "{} is guaranteed, but its builder was told: {}",
+            to_hex(&hash),
+            rejection.message
+        );
+    }
+    Ok(())
 }
 
 fn check_subject(record: &PackageRecord, guarantee: &VerifiedGuarantee) -> anyhow::Result<()> {

@@ -1,11 +1,17 @@
 //! The merged checks, on summaries made by hand.
 
+use super::packages::check_rejection;
 use crate::{
     faults::Injection,
     report::Report,
     scenario::{FaultKind, Overrides, SlotRange, tests::HEADER},
-    summary::{GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture, Summary},
+    summary::{
+        Computation, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture, Summary,
+        Timeline,
+    },
     timebase::Timebase,
+    usage::Usage,
+    workload::Rejection,
 };
 
 /// Returns the summaries of two hosts. The first has one package in each of slots 0 to 9, due half
@@ -124,4 +130,81 @@ fn a_report_needs_every_host_of_one_run() {
     assert!(Report::new(vec![first.clone(), first.clone()]).is_err());
     second.run.timebase.start_time += 1;
     assert!(Report::new(vec![first, second]).is_err());
+}
+
+#[test]
+fn lost_share_and_load_cover_all_hosts_in_the_range_only() {
+    let mut summaries = create_summaries("slots = [2, 4]\nlost_share_max = 0.02");
+    assert!(!evaluate_check(&summaries, "lost_share_max").0);
+    let create_usage = |(run_slot, lost_bytes)| {
+        let usage = Usage {
+            elapsed_us: 1_000_000,
+            flush_count: lost_bytes,
+            datagram_count: 1,
+            sent_bytes: 1_000,
+            lost_bytes,
+            ..Usage::default()
+        };
+        (run_slot, usage)
+    };
+    summaries[0].slot_usage = [(1, 900), (2, 10), (3, 30), (4, 900)].map(create_usage).into();
+    assert_eq!(evaluate_check(&summaries, "lost_share_max"), (true, Some(0.02)));
+    summaries[1].slot_usage = [(3, 50)].map(create_usage).into();
+    assert_eq!(evaluate_check(&summaries, "lost_share_max"), (false, Some(0.03)));
+    assert_eq!(Report::new(summaries.into()).unwrap().validator_load.flushes, 30.0);
+}
+
+#[test]
+fn rejection_is_false_if_a_hash_that_it_covers_is_guaranteed() {
+    let [guaranteed, other] = [[1; 32].into(), [2; 32].into()];
+    for (package_hash, is_true) in [(None, false), (Some(guaranteed), false), (Some(other), true)] {
+        let rejection = Rejection { package_hash, message: String::new() };
+        assert!(check_rejection(&rejection, []).is_ok());
+        assert_eq!(check_rejection(&rejection, [guaranteed]).is_ok(), is_true, "{package_hash:?}");
+    }
+}
+
+#[test]
+fn critical_path_follows_the_later_signer_of_the_receipt() {
+    let mut summaries = create_summaries("slots = [0, 10]");
+    let (package, package_hash) = (&mut summaries[0].packages[0], [1; 32].into());
+    (package.receipt_ms, package.receipt_hash) = (Some(1_000.0), Some(package_hash));
+    package.signers = vec![0, 1];
+    let stages =
+        [("verified", 50_000), ("refined", 400_000), ("encoded", 70_000), ("signed", 5_000)];
+    summaries[1].timelines.extend([(0, 0.875), (1, 1.0), (2, 1.125)].map(
+        |(validator, refined_slot)| Timeline {
+            validator,
+            is_lead: validator == 0,
+            package_hash,
+            stages: stages.map(|(name, duration_us)| (name.into(), duration_us)).into(),
+            computation: Some(Computation {
+                refined_slot,
+                refine_cpu_us: 150_000,
+                encode_cpu_us: 60_000,
+                refine_usage: Usage { shard_count: validator.into(), ..Usage::default() },
+            }),
+        },
+    ));
+    let report = Report::new(summaries.into()).unwrap();
+    let [median, slowest] = &report.critical_paths[..] else { panic!("{report}") };
+    assert_eq!((median.package_count, median.traced_count), (2, 0));
+    assert_eq!((slowest.package_count, slowest.traced_count), (1, 1));
+    assert_eq!((slowest.bundle_transfer_ms, slowest.shard_transfer_ms), (100.0, 425.0));
+    assert_eq!((slowest.refine_cpu_ms, slowest.refine_wait_ms), (150.0, 250.0));
+    assert_eq!((slowest.encode_cpu_ms, slowest.encode_wait_ms), (60.0, 10.0));
+    assert_eq!((slowest.sign_ms, slowest.shards_during_refine), (5.0, 1.0));
+    assert_eq!((report.p99_ms, report.classes[0].p99_minus_refine_cpu_ms), (900.0, 850.0));
+}
+
+#[test]
+fn header_lists_the_mtu_first_and_equal_hardware_once() {
+    let mut summaries = create_summaries("slots = [0, 10]");
+    for (summary, setting) in summaries.iter_mut().zip(["link_mbit = 10", "mtu = 1452"]) {
+        summary.settings.insert(setting.into());
+        summary.host.cpu_enforcement = format!("host {}", summary.host_index);
+    }
+    let text = Report::new(summaries.into()).unwrap().to_string();
+    assert!(text.contains("defaults: mtu = 1452, link_mbit = 10\n"), "{text}");
+    assert_eq!(["hardware:", "CPU cap:"].map(|label| text.matches(label).count()), [1, 2]);
 }

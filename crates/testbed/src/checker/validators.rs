@@ -1,6 +1,6 @@
 //! Reads the histories of this host's validators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use anyhow::Context;
 use coreguard_protocol::ReportGuarantee;
@@ -10,7 +10,8 @@ use crate::{
     cluster::Layout,
     faults::NodeId,
     history::{HistoryReader, ValidatorEvent, ValidatorRecord},
-    summary::{SignatureDeparture, Timeline, add_counters},
+    summary::{Computation, SignatureDeparture, Timeline, add_counters},
+    usage::{SlotUsage, add_slot_usage},
 };
 
 /// Everything in the histories but the assurances, which are too many to hold.
@@ -21,6 +22,8 @@ pub struct ValidatorHistory {
     pub guarantees: Vec<ReportGuarantee>,
     pub timelines: Vec<Timeline>,
     pub counters: BTreeMap<String, u64>,
+    pub slot_usage: SlotUsage,
+    pub settings: BTreeSet<String>,
 }
 
 impl ValidatorHistory {
@@ -33,6 +36,8 @@ impl ValidatorHistory {
             total.guarantees.extend(other.guarantees);
             total.timelines.extend(other.timelines);
             add_counters(&mut total.counters, other.counters);
+            add_slot_usage(&mut total.slot_usage, other.slot_usage);
+            total.settings.extend(other.settings);
             Ok(total)
         })
     }
@@ -40,10 +45,14 @@ impl ValidatorHistory {
     fn read_node(layout: &Layout, node: NodeId) -> anyhow::Result<Self> {
         let validator = layout.nodes[node].index;
         let (mut history, mut counters) = (Self::default(), Vec::new());
+        let (mut refines, mut seen_jobs) = (HashMap::<_, VecDeque<_>>::new(), HashSet::new());
         for ValidatorRecord { time, event } in open_history(layout, node)? {
             let run_slot = layout.timebase.get_run_slot(time);
             match event {
-                ValidatorEvent::Started => add_counters(&mut history.counters, counters.drain(..)),
+                ValidatorEvent::Started => {
+                    add_counters(&mut history.counters, counters.drain(..));
+                    refines.clear();
+                }
                 ValidatorEvent::Counters(values) => counters = values,
                 ValidatorEvent::ReportSigned { package_hash, report_hash } => {
                     let signature =
@@ -51,8 +60,37 @@ impl ValidatorHistory {
                     history.signatures.push(signature);
                 }
                 ValidatorEvent::Guaranteed(guarantee) => history.guarantees.push(*guarantee),
-                ValidatorEvent::Timeline { package_hash, is_lead, stages } => {
-                    history.timelines.push(Timeline { validator, is_lead, package_hash, stages });
+                ValidatorEvent::Configured { changed_settings } => {
+                    history.settings.extend(changed_settings)
+                }
+                ValidatorEvent::SlotEnded { run_slot, usage } => {
+                    add_slot_usage(&mut history.slot_usage, [(run_slot, usage)])
+                }
+                ValidatorEvent::Refined { package_hash, usage } => {
+                    refines.entry(package_hash).or_default().push_back((run_slot, usage))
+                }
+                ValidatorEvent::Timeline {
+                    package_hash,
+                    admission_time,
+                    is_lead,
+                    stages,
+                    refine_cpu_us,
+                    encode_cpu_us,
+                } if seen_jobs.insert((package_hash, admission_time)) => {
+                    let mut timeline =
+                        Timeline { validator, is_lead, package_hash, stages, computation: None };
+                    if timeline.get_elapsed_ms("refined").is_some()
+                        && let Some((refined_slot, refine_usage)) =
+                            refines.get_mut(&package_hash).and_then(VecDeque::pop_front)
+                    {
+                        timeline.computation = Some(Computation {
+                            refined_slot,
+                            refine_cpu_us,
+                            encode_cpu_us,
+                            refine_usage,
+                        });
+                    }
+                    history.timelines.push(timeline);
                 }
                 _ => {}
             }

@@ -94,13 +94,17 @@ impl CpuPlan {
     }
 }
 
-/// Says how `link_mbit`, `rtt_ms` and `loss` are enforced.
+/// Says how the properties of the links are enforced.
 pub(super) fn describe_links(scenario: &Scenario) -> String {
     let cluster = &scenario.cluster;
     let effects = [
         cluster.link_mbit.map(|rate| format!("{rate} Mbit/s each way behind a drop-tail queue")),
         (!cluster.rtt_ms.is_empty()).then(|| format!("delay of {} regions", cluster.rtt_ms.len())),
         (cluster.loss > 0.0).then(|| format!("loss of {} per datagram", cluster.loss)),
+        (cluster.jitter_ms > 0.0).then(|| format!("jitter of up to {} ms", cluster.jitter_ms)),
+        cluster.bottleneck.map(|spec| {
+            format!("{} Mbit/s shared by each {} validators", spec.mbit, spec.validators)
+        }),
     ];
     match effects.into_iter().flatten().collect::<Vec<_>>().join(", ") {
         effects if effects.is_empty() => "no cap, delay or loss".into(),

@@ -283,11 +283,22 @@ impl Layout {
             let loss = if is_lossy { cluster.loss } else { 0.0 };
             link::Path { delay: Duration::from_secs_f64(rtt_ms / 2_000.0), loss }
         };
-        let mut profile = LinkProfile { rate_mbit: cluster.link_mbit, ..LinkProfile::default() };
+        let mut profile = LinkProfile {
+            rate_mbit: cluster.link_mbit,
+            jitter: Duration::from_secs_f64(cluster.jitter_ms / 1e3),
+            shared_link: cluster.bottleneck.zip(self.nodes.get(endpoint)).map(|(spec, node)| {
+                let name = format!("bottleneck-{}", node.index / spec.validators);
+                link::SharedLink {
+                    state_path: self.get_scratch_directory().join(name),
+                    rate_mbit: spec.mbit,
+                }
+            }),
+            seed: scenario.derive_seed(("loss", endpoint as u32)),
+            ..LinkProfile::default()
+        };
         if !cluster.rtt_ms.is_empty() || cluster.loss > 0.0 {
             profile.paths = (0..region_count).map(describe_path).collect();
             (profile.base_port, profile.regions) = (self.addresses.base_port, self.regions.clone());
-            profile.seed = scenario.derive_seed(("loss", endpoint as u32));
         }
         profile
     }

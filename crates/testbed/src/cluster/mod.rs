@@ -82,7 +82,7 @@ pub struct Outcome {
     pub unexpected_exits: Vec<String>,
     /// How `cpu_cores` was enforced.
     pub cpu_enforcement: String,
-    /// How `link_mbit`, `rtt_ms` and `loss` were enforced.
+    /// How the properties of the links were enforced.
     pub link_enforcement: String,
 }
 
@@ -238,7 +238,7 @@ impl Cluster {
         let profile = self.layout().get_link_profile(&self.shared.scenario, endpoint);
         let profile = LinkProfile { rate_mbit: profile.rate_mbit.filter(|_| has_cap), ..profile };
         let socket = bind_socket(self.layout().get_local_address(endpoint))?;
-        Ok(if profile.is_transparent() { socket } else { Link::new(socket, profile) })
+        Ok(if profile.is_transparent() { socket } else { Link::new(socket, profile)? })
     }
 
     /// Ends every validator; call it once. Their data stays until the cluster is dropped.

@@ -14,7 +14,7 @@ const MIN_QUEUE_BYTES: usize = 128 << 10;
 /// The queue is virtual: it is the time until the accepted datagrams have been transmitted.
 #[derive(Debug)]
 pub(super) struct Bottleneck {
-    idle_at: Instant,
+    pub idle_at: Instant,
 }
 
 impl Bottleneck {

@@ -2,11 +2,13 @@
 //!
 //! A datagram crosses its sender's uplink queue, the path to the receiver's region, and the
 //! receiver's downlink queue. The sender's wrapper applies the first two and the receiver's the
-//! third. An offloaded (GSO or GRO) batch moves as one unit, and is split only around a loss.
+//! third. An offloaded (GSO or GRO) batch moves as one unit, and is split only around a loss or
+//! by jitter. A [`SharedLink`] adds a queue between an endpoint's own link and the path.
 
 mod bottleneck;
 mod delay_line;
 mod profile;
+mod shared_bottleneck;
 #[cfg(test)]
 mod tests;
 
@@ -29,8 +31,13 @@ use parking_lot::{Mutex, RwLock};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 
-use self::{bottleneck::Bottleneck, delay_line::DelayLine, profile::Conditions};
-pub use profile::{Impairment, LinkProfile, Path};
+use self::{
+    bottleneck::Bottleneck,
+    delay_line::DelayLine,
+    profile::Conditions,
+    shared_bottleneck::{Direction, SharedBottleneck},
+};
+pub use profile::{Impairment, LinkProfile, Path, SharedLink};
 
 /// A socket behind an emulated link.
 #[derive(Debug)]
@@ -40,6 +47,7 @@ pub struct Link {
     impairments: RwLock<Vec<(Range<Instant>, Impairment)>>,
     uplink: Mutex<Uplink>,
     downlink: Mutex<Downlink>,
+    shared_bottleneck: Option<SharedBottleneck>,
 }
 
 #[derive(Debug)]
@@ -74,7 +82,9 @@ impl Header {
 
 impl Link {
     /// Wraps `socket`, and spawns the task that sends delayed datagrams until the link is dropped.
-    pub fn new(socket: Arc<dyn AsyncUdpSocket>, profile: LinkProfile) -> Arc<Self> {
+    pub fn new(socket: Arc<dyn AsyncUdpSocket>, profile: LinkProfile) -> io::Result<Arc<Self>> {
+        let shared_bottleneck =
+            profile.shared_link.as_ref().map(SharedBottleneck::open).transpose()?;
         let now = Instant::now();
         let rng = SmallRng::from_seed(profile.seed);
         let uplink = Uplink { bottleneck: Bottleneck::new(now), line: DelayLine::new(now), rng };
@@ -85,9 +95,10 @@ impl Link {
             impairments: RwLock::default(),
             uplink: Mutex::new(uplink),
             downlink: Mutex::new(downlink),
+            shared_bottleneck,
         });
         tokio::spawn(send_delayed_batches(Arc::downgrade(&link)));
-        link
+        Ok(link)
     }
 
     /// Applies `impairment` during `period`.
@@ -100,12 +111,27 @@ impl Link {
         let now = Instant::now();
         let conditions = self.get_conditions(now);
         let (_, sent_at) = self.uplink.lock().bottleneck.admit(conditions.rate_mbit, 0, 1, now);
+        let sent_at = sent_at.max(self.admit_shared(Direction::Outgoing, 0, 1, now).1);
         let path_delay = self.profile.paths.iter().map(|path| path.delay).max();
-        sent_at - now + conditions.added_delay + path_delay.unwrap_or_default()
+        sent_at - now
+            + conditions.added_delay
+            + path_delay.unwrap_or_default()
+            + self.profile.jitter
     }
 
     fn get_conditions(&self, now: Instant) -> Conditions {
         self.profile.get_conditions(&self.impairments.read(), now)
+    }
+
+    fn admit_shared(
+        &self,
+        direction: Direction,
+        len: usize,
+        stride: usize,
+        now: Instant,
+    ) -> (usize, Instant) {
+        let bottleneck = self.shared_bottleneck.as_ref();
+        bottleneck.map_or((len, now), |bottleneck| bottleneck.admit(direction, len, stride, now))
     }
 
     /// Passes one received batch through the downlink. Returns the length that is delivered now.
@@ -120,8 +146,10 @@ impl Link {
         if conditions.is_partitioned {
             return 0;
         }
+        let stride = meta.stride.max(1);
+        let (len, arrives_at) = self.admit_shared(Direction::Incoming, meta.len, stride, now);
         let (len, due_at) =
-            downlink.bottleneck.admit(conditions.rate_mbit, meta.len, meta.stride.max(1), now);
+            downlink.bottleneck.admit(conditions.rate_mbit, len, stride, arrives_at);
         if len == 0 || downlink.line.can_bypass(due_at, now) {
             return len;
         }
@@ -166,7 +194,9 @@ impl AsyncUdpSocket for Link {
         let path = self.profile.get_path(destination);
         let Uplink { bottleneck, line, rng } = &mut *self.uplink.lock();
         let (len, sent_at) = bottleneck.admit(conditions.rate_mbit, contents.len(), stride, now);
-        let due_at = sent_at + path.delay + conditions.added_delay;
+        // At `now`, because reserving the shared queue from `sent_at` would idle it until then.
+        let (len, forwarded_at) = self.admit_shared(Direction::Outgoing, len, stride, now);
+        let due_at = sent_at.max(forwarded_at) + path.delay + conditions.added_delay;
 
         let mut remaining = &contents[..len];
         while !remaining.is_empty() {
@@ -178,7 +208,11 @@ impl AsyncUdpSocket for Link {
             if run.is_empty() {
                 continue;
             }
-            if line.can_bypass(due_at, now) {
+            if !self.profile.jitter.is_zero() {
+                for datagram in run.chunks(stride) {
+                    line.push(due_at + self.profile.jitter.mul_f64(rng.random()), header, datagram);
+                }
+            } else if line.can_bypass(due_at, now) {
                 self.socket.try_send(&header.to_transmit(run))?;
             } else {
                 line.push(due_at, header, run);

@@ -1,6 +1,6 @@
 //! What one endpoint's link does to its traffic, at each time.
 
-use std::{net::SocketAddr, ops::Range, time::Duration};
+use std::{net::SocketAddr, ops::Range, path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -16,8 +16,21 @@ pub struct LinkProfile {
     pub base_port: u16,
     /// The region of every endpoint of the run, by port.
     pub regions: Vec<u8>,
-    /// Seeds the losses.
+    /// The largest random extra delay of a sent datagram.
+    pub jitter: Duration,
+    /// A second cap, on the total traffic of several endpoints.
+    pub shared_link: Option<SharedLink>,
+    /// Seeds the losses and the jitter.
     pub seed: [u8; 32],
+}
+
+/// A link that all endpoints with the same `state_path` share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedLink {
+    /// The file that holds the state of its queues.
+    pub state_path: PathBuf,
+    /// The cap in each direction, in Mbit/s of IP packets.
+    pub rate_mbit: f64,
 }
 
 /// The one-way path from an endpoint to a region.
@@ -51,7 +64,10 @@ pub(super) struct Conditions {
 impl LinkProfile {
     /// Returns whether the link leaves all traffic unchanged.
     pub fn is_transparent(&self) -> bool {
-        self.rate_mbit.is_none() && self.paths.is_empty()
+        self.rate_mbit.is_none()
+            && self.paths.is_empty()
+            && self.jitter.is_zero()
+            && self.shared_link.is_none()
     }
 
     pub(super) fn get_path(&self, destination: SocketAddr) -> Path {

@@ -52,6 +52,7 @@ fn connect_links(first: LinkProfile, second: LinkProfile) -> [Arc<Link>; 2] {
     [(forward.0, backward.1, first), (backward.0, forward.1, second)].map(
         |(sender, receiver, profile)| {
             Link::new(Arc::new(ChannelSocket { sender, receiver: Mutex::new(receiver) }), profile)
+                .unwrap()
         },
     )
 }
@@ -66,8 +67,8 @@ fn send_batch(link: &Link) {
     link.try_send(&header.to_transmit(&BATCH)).unwrap();
 }
 
-/// Returns the length of the next batch, or `None` after a second without one.
-async fn receive_batch(link: &Link) -> Option<usize> {
+/// Returns the next batch, or `None` after a second without one.
+async fn receive_contents(link: &Link) -> Option<Vec<u8>> {
     let (mut buffer, mut metas) = ([0; BATCH.len()], [RecvMeta::default()]);
     while metas[0].len == 0 {
         let receive = poll_fn(|context| {
@@ -75,8 +76,14 @@ async fn receive_batch(link: &Link) -> Option<usize> {
         });
         timeout(Duration::from_secs(1), receive).await.ok()?.unwrap();
     }
-    assert_eq!(buffer[..metas[0].len], BATCH[..metas[0].len]);
-    Some(metas[0].len)
+    Some(buffer[..metas[0].len].to_vec())
+}
+
+/// Returns the length of the next batch, which must be a prefix of [`BATCH`].
+async fn receive_batch(link: &Link) -> Option<usize> {
+    let contents = receive_contents(link).await?;
+    assert!(BATCH.starts_with(&contents));
+    Some(contents.len())
 }
 
 /// Offers 116 Mbit/s for two seconds. Returns the delivered Mbit/s and the final queueing delay.
@@ -97,7 +104,9 @@ async fn measure_overload([sender, receiver]: &[Arc<Link>; 2]) -> (f64, Duration
         (byte_count, last_arrival)
     };
     let (offer_end, (byte_count, last_arrival)) = tokio::join!(offer, drain);
-    (byte_count as f64 / 125_000.0 / (last_arrival - start).as_secs_f64(), last_arrival - offer_end)
+    // A sender that a shared queue starves has its last arrival before `offer_end`.
+    let duration = last_arrival.max(offer_end) - start;
+    (byte_count as f64 / 125_000.0 / duration.as_secs_f64(), last_arrival - offer_end)
 }
 
 #[tokio::test(start_paused = true)]
@@ -159,4 +168,41 @@ async fn impairments_apply_during_their_period_only() {
     impair(Impairment::Throttle(10.0), 2_500);
     assert!((9.5..=10.0).contains(&measure_overload(&links).await.0));
     assert!(measure_overload(&links).await.0 > 110.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_link_caps_the_total_of_its_endpoints_in_each_direction() {
+    let directory = tempfile::tempdir().unwrap();
+    let shared_link = SharedLink { state_path: directory.path().join("state"), rate_mbit: 50.0 };
+    let profile = LinkProfile { shared_link: Some(shared_link), ..LinkProfile::default() };
+    for (is_incoming, expected_mbit) in
+        [([false, false], 49.0), ([true, true], 49.0), ([false, true], 98.0)]
+    {
+        let [first, second] = is_incoming.map(|is_incoming| {
+            let mut links = connect_links(profile.clone(), LinkProfile::default());
+            links.rotate_left(is_incoming.into());
+            links
+        });
+        let (first, second) = tokio::join!(measure_overload(&first), measure_overload(&second));
+        let total_mbit = first.0 + second.0;
+        assert!((total_mbit / expected_mbit - 1.0).abs() < 0.03, "{is_incoming:?}: {total_mbit}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jitter_reorders_the_datagrams_of_a_batch_within_its_bound() {
+    let profile = LinkProfile { jitter: Duration::from_millis(10), ..build_path_profile(20, 0.0) };
+    let [sender, receiver] = connect_links(profile, LinkProfile::default());
+    let (start, sent) = (Instant::now(), Vec::from_iter(0..=u8::MAX));
+    let header = Header { destination: ADDRESS, ecn: None, stride: 1, source_ip: None };
+    sender.try_send(&header.to_transmit(&sent)).unwrap();
+    let (mut received, mut delays_ms) = (Vec::new(), Vec::new());
+    while let Some(contents) = receive_contents(&receiver).await {
+        received.extend(contents);
+        delays_ms.push(start.elapsed().as_millis());
+    }
+    assert_eq!((delays_ms.first(), delays_ms.last()), (Some(&20), Some(&29)));
+    assert_ne!(received, sent);
+    received.sort_unstable();
+    assert_eq!(received, sent);
 }

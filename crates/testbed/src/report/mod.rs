@@ -1,15 +1,18 @@
 //! The report of a run. It serializes to JSON, in which an infinite or absent figure is `null`,
 //! and displays as text.
 
+mod tail;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+use self::tail::CriticalPaths;
+pub use self::tail::PathBreakdown;
 use crate::{
     checker::{Check, MergedRun, check_expectations, check_invariants, get_percentile},
-    scenario::Overrides,
+    scenario::{Expectation, Overrides, SlotRange},
     summary::{HostDescription, PackageOutcome, Summary, Timeline},
     tickets::SlotRate,
 };
@@ -27,7 +30,11 @@ pub struct Report {
     pub slot_ms: u32,
     pub host_count: usize,
     pub hosts: Vec<HostDescription>,
+    /// The validators' settings that differ from the defaults, as `key = value`, `mtu` first.
+    pub settings: Vec<String>,
     pub classes: Vec<ClassReport>,
+    /// Over the packages of [`ClassReport::p99_ms`].
+    pub critical_paths: Vec<PathBreakdown>,
     /// One per `[[reads]]` table.
     pub reads: Vec<Distribution>,
     pub stages: Vec<StageReport>,
@@ -38,6 +45,7 @@ pub struct Report {
     /// By slot. It is empty without `[tickets]`.
     pub ticket_rates: Vec<SlotRate>,
     pub resources: Resources,
+    pub validator_load: ValidatorLoad,
     pub checks: Vec<Check>,
     /// The packages that failed checks name.
     pub slowest_packages: Vec<PackageTrace>,
@@ -68,6 +76,9 @@ pub struct ClassReport {
     /// Latency minus refine time, over the eligible packages in the ranges of `[[expect]]`, or in
     /// the whole run if no expectation selects the class.
     pub p99_ms: f64,
+    /// As `p99_ms`, but minus the CPU time that refine took on the second signer. The difference
+    /// between the two is due to slow processors.
+    pub p99_minus_refine_cpu_ms: f64,
 }
 
 /// Percentiles of a duration.
@@ -101,6 +112,21 @@ pub struct Resources {
     pub written_bytes: u64,
 }
 
+/// Means per running validator and slot, in the ranges of `[[expect]]` or else the whole run.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct ValidatorLoad {
+    /// By thread pool.
+    pub cpu_ms: BTreeMap<String, f64>,
+    pub stored_shards: f64,
+    pub flushes: f64,
+    pub context_switches: f64,
+    pub sent_datagrams: f64,
+    pub sent_bytes: f64,
+    /// Of `sent_bytes`.
+    pub lost_share: f64,
+}
+
 /// One package as its builder and its guarantors saw it.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
@@ -124,8 +150,16 @@ impl Report {
         let run = MergedRun::new(summaries)?;
         let (scenario, records) = (&run.scenario, &run.records);
         let checks = [check_invariants(&run), check_expectations(&run)].concat();
+        let paths = CriticalPaths::new(&run);
         let classes: Vec<_> =
-            (0..scenario.rollups.len()).map(|class| summarize_class(&run, class)).collect();
+            (0..scenario.rollups.len()).map(|class| summarize_class(&run, &paths, class)).collect();
+        let critical_paths = (classes.iter().enumerate())
+            .flat_map(|(index, class)| {
+                paths.summarize_bands(&class.name, list_measured_packages(&run, index))
+            })
+            .collect();
+        let mut settings = Vec::from_iter(records.settings.clone());
+        settings.sort_by_key(|setting| !is_mtu(setting));
         let summarize_reads = |table| {
             let reads = records.reads.iter().filter(|read| read.table == table);
             Distribution::new(reads.map(|read| read.result.clone().unwrap_or(f64::INFINITY)))
@@ -141,13 +175,16 @@ impl Report {
             host_count: records.run.host_count,
             hosts: run.hosts.clone(),
             p99_ms: classes.iter().map(|class| class.p99_ms).fold(f64::NAN, f64::max),
+            settings,
             classes,
+            critical_paths,
             reads: (0..scenario.reads.len()).map(summarize_reads).collect(),
             stages: summarize_stages(&run),
             import_times: summarize_import_times(&run),
             counters: records.counters.clone(),
             ticket_rates: records.tickets.rates.clone(),
             resources: summarize_resources(records),
+            validator_load: summarize_validator_load(&run),
             slowest_packages: trace_packages(records, &checks),
             is_passed: checks.iter().all(|check| check.is_passed),
             first_violation: describe_first_violation(&checks),
@@ -156,19 +193,39 @@ impl Report {
     }
 }
 
-fn summarize_class(run: &MergedRun, class: usize) -> ClassReport {
+fn is_mtu(setting: &str) -> bool {
+    setting.starts_with("mtu =")
+}
+
+/// Returns the ranges of the expectations that satisfy `is_selected`, or else the whole run.
+fn list_measured_ranges(
+    run: &MergedRun,
+    is_selected: impl Fn(&Expectation) -> bool,
+) -> Vec<SlotRange> {
+    let selected = run.scenario.expect.iter().filter(|expectation| is_selected(expectation));
+    let ranges: Vec<_> = selected.map(|expectation| expectation.slots).collect();
+    if ranges.is_empty() { vec![SlotRange { start: 0.0, end: f64::INFINITY }] } else { ranges }
+}
+
+/// Returns the packages of [`ClassReport::p99_ms`].
+fn list_measured_packages(run: &MergedRun, class: usize) -> Vec<&PackageOutcome> {
+    let ranges = list_measured_ranges(run, |expectation| {
+        run.scenario.select_classes(&expectation.classes).contains(&class)
+    });
+    (run.get_class_packages(class).filter(|package| run.is_eligible(package)))
+        .filter(|package| ranges.iter().any(|range| range.contains(package.due_slot)))
+        .collect()
+}
+
+fn summarize_class(run: &MergedRun, paths: &CriticalPaths, class: usize) -> ClassReport {
     let offered: Vec<_> = run.get_class_packages(class).collect();
     let count = |predicate: &dyn Fn(&PackageOutcome) -> bool| {
         offered.iter().filter(|package| predicate(package)).count()
     };
     let eligible = offered.iter().filter(|package| run.is_eligible(package));
-    let ranges: Vec<_> = (run.scenario.expect.iter())
-        .filter(|expectation| run.scenario.select_classes(&expectation.classes).contains(&class))
-        .map(|expectation| expectation.slots)
-        .collect();
-    let measured = eligible.clone().filter(|package| {
-        ranges.is_empty() || ranges.iter().any(|range| range.contains(package.due_slot))
-    });
+    let measured = list_measured_packages(run, class);
+    let subtract_refine_cpu =
+        |package: &&PackageOutcome| package.latency_ms() - paths.get_refine_cpu_ms(package);
     ClassReport {
         name: run.scenario.rollups[class].name.clone(),
         offered_count: offered.len(),
@@ -181,7 +238,8 @@ fn summarize_class(run: &MergedRun, class: usize) -> ClassReport {
         receipt: Distribution::new(eligible.map(|package| package.latency_ms())),
         in_slot_share: count(&|package| run.is_in_slot(package)) as f64 / offered.len() as f64,
         longest_stall: run.get_longest_stall(&offered),
-        p99_ms: get_percentile(measured.map(|package| package.overhead_ms()), 0.99),
+        p99_ms: get_percentile(measured.iter().map(|package| package.overhead_ms()), 0.99),
+        p99_minus_refine_cpu_ms: get_percentile(measured.iter().map(subtract_refine_cpu), 0.99),
     }
 }
 
@@ -220,10 +278,8 @@ fn summarize_stages(run: &MergedRun) -> Vec<StageReport> {
 fn summarize_import_times(run: &MergedRun) -> Vec<(String, Distribution)> {
     let mut times_ms = BTreeMap::<_, Vec<f64>>::new();
     for timeline in &run.records.timelines {
-        if let Some(last) = timeline.stages.iter().position(|(name, _)| name == "imported") {
-            let time_us: u64 =
-                timeline.stages[..=last].iter().map(|(_, duration_us)| duration_us).sum();
-            times_ms.entry(timeline.package_hash).or_default().push(time_us as f64 / 1e3);
+        if let Some(time_ms) = timeline.get_elapsed_ms("imported") {
+            times_ms.entry(timeline.package_hash).or_default().push(time_ms);
         }
     }
     let mut distributions = Vec::new();
@@ -250,6 +306,21 @@ fn summarize_resources(records: &Summary) -> Resources {
         peak_mean_rss_mb: get_percentile(means_mb, 1.0),
         sent_bytes: records.counters.get("sent_bytes").copied().unwrap_or(0),
         written_bytes: last.written_bytes.saturating_sub(first.written_bytes),
+    }
+}
+
+fn summarize_validator_load(run: &MergedRun) -> ValidatorLoad {
+    let usage = run.sum_usage(&list_measured_ranges(run, |_| true));
+    let slot_count = usage.elapsed_us as f64 / run.records.run.timebase.slot_us() as f64;
+    let get_mean = |total: u64| total as f64 / slot_count;
+    ValidatorLoad {
+        cpu_ms: usage.get_mean_cpu_ms(slot_count),
+        stored_shards: get_mean(usage.shard_count),
+        flushes: get_mean(usage.flush_count),
+        context_switches: get_mean(usage.context_switch_count),
+        sent_datagrams: get_mean(usage.datagram_count),
+        sent_bytes: get_mean(usage.sent_bytes),
+        lost_share: usage.get_lost_share(),
     }
 }
 

@@ -1,11 +1,15 @@
 //! The report as text. Its last line is `p99_ms=N`.
 
-use std::fmt::{Display, Formatter, Result};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::{Display, Formatter, Result},
+};
 
-use super::{Distribution, PackageTrace, Report};
+use super::{Distribution, PackageTrace, Report, is_mtu};
 use crate::{
     checker::{Bound, Check, Violation},
     scenario::Overrides,
+    summary::HostDescription,
 };
 
 const SHOWN_VIOLATION_COUNT: usize = 3;
@@ -15,6 +19,8 @@ impl Display for Report {
         self.write_header(output)?;
         self.write_classes(output)?;
         self.write_stages(output)?;
+        self.write_critical_paths(output)?;
+        self.write_validator_load(output)?;
         self.write_resources(output)?;
         self.write_ticket_rates(output)?;
         self.write_checks(output)?;
@@ -37,26 +43,32 @@ impl Report {
         if self.overrides != Overrides::default() {
             writeln!(output, "  not the scenario as written: {:?}", self.overrides)?;
         }
-        if !self.is_hedging_enabled {
-            writeln!(output, "  hedging is disabled")?;
+        if !self.settings.iter().any(|setting| is_mtu(setting)) {
+            writeln!(output, "  default MTU: 16000 on loopback, at most 1452 elsewhere")?;
         }
-        for host in &self.hosts {
-            writeln!(output, "  hardware: {}\n  commit: {}", host.hardware, host.commit)?;
-            writeln!(output, "  CPU cap: {}", host.cpu_enforcement)?;
-            writeln!(output, "  link: {}", host.link_enforcement)?;
-        }
-        Ok(())
+        let settings =
+            if self.settings.is_empty() { "none".into() } else { self.settings.join(", ") };
+        writeln!(output, "  settings that differ from the defaults: {settings}")?;
+        let mut write_distinct = |label: &str, select: fn(&HostDescription) -> &String| {
+            let values: BTreeSet<_> = self.hosts.iter().map(select).collect();
+            values.iter().try_for_each(|value| writeln!(output, "  {label}: {value}"))
+        };
+        write_distinct("hardware", |host| &host.hardware)?;
+        write_distinct("commit", |host| &host.commit)?;
+        write_distinct("CPU cap", |host| &host.cpu_enforcement)?;
+        write_distinct("link", |host| &host.link_enforcement)
     }
 
     fn write_classes(&self, output: &mut Formatter<'_>) -> Result {
         writeln!(
             output,
-            "\nclass        offered invalid eligible available  in slot stall  p99 minus refine"
+            "\nclass        offered invalid eligible available  in slot stall  p99 minus refine  \
+             minus its CPU time"
         )?;
         for class in &self.classes {
             writeln!(
                 output,
-                "{:<12} {:>7} {:>7} {:>8} {:>9} {:>7.2}% {:>5} {:>14.1} ms",
+                "{:<12} {:>7} {:>7} {:>8} {:>9} {:>7.2}% {:>5} {:>14.1} ms {:>16.1} ms",
                 class.name,
                 class.offered_count,
                 class.invalid_count,
@@ -64,7 +76,8 @@ impl Report {
                 class.available_count,
                 class.in_slot_share * 100.0,
                 class.longest_stall,
-                class.p99_ms
+                class.p99_ms,
+                class.p99_minus_refine_cpu_ms
             )?;
         }
         write_distribution_header(output, "latency of eligible packages, and reads")?;
@@ -87,6 +100,52 @@ impl Report {
         self.stages.iter().filter(|stage| stage.is_lead).try_for_each(|stage| {
             write_distribution(output, &format!("{} {}", stage.class, stage.stage), stage.duration)
         })
+    }
+
+    fn write_critical_paths(&self, output: &mut Formatter<'_>) -> Result {
+        writeln!(
+            output,
+            "\n{:<45} |    transfer     |    CPU time     |  wait for CPU   |\n\
+             {:<24}      traced  latency |  bundle  shards |  refine  encode |  refine  encode |    sign",
+            "critical path through the second signer", "mean ms"
+        )?;
+        for path in &self.critical_paths {
+            let name = format!("{} {}", path.class, path.band);
+            let counts = format!("{}/{}", path.traced_count, path.package_count);
+            write!(output, "{name:<24} {counts:>11} {:>8.1}", path.latency_ms)?;
+            for (left_ms, right_ms) in [
+                (path.bundle_transfer_ms, path.shard_transfer_ms),
+                (path.refine_cpu_ms, path.encode_cpu_ms),
+                (path.refine_wait_ms, path.encode_wait_ms),
+            ] {
+                write!(output, " | {left_ms:>7.1} {right_ms:>7.1}")?;
+            }
+            writeln!(output, " | {:>7.1}", path.sign_ms)?;
+        }
+        writeln!(output, "\nthe second signer's process during that refine")?;
+        self.critical_paths.iter().try_for_each(|path| {
+            let name = format!("{} {}", path.class, path.band);
+            let (shards, pools) =
+                (path.shards_during_refine, format_pools(&path.cpu_ms_during_refine));
+            writeln!(output, "{name:<24} {shards:>6.1} shards stored; CPU ms: {pools}")
+        })
+    }
+
+    fn write_validator_load(&self, output: &mut Formatter<'_>) -> Result {
+        let load = &self.validator_load;
+        writeln!(output, "\nper validator and slot\n  CPU ms: {}", format_pools(&load.cpu_ms))?;
+        writeln!(
+            output,
+            "  {:.1} shards stored, {:.1} flushes, {:.0} context switches",
+            load.stored_shards, load.flushes, load.context_switches
+        )?;
+        writeln!(
+            output,
+            "  {:.0} datagrams sent with {:.2} MB, of which {:.2}% were lost",
+            load.sent_datagrams,
+            load.sent_bytes / 1e6,
+            load.lost_share * 100.0
+        )
     }
 
     fn write_resources(&self, output: &mut Formatter<'_>) -> Result {
@@ -130,6 +189,12 @@ impl Report {
         }
         self.slowest_packages.iter().try_for_each(|trace| write!(output, "\n{trace}"))
     }
+}
+
+fn format_pools(cpu_ms: &BTreeMap<String, f64>) -> String {
+    let pools: Vec<_> =
+        cpu_ms.iter().map(|(pool, time_ms)| format!("{pool} {time_ms:.1}")).collect();
+    pools.join(", ")
 }
 
 fn write_distribution_header(output: &mut Formatter<'_>, title: &str) -> Result {

@@ -100,6 +100,19 @@ pub struct ClusterSpec {
     pub rtt_ms: Vec<Vec<f64>>,
     #[serde(default)]
     pub loss: f64,
+    /// The largest random extra delay of a datagram.
+    #[serde(default)]
+    pub jitter_ms: f64,
+    pub bottleneck: Option<BottleneckSpec>,
+}
+
+/// Each `validators` consecutive indices also share one link of `mbit` Mbit/s in each direction.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct BottleneckSpec {
+    pub validators: ValIndex,
+    pub mbit: f64,
 }
 
 /// `[tickets]`: the lottery, repeated in each epoch.
@@ -160,6 +173,7 @@ pub struct Expectation {
     pub stall_max: Option<f64>,
     pub available_max: Option<f64>,
     pub ticket_peak_max: Option<f64>,
+    pub lost_share_max: Option<f64>,
     pub rss_mb_max: Option<f64>,
     pub disk_ratio_max: Option<f64>,
 }

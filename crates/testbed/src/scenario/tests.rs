@@ -48,6 +48,9 @@ fn errors_name_the_key_or_value() {
     let cases = [
         ("colour = 1".into(), "colour"),
         ("rtt_ms = [[1]]".into(), "rtt_ms"),
+        ("jitter_ms = -1".into(), "jitter_ms is -1"),
+        ("bottleneck = { validators = 0, mbit = 1 }".into(), "bottleneck.validators is 0"),
+        ("bottleneck = { validators = 2, mbit = 0 }".into(), "bottleneck.mbit is 0"),
         (class("colour = 1"), "colour"),
         (class("[[rollups.phases]]\nslots = [1, 2]\ncolour = 1"), "colour"),
         (class("bytes = { uniform = [1, 2], colour = 1 }"), "colour"),

@@ -1,6 +1,6 @@
 //! Checks on values and on references between a scenario's tables.
 
-use super::{ClusterSpec, Fault, FaultKind, Hardware, Load, Pick, Scenario};
+use super::{BottleneckSpec, ClusterSpec, Fault, FaultKind, Hardware, Load, Pick, Scenario};
 
 /// Returns an error with the formatted message unless the condition holds.
 macro_rules! require {
@@ -119,6 +119,11 @@ fn validate_cluster(cluster: &ClusterSpec) -> Result<(), String> {
         cap.map_or(Ok(()), |value| check_range(key, value, 0.001, 1e9))?;
     }
     check_range("loss", cluster.loss, 0.0, 1.0)?;
+    check_range("jitter_ms", cluster.jitter_ms, 0.0, 1e6)?;
+    if let Some(BottleneckSpec { validators, mbit }) = cluster.bottleneck {
+        check_range("bottleneck.validators", validators.into(), 1.0, cluster.validators.into())?;
+        check_range("bottleneck.mbit", mbit, 0.001, 1e9)?;
+    }
     let (shares, rtt_ms) = (&cluster.region_shares, &cluster.rtt_ms);
     shares.iter().try_for_each(|&share| check_range("a region share", share, 0.0, 1.0))?;
     rtt_ms.iter().flatten().try_for_each(|&rtt| check_range("an rtt_ms entry", rtt, 0.0, 1e6))?;

@@ -5,19 +5,22 @@ mod affinity;
 mod config;
 mod fault_state;
 mod messages;
+mod meter;
 mod recorder;
 mod sabotage;
+mod settings;
 mod shared_index;
 #[cfg(test)]
 mod tests;
 mod wrappers;
 
-use std::{fs, io, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use coreguard_network::bind_socket;
-use coreguard_node::{Environment, Event, Node, Settings, Timeline};
+use coreguard_node::{Environment, Event, Node, Timeline};
 use coreguard_protocol::{Network, development::get_seed};
+use coreguard_rpc::Server;
 use coreguard_store::{FileSystem, OsFileSystem};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -35,8 +38,10 @@ pub use self::sabotage::Sabotage;
 use self::{
     fault_state::{FaultState, get_impairment},
     messages::FaultyInterceptor,
+    meter::{EXECUTOR_POOL, Meter},
     recorder::Recorder,
     sabotage::Forger,
+    settings::{build_rpc_settings, build_settings, get_worker_threads, list_changed_settings},
     shared_index::SharedIndex,
     wrappers::{FaultyClock, FaultyDisk, FaultyRefiner},
 };
@@ -45,7 +50,8 @@ use crate::{
     history::{NamedValue, ValidatorEvent},
     link::Link,
     tickets,
-    timebase::get_timestamp,
+    timebase::{Timebase, get_time_until, get_timestamp},
+    usage::Usage,
 };
 
 /// The node has no event for readiness. Polling ends before slot 0.
@@ -86,11 +92,13 @@ pub fn run(Arguments { config_path }: Arguments) -> anyhow::Result<()> {
     let format = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
     tracing_subscriber::registry().with(filter).with(format).init();
 
-    let mut builder = match config.thread_count {
+    let worker_threads = get_worker_threads(&config);
+    let mut builder = match worker_threads {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    let runtime = builder.worker_threads(config.thread_count).enable_all().build()?;
+    let runtime =
+        builder.worker_threads(worker_threads).thread_name(EXECUTOR_POOL).enable_all().build()?;
     // Waking a task is cheaper than waking the future of `block_on`, which takes a system call.
     let result = runtime.block_on(runtime.spawn(host_node(config)));
     runtime.shutdown_background();
@@ -101,10 +109,16 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
     let mut termination = signal(SignalKind::terminate())?;
     let network = Network::from_json(&fs::read_to_string(&config.network_path)?)?;
     let peer_count = usize::from(network.parameters().validator_count) - 1;
-    let (environment, recorder) = build_environment(&config, &network)?;
+    let meter = Arc::new(Meter::new());
+    let (environment, recorder) = build_environment(&config, &network, &meter)?;
     recorder.append(ValidatorEvent::Started);
-    let (seed, settings) = (get_seed(config.node as u32), build_settings(&config));
-    let node = Node::start(network, seed, config.data_directory, settings, environment).await?;
+    let settings = build_settings(&config, network.parameters());
+    let changed_settings = list_changed_settings(&settings, get_worker_threads(&config));
+    recorder.append(ValidatorEvent::Configured { changed_settings });
+    let (seed, directory) = (get_seed(config.node as u32), config.data_directory);
+    let node =
+        Arc::new(Node::start(network, seed, directory.clone(), settings, environment).await?);
+    let _server = Server::start(node.clone(), directory, build_rpc_settings(config.address))?;
 
     let report_readiness = async {
         while get_timestamp() < config.timebase.start_time {
@@ -119,38 +133,34 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
     let record_ticket = |event| recorder.append(ValidatorEvent::Ticket(event));
     let submit_tickets =
         tickets::submit_tickets(&node, &config.tickets, config.timebase, record_ticket);
-    let record_node_events = record_events(&node, events, &recorder);
+    let record_node_events = record_events(&node, events, &recorder, &meter);
+    let record_usage = record_slot_usage(&node, config.timebase, &recorder, &meter);
     tokio::select! {
         biased;
         _ = termination.recv() => {}
-        _ = async { tokio::join!(report_readiness, record_node_events, submit_tickets) } => {}
+        failure = node.wait_for_failure() => return Err(failure.into()),
+        _ = async { tokio::join!(report_readiness, record_node_events, record_usage, submit_tickets) } => {}
+    }
+    // A guarantor that still pushes shards to a dead validator has not reported its timeline.
+    for timeline in node.list_timelines() {
+        recorder.append(describe_timeline(&timeline));
     }
     recorder.append(ValidatorEvent::Counters(list_counters(&node)));
     Ok(())
 }
 
-fn build_settings(config: &ValidatorConfig) -> Settings {
-    let defaults = Settings::default();
-    let link_mbit = config.link.rate_mbit.and_then(|rate| NonZero::new(rate.ceil() as u32));
-    Settings {
-        link_mbit: link_mbit.unwrap_or(defaults.link_mbit),
-        import_path: config.import_path,
-        is_hedging_enabled: config.is_hedging_enabled,
-        mtu: config.mtu,
-        is_ticket_generation_enabled: false,
-        ..defaults
-    }
-}
-
 fn build_environment(
     config: &ValidatorConfig,
     network: &Network,
+    meter: &Arc<Meter>,
 ) -> anyhow::Result<(Environment, Arc<Recorder>)> {
     let ValidatorConfig { address, index, first_held_slot, sabotage, .. } = *config;
     let socket = bind_socket(address).with_context(|| format!("cannot bind {address}"))?;
     let is_impaired = config.injections.iter().any(|fault| get_impairment(fault).is_some());
     let link = (is_impaired || !config.link.is_transparent())
-        .then(|| Link::new(socket.clone(), config.link.clone()));
+        .then(|| Link::new(socket.clone(), config.link.clone()))
+        .transpose()
+        .context("cannot emulate the link")?;
     let faults =
         Arc::new(FaultState::new(config.timebase, config.injections.clone(), link.clone()));
     let derive_key = || get_seed(config.node as u32).derive_signing_key();
@@ -176,27 +186,65 @@ fn build_environment(
     let environment = Environment {
         socket: link.map_or(socket, |link| link),
         clock: Arc::new(FaultyClock(faults.clone())),
-        file_system: Arc::new(FaultyDisk { inner: file_system, faults: faults.clone(), sabotage }),
-        refiner: Arc::new(FaultyRefiner { faults, recorder: recorder.clone(), index, sabotage }),
+        file_system: Arc::new(FaultyDisk {
+            inner: file_system,
+            faults: faults.clone(),
+            meter: meter.clone(),
+            sabotage,
+        }),
+        refiner: Arc::new(FaultyRefiner {
+            faults,
+            recorder: recorder.clone(),
+            meter: meter.clone(),
+            index,
+            sabotage,
+        }),
         interceptor: Some(Arc::new(interceptor)),
     };
     Ok((environment, recorder))
 }
 
 /// Counters follow each timeline, so that a killed process leaves recent ones without a timer.
-async fn record_events(node: &Node, mut events: Receiver<Event>, recorder: &Recorder) {
+async fn record_events(
+    node: &Node,
+    mut events: Receiver<Event>,
+    recorder: &Recorder,
+    meter: &Meter,
+) {
     loop {
         match events.recv().await {
             Ok(Event::PackageFinished(timeline)) => {
                 recorder.append(describe_timeline(&timeline));
                 recorder.append(ValidatorEvent::Counters(list_counters(node)));
             }
+            Ok(Event::Stored { has_shard: true, .. }) => meter.count_shard(),
             Ok(event) => {
                 tickets::record_event(event, |event| recorder.append(ValidatorEvent::Ticket(event)))
             }
             Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => return,
         }
+    }
+}
+
+/// Records the usage of each slot of the run at its end.
+async fn record_slot_usage(node: &Node, timebase: Timebase, recorder: &Recorder, meter: &Meter) {
+    let measure_at = async |run_slot: u32| {
+        sleep(get_time_until(timebase.get_time(run_slot.into()))).await;
+        let network = node.get_status().network;
+        Usage {
+            datagram_count: network.sent_datagrams,
+            sent_bytes: network.sent_bytes,
+            lost_bytes: network.lost_bytes,
+            ..meter.measure_usage()
+        }
+    };
+    let first_slot = timebase.get_run_slot(get_timestamp()).max(0.0) as u32;
+    let mut previous = measure_at(first_slot).await;
+    for run_slot in first_slot.. {
+        let current = measure_at(run_slot + 1).await;
+        recorder.append(ValidatorEvent::SlotEnded { run_slot, usage: current.clone() - &previous });
+        previous = current;
     }
 }
 
@@ -207,8 +255,14 @@ fn describe_timeline(timeline: &Timeline) -> ValidatorEvent {
         let duration = elapsed.saturating_sub(std::mem::replace(&mut previous, elapsed));
         (format!("{milestone:?}").to_lowercase(), duration.as_micros() as u64)
     });
-    let Timeline { package_hash, is_lead, .. } = *timeline;
-    ValidatorEvent::Timeline { package_hash, is_lead, stages: stages.collect() }
+    ValidatorEvent::Timeline {
+        package_hash: timeline.package_hash,
+        admission_time: timeline.admission_time.as_micros() as u64,
+        is_lead: timeline.is_lead,
+        stages: stages.collect(),
+        refine_cpu_us: timeline.cpu_times.refine.as_micros() as u64,
+        encode_cpu_us: timeline.cpu_times.encode.as_micros() as u64,
+    }
 }
 
 fn list_counters(node: &Node) -> Vec<NamedValue> {

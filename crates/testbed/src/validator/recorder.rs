@@ -72,7 +72,9 @@ impl Recorder {
         for record in HistoryReader::<ValidatorRecord>::open(path)? {
             len += record.encoded_size() as u64;
             match record.event {
-                ValidatorEvent::Refined { package_hash } => earlier_packages.insert(package_hash),
+                ValidatorEvent::Refined { package_hash, .. } => {
+                    earlier_packages.insert(package_hash)
+                }
                 ValidatorEvent::ReportSigned { report_hash, .. } => {
                     departures.signed_reports.insert(report_hash)
                 }

@@ -4,11 +4,12 @@ use std::{io::Write, path::Path};
 
 use bytes::Bytes;
 use coreguard_network::{Interceptor, MessageContext, PeerId};
+use coreguard_node::{Config, Settings};
 use coreguard_protocol::{
     Assurance, Mappings, Parameters, SEGMENT_LEN, codec, development,
     messages::{GroupUpdate, ReportSignature, ShareHeader, kind},
 };
-use coreguard_runtime::{Clock, SystemClock};
+use coreguard_runtime::{Clock, SystemClock, get_thread_cpu_time};
 use tempfile::NamedTempFile;
 
 use super::*;
@@ -102,7 +103,7 @@ fn disk_full_fails_writes_but_not_reads() {
     existing.write_all(b"kept").unwrap();
     let inner: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
     let faults = build_faults(FaultKind::DiskFull, 0.0, 0.0, false);
-    let disk = FaultyDisk { inner, faults, sabotage: None };
+    let disk = FaultyDisk { inner, faults, meter: Arc::new(Meter::new()), sabotage: None };
     let file = disk.open(existing.path(), true).unwrap();
     let creation = disk.open(&existing.path().with_extension("new"), true).map(drop);
     for result in [file.write_at(b"lost", 0), file.set_len(5), creation] {
@@ -115,7 +116,7 @@ fn disk_full_fails_writes_but_not_reads() {
 async fn signature_is_recorded_and_triggers_its_fault_after_a_truncated_record() {
     let mut history = NamedTempFile::new().unwrap();
     let faults = build_faults(FaultKind::Mute, 0.0, 0.0, true);
-    let refined = ValidatorEvent::Refined { package_hash: SUBJECT.into() };
+    let refined = ValidatorEvent::Refined { package_hash: SUBJECT.into(), usage: Usage::default() };
     build_interceptor(faults.clone(), history.path()).recorder.append(refined.clone());
     io::Seek::seek(&mut history, io::SeekFrom::End(0)).unwrap();
     history.write_all(&[1, 2, 3]).unwrap();
@@ -166,4 +167,31 @@ fn forwarded_assurance_of_a_successor_is_not_recorded() {
         }]))
     });
     assert_eq!(assured_counts, [0, 1]);
+}
+
+#[test]
+fn meter_attributes_cpu_time_to_its_pool_after_the_thread_has_ended() {
+    let meter = Meter::new();
+    let use_cpu = || {
+        while get_thread_cpu_time() < Duration::from_millis(20) {}
+        // The kernel updates `schedstat` when the thread leaves its CPU.
+        std::thread::sleep(Duration::from_millis(1));
+        meter.measure_usage();
+        get_thread_cpu_time().as_micros() as u64
+    };
+    let thread_cpu_us = std::thread::scope(|scope| {
+        let builder = std::thread::Builder::new().name("measured".into());
+        builder.spawn_scoped(scope, use_cpu).unwrap().join().unwrap()
+    });
+    let usage = meter.measure_usage();
+    assert!((20_000..thread_cpu_us + 10_000).contains(&usage.cpu_us["measured"]), "{usage:?}");
+    assert!(usage.context_switch_count >= 2, "{usage:?}");
+}
+
+#[test]
+fn only_settings_that_differ_from_the_defaults_are_listed() {
+    let default_threads = Config::get_default_worker_threads().get();
+    assert_eq!(list_changed_settings(&Settings::default(), default_threads), [""; 0]);
+    let settings = Settings { mtu: Some(8_900), ..Settings::default() };
+    assert_eq!(list_changed_settings(&settings, 7), ["mtu = 8900", "worker_threads = 7"]);
 }

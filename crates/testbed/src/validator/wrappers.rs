@@ -6,14 +6,11 @@ use coreguard_protocol::{CodeHash, ValIndex};
 use coreguard_refine::{
     BuilderAuthorizer, BuiltinRefiner, ItemInput, ItemOutput, Program, RefineFailure, Refiner,
 };
-use coreguard_runtime::{Clock, SystemClock};
+use coreguard_runtime::{Clock, SystemClock, get_thread_cpu_time};
 use coreguard_store::{File, FileLock, FileSystem};
-use rustix::{
-    io::Errno,
-    time::{ClockId, clock_gettime},
-};
+use rustix::io::Errno;
 
-use super::{Sabotage, fault_state::FaultState, recorder::Recorder};
+use super::{Sabotage, fault_state::FaultState, meter::Meter, recorder::Recorder};
 use crate::{history::ValidatorEvent, scenario::FaultKind, workload::Content};
 
 /// Applies `clock_skew`.
@@ -34,6 +31,7 @@ impl Clock for FaultyClock {
 pub(super) struct FaultyRefiner {
     pub faults: Arc<FaultState>,
     pub recorder: Arc<Recorder>,
+    pub meter: Arc<Meter>,
     pub index: ValIndex,
     pub sabotage: Option<Sabotage>,
 }
@@ -41,28 +39,24 @@ pub(super) struct FaultyRefiner {
 /// Takes about 10 microseconds.
 const PADDING_ROUND_COUNT: u64 = 10_000;
 
-/// Returns the thread's CPU time. Multiplying wall time would multiply the wait for a CPU too.
-fn get_thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
-}
-
 impl Refiner for FaultyRefiner {
     fn has_program(&self, code_hash: &CodeHash) -> bool {
         BuiltinRefiner.has_program(code_hash)
     }
 
     fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
-        let (start, package_hash) = (get_thread_time(), input.package.hash());
+        let (start, package_hash) = (get_thread_cpu_time(), input.package.hash());
+        let initial_usage = self.meter.measure_usage();
         let mut output = BuiltinRefiner.refine(input)?;
         // Bounds subtract the planned time, so a CPU that is now faster than when it was calibrated
         // must not finish early.
         let planned_time = Content::parse_refine_time(&input.item.payload).unwrap_or_default();
-        while get_thread_time() - start < planned_time {
+        while get_thread_cpu_time() - start < planned_time {
             black_box(Program::run_rounds(black_box(1), PADDING_ROUND_COUNT));
         }
         if let Some(multiplier) = self.faults.get_value(FaultKind::SlowRefine) {
             // Spinning would slow the validators that share this CPU too.
-            thread::sleep((get_thread_time() - start).mul_f64(multiplier - 1.0));
+            thread::sleep((get_thread_cpu_time() - start).mul_f64(multiplier - 1.0));
         }
         // Each cause has its own bytes, so that two together do not repeat an earlier report, and
         // each wrong report is unique, because two equal ones would be collusion.
@@ -78,21 +72,25 @@ impl Refiner for FaultyRefiner {
         {
             shared_index.set_core(package_hash, authorizer.core);
         }
-        self.recorder.append(ValidatorEvent::Refined { package_hash });
+        let usage = self.meter.measure_usage() - &initial_usage;
+        self.recorder.append(ValidatorEvent::Refined { package_hash, usage });
         Ok(output)
     }
 }
 
-/// Applies `disk_full`, and stops the disk from the instant of a `power_loss` until the kill.
+/// Counts flushes, applies `disk_full`, and stops the disk from the instant of a `power_loss`
+/// until the kill.
 #[derive(Clone)]
 pub(super) struct FaultyDisk<T> {
     pub inner: T,
     pub faults: Arc<FaultState>,
+    pub meter: Arc<Meter>,
     pub sabotage: Option<Sabotage>,
 }
 
 impl<T> FaultyDisk<T> {
-    fn block_without_power(&self) {
+    fn begin_flush(&self) {
+        self.meter.count_flush();
         if self.faults.is_active(FaultKind::PowerLoss) {
             loop {
                 thread::park();
@@ -113,7 +111,8 @@ impl FileSystem for FaultyDisk<Arc<dyn FileSystem>> {
         // Only shards go unsynced, so that the node still starts after a power loss.
         let is_section = path.parent().is_some_and(|parent| parent.ends_with("sections"));
         let (faults, sabotage) = (self.faults.clone(), self.sabotage.filter(|_| is_section));
-        Ok(Arc::new(FaultyDisk { inner: self.inner.open(path, create)?, faults, sabotage }))
+        let (inner, meter) = (self.inner.open(path, create)?, self.meter.clone());
+        Ok(Arc::new(FaultyDisk { inner, faults, meter, sabotage }))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -133,7 +132,7 @@ impl FileSystem for FaultyDisk<Arc<dyn FileSystem>> {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.block_without_power();
+        self.begin_flush();
         self.inner.sync_directory(directory)
     }
 
@@ -164,7 +163,7 @@ impl File for FaultyDisk<Arc<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.block_without_power();
+        self.begin_flush();
         if self.sabotage == Some(Sabotage::AssuresBeforeFsync) { Ok(()) } else { self.inner.sync() }
     }
 

@@ -36,7 +36,7 @@ use self::{
 pub use self::{
     content::{Calibration, Content},
     reader::{ReadDigests, ReadRecord},
-    trace::PackageRecord,
+    trace::{PackageRecord, Rejection},
 };
 use crate::{
     NotRunnable,

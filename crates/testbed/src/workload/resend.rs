@@ -45,7 +45,7 @@ impl Builder {
         let (validators, core) = match resend {
             Resend::NextRotation => {
                 let result = self.client.submit(package, self.get_options(trace)).await;
-                return save_result(trace, result).await;
+                return trace.save_result(Some(package.hash()), result).await;
             }
             Resend::AllGuarantors => {
                 (self.context.get_guarantors(package.core, slot).to_vec(), Some(package.core))

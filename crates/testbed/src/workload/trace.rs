@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, fs, mem, path::PathBuf, sync::Arc};
 
 use coreguard_client::{EventHandler, EventKind, SignedPackage, SubmitError, SubmitEvent};
 use coreguard_protocol::{
-    ChainView, Group, ValIndex, VerifiedGuarantee, VerifiedReceipt, messages::Stage,
+    ChainView, Group, ValIndex, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
+    messages::Stage,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
@@ -30,6 +31,17 @@ pub struct PackageRecord {
     pub guarantees: Vec<VerifiedGuarantee>,
     /// The files of the receipts that the client returned.
     pub receipt_paths: Vec<PathBuf>,
+    /// The rejections that the client reported, for resends too.
+    pub rejections: Vec<Rejection>,
+}
+
+/// The client's claim that a package is not guaranteed and never will be.
+#[derive(Clone, Debug)]
+pub struct Rejection {
+    /// `None` if the claim covers every hash under which the work was sent.
+    pub package_hash: Option<WorkPackageHash>,
+    /// The client's error message.
+    pub message: String,
 }
 
 impl PackageRecord {
@@ -52,7 +64,13 @@ impl PackageRecord {
             guarantors,
             ..PackageOutcome::default()
         };
-        Self { outcome, content, guarantees: Vec::new(), receipt_paths: Vec::new() }
+        Self {
+            outcome,
+            content,
+            guarantees: Vec::new(),
+            receipt_paths: Vec::new(),
+            rejections: Vec::new(),
+        }
     }
 
     fn add_guarantee(&mut self, guarantee: &VerifiedGuarantee) {
@@ -143,6 +161,8 @@ impl Trace {
                 Ok(receipt) => {
                     outcome.receipt_ms = Some(elapsed_ms);
                     outcome.guarantee_ms.get_or_insert(elapsed_ms);
+                    outcome.receipt_hash = Some(receipt.guarantee().package_hash());
+                    outcome.signers = receipt.guarantee().signers().collect();
                     outcome.custody = Some(self.get_custody(receipt.guarantee()));
                     self.context.add_source(outcome, receipt.guarantee(), true);
                 }
@@ -153,8 +173,22 @@ impl Trace {
         self.context.add_to_counter(counter, 1);
         self.uploaded.cancel();
         self.finished.cancel();
-        if let Ok(receipt) = result {
-            self.save_receipt(receipt).await;
+        self.save_result(None, result).await;
+    }
+
+    /// Keeps what invariant 5 checks of `result`. `package_hash` is as in [`Rejection`].
+    pub async fn save_result(
+        &self,
+        package_hash: Option<WorkPackageHash>,
+        result: Result<VerifiedReceipt, SubmitError>,
+    ) {
+        match result {
+            Ok(receipt) => self.save_receipt(receipt).await,
+            Err(error @ SubmitError::Rejected { .. }) => {
+                let rejection = Rejection { package_hash, message: error.to_string() };
+                self.state.lock().record.rejections.push(rejection);
+            }
+            Err(_) => {}
         }
     }
 

@@ -41,6 +41,20 @@ fn smoke_passes_and_leaves_only_its_report() -> anyhow::Result<()> {
     let report = read_passed_report(directory.path(), &output)?;
     assert_eq!(report["classes"][0]["available_count"], 36);
     assert_eq!(report["reads"][0]["count"], 5);
+    for pointer in [
+        "/critical_paths/1/refine_cpu_ms",
+        "/critical_paths/1/encode_cpu_ms",
+        "/validator_load/cpu_ms/executor",
+        "/validator_load/cpu_ms/long",
+        "/validator_load/cpu_ms/rpc",
+        "/validator_load/stored_shards",
+        "/validator_load/flushes",
+        "/validator_load/context_switches",
+        "/validator_load/sent_datagrams",
+    ] {
+        let value = report.pointer(pointer).and_then(Value::as_f64);
+        assert!(value > Some(0.0), "{pointer} is {value:?}");
+    }
     assert_eq!(fs::read_dir(directory.path())?.count(), 1);
     Ok(())
 }

@@ -1,0 +1,94 @@
+//! Measures this process's [`Usage`].
+
+use std::{
+    collections::HashMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+
+use crate::usage::Usage;
+
+/// The name of the threads that run the protocol's tasks, the main thread among them.
+pub(super) const EXECUTOR_POOL: &str = "executor";
+
+pub(super) struct Meter {
+    start: Instant,
+    flush_count: AtomicU64,
+    shard_count: AtomicU64,
+    threads: Mutex<Threads>,
+}
+
+#[derive(Default)]
+struct Threads {
+    /// The last sample of each thread, by its directory in `/proc`.
+    samples: HashMap<PathBuf, ThreadSample>,
+    /// Includes ended threads. A pool ends a thread after 10 s of idleness, so nothing is missed
+    /// while samples are closer together than that.
+    total: Usage,
+}
+
+#[derive(Default)]
+struct ThreadSample {
+    pool: String,
+    cpu_us: u64,
+    context_switch_count: u64,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        let (flush_count, shard_count, threads) = Default::default();
+        Self { start: Instant::now(), flush_count, shard_count, threads }
+    }
+
+    pub fn count_flush(&self) {
+        self.flush_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn count_shard(&self) {
+        self.shard_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns the usage since the process started, without the network's counters.
+    pub fn measure_usage(&self) -> Usage {
+        let Threads { samples, total } = &mut *self.threads.lock();
+        let mut previous_samples = std::mem::take(samples);
+        let tasks = fs::read_dir("/proc/self/task").expect("the testbed needs /proc");
+        for directory in tasks.flatten().map(|task| task.path()) {
+            let Some(sample) = sample_thread(&directory) else { continue };
+            let previous = previous_samples.remove(&directory).unwrap_or_default();
+            *total.cpu_us.entry(sample.pool.clone()).or_default() +=
+                sample.cpu_us.saturating_sub(previous.cpu_us);
+            total.context_switch_count +=
+                sample.context_switch_count.saturating_sub(previous.context_switch_count);
+            samples.insert(directory, sample);
+        }
+        Usage {
+            elapsed_us: self.start.elapsed().as_micros() as u64,
+            flush_count: self.flush_count.load(Relaxed),
+            shard_count: self.shard_count.load(Relaxed),
+            ..total.clone()
+        }
+    }
+}
+
+/// Returns `None` if the thread has ended, or the kernel lacks `CONFIG_SCHED_INFO`.
+fn sample_thread(directory: &Path) -> Option<ThreadSample> {
+    let read_file = |name| fs::read_to_string(directory.join(name)).ok();
+    let pool = if directory.ends_with(std::process::id().to_string()) {
+        EXECUTOR_POOL.into()
+    } else {
+        read_file("comm")?.trim_end().into()
+    };
+    // The fields are nanoseconds on a CPU, nanoseconds in a run queue, and time slices.
+    let schedstat = read_file("schedstat")?;
+    let parse_field = |index| schedstat.split_whitespace().nth(index)?.parse::<u64>().ok();
+    Some(ThreadSample {
+        pool,
+        cpu_us: parse_field(0)? / 1_000,
+        context_switch_count: parse_field(2)?,
+    })
+}
