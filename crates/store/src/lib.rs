@@ -34,6 +34,6 @@ pub use signing::SigningLog;
 pub use state_files::StateFiles;
 pub use store::{MAX_MATCHES, Store};
 pub use types::{
-    Entry, Hash, Key, Record, ScrubReport, ShardData, Stats, StoreConfig, StoredRecord, Summary,
-    Tuning,
+    Entry, Hash, Key, Position, Record, ScrubReport, ShardData, Stats, StoreConfig, StoredRecord,
+    Summary, Tuning,
 };

@@ -11,6 +11,9 @@ use crate::sections::Location;
 /// A 256-bit hash.
 pub type Hash = [u8; 32];
 
+/// An anchor slot and a report hash. Reports are listed in this order.
+pub type Position = (u32, Hash);
+
 /// The parameters of [`Store::open`](crate::Store::open).
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -142,4 +145,9 @@ pub struct Stats {
     pub unflushed_count: u64,
     /// Records known to be damaged and not yet repaired.
     pub damaged_count: u64,
+    /// Writes, syncs and file creations that failed since the store was opened.
+    pub failed_write_count: u64,
+    /// Whether one has failed, and [`Store::maintain`](crate::Store::maintain) has not been able to
+    /// write a probe file since.
+    pub is_failing: bool,
 }

@@ -1,6 +1,7 @@
 //! The file system interface. Fault injection wraps it and simulation replaces it.
 
 mod memory;
+mod monitored;
 mod os;
 
 use std::any::Any;
@@ -10,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use memory::{Fault, FaultKind, MemoryFileSystem};
+pub(crate) use monitored::{Monitored, WriteFailures};
 pub use os::OsFileSystem;
 
 /// Holds a lock until it is dropped.

@@ -53,7 +53,7 @@ impl Index {
             runs.push(Arc::new(run));
         }
         let memtable = Memtable::new(end);
-        *index.state.write() = State { runs: Arc::new(runs), flushing: None, memtable };
+        *index.state.write() = State { runs: Arc::new(runs), memtable, ..State::default() };
         Ok(index)
     }
 

@@ -9,7 +9,9 @@ mod rows;
 mod run;
 mod table;
 
-use std::ops::ControlFlow;
+use std::collections::BTreeSet;
+use std::mem;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use itertools::{Either, Itertools};
@@ -21,7 +23,7 @@ pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;
 use self::table::merge_rows;
 use crate::sections::{Location, SectionTotals, Sections};
-use crate::{Error, Key, Stats, StoredRecord, Tuning};
+use crate::{Error, Key, Position, Stats, StoredRecord, Tuning};
 
 pub struct Index {
     sections: Arc<Sections>,
@@ -39,6 +41,8 @@ struct State {
     /// The previous memtable, until its run is durable.
     flushing: Option<Arc<Memtable>>,
     memtable: Memtable,
+    /// The anchor slots of the records inserted since [`Index::take_changed_slots`].
+    changed_slots: BTreeSet<u32>,
 }
 
 impl State {
@@ -58,7 +62,36 @@ impl Index {
         let mut state = self.state.write();
         for record in records {
             state.memtable.insert(self.sections.salt, record);
+            state.changed_slots.insert(record.entry.anchor_slot);
         }
+    }
+
+    pub fn take_changed_slots(&self) -> BTreeSet<u32> {
+        mem::take(&mut self.state.write().changed_slots)
+    }
+
+    /// Returns the smallest range that contains the anchor slot of every row.
+    pub fn get_anchor_slots(&self) -> Range<u32> {
+        let state = self.state.read();
+        let recent = (state.get_memtables())
+            .flat_map(|table| table.slots.first().into_iter().chain(table.slots.last()))
+            .map(|row| SlotRow::decode(row).anchor_slot);
+        let flushed = (state.runs.iter().map(|run| &run.footer.anchor_slots))
+            .filter(|slots| !slots.is_empty())
+            .flat_map(|slots| [*slots.start(), *slots.end()]);
+        let bounds = recent.chain(flushed).minmax().into_option();
+        bounds.map_or(0..0, |(min, max)| min..max.saturating_add(1))
+    }
+
+    /// Returns the retained rows of the report at `position`, newest first.
+    pub fn get_rows(&self, position: Position) -> Result<Vec<SlotRow>, Error> {
+        let [first, last] = [0, 0xff].map(|fill| SlotRow::encode_bound(position, fill));
+        let mut found = Vec::new();
+        self.visit_reports(first, last, |rows| {
+            found = rows.to_vec();
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(found)
     }
 
     /// Returns the end of the indexed locations.

@@ -1,10 +1,10 @@
-//! The records known to be damaged. The set is not persisted: reads and the scrub rediscover it.
+//! The records known to be damaged. The scrub saves their positions with its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use crate::Hash;
 use crate::sections::Location;
+use crate::{Hash, Position};
 
 /// Bounds memory when a whole section is destroyed. Checksums protect reads beyond the bound.
 const MAX_TRACKED_RECORDS: usize = 16_384;
@@ -20,15 +20,20 @@ pub enum Damage {
 
 #[derive(Default)]
 pub struct DamageSet {
-    locations: BTreeMap<Location, Damage>,
+    locations: BTreeMap<Location, (Position, Damage)>,
+    changed_slots: BTreeSet<u32>,
     unreported: BTreeSet<Hash>,
 }
 
 impl DamageSet {
-    pub fn insert(&mut self, location: Location, report_hash: Hash, damage: Damage) {
-        self.locations.insert(location, damage);
-        if self.locations.len() > MAX_TRACKED_RECORDS {
-            self.locations.pop_first();
+    pub fn insert(&mut self, location: Location, position: Position, damage: Damage) {
+        let (anchor_slot, report_hash) = position;
+        self.locations.insert(location, (position, damage));
+        self.changed_slots.insert(anchor_slot);
+        if self.locations.len() > MAX_TRACKED_RECORDS
+            && let Some(&oldest) = self.locations.keys().next()
+        {
+            self.remove(oldest);
         }
         self.report(report_hash);
     }
@@ -41,11 +46,13 @@ impl DamageSet {
     }
 
     pub fn get(&self, location: Location) -> Option<Damage> {
-        self.locations.get(&location).copied()
+        self.locations.get(&location).map(|&(_, damage)| damage)
     }
 
     pub fn remove(&mut self, location: Location) {
-        self.locations.remove(&location);
+        if let Some(((anchor_slot, _), _)) = self.locations.remove(&location) {
+            self.changed_slots.insert(anchor_slot);
+        }
     }
 
     pub fn retain_locations(&mut self, mut is_retained: impl FnMut(Location) -> bool) {
@@ -54,6 +61,14 @@ impl DamageSet {
 
     pub fn get_count(&self) -> usize {
         self.locations.len()
+    }
+
+    pub fn list_positions(&self) -> Vec<Position> {
+        self.locations.values().map(|&(position, _)| position).collect()
+    }
+
+    pub fn take_changed_slots(&mut self) -> BTreeSet<u32> {
+        mem::take(&mut self.changed_slots)
     }
 
     pub fn take_unreported(&mut self) -> Vec<Hash> {

@@ -1,6 +1,7 @@
 //! The [`Store`]: opening, maintenance, expiry and small files.
 
 mod damage;
+mod listing;
 mod read;
 mod recovery;
 mod scrub;
@@ -13,15 +14,21 @@ use parking_lot::Mutex;
 
 use self::damage::DamageSet;
 pub use self::read::MAX_MATCHES;
+use self::scrub::ScrubState;
 use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};
+use crate::file_system::{Monitored, WriteFailures};
 use crate::identity::Header;
 use crate::index::Index;
 use crate::sections::Sections;
-use crate::{Error, FileSystem, Hash, SigningLog, StateFiles, Stats, StoreConfig, Tuning};
+use crate::{Error, FileSystem, SigningLog, StateFiles, Stats, StoreConfig, Tuning};
 
 /// A section spans this fraction of the retention window, and outlives its oldest record by as much.
 const SECTIONS_PER_RETENTION: u32 = 8;
+/// A disk that has failed works again once it takes a file of [`PROBE_LEN`] bytes under this name.
+const PROBE_FILE: &str = "probe";
+/// Several shards of the largest package at 1,023 validators.
+const PROBE_LEN: usize = 1 << 20;
 
 /// The durable state of one validator. Reads never wait for a sync, a flush or expiry.
 pub struct Store {
@@ -32,8 +39,8 @@ pub struct Store {
     section_bytes: u32,
     writer: Mutex<Writer>,
     damage: Mutex<DamageSet>,
-    /// The last report that the scrub checked.
-    scrub_position: Mutex<Option<(u32, Hash)>>,
+    scrub_state: Mutex<ScrubState>,
+    write_failures: Arc<WriteFailures>,
     /// Expired sections whose files still exist.
     pending_removals: Mutex<BTreeSet<u32>>,
     files: Arc<StateFiles>,
@@ -52,6 +59,9 @@ impl Store {
         config: StoreConfig,
         tuning: Tuning,
     ) -> Result<Self, Error> {
+        let write_failures = Arc::<WriteFailures>::default();
+        let file_system =
+            Arc::new(Monitored { inner: file_system, failures: write_failures.clone() });
         let directory = Directory::new(file_system, config.directory).create_and_lock()?;
         let header = Header::load_or_create(&directory, config.identity)?;
         let sections = Arc::new(Sections::open(directory.clone(), header.salt)?);
@@ -66,7 +76,8 @@ impl Store {
             section_bytes: tuning.section_bytes.min(Tuning::default().section_bytes),
             writer: Mutex::new(Writer::new(last_batch)),
             damage: Mutex::default(),
-            scrub_position: Mutex::default(),
+            scrub_state: Mutex::default(),
+            write_failures,
             pending_removals: Mutex::default(),
             files: Arc::new(StateFiles::new(directory.clone(), header.salt)),
             signing_log: Arc::new(SigningLog::open(directory, header.salt)?),
@@ -74,17 +85,27 @@ impl Store {
         // A disk that refuses writes can still serve reads. `append` and `maintain` retry this
         // step and return its error.
         let _ = store.finish_recovery(&mut store.writer.lock());
+        // After an error, the scrub starts a new cycle and finds the damage again.
+        let _ = store.load_scrub_state();
         Ok(store)
     }
 
-    /// Does the index work that is due. Call it about once per slot, off the critical path: it
-    /// usually returns at once, but a large merge takes seconds.
+    /// Does the index work that is due, and probes a failing disk. Call it about once per slot,
+    /// off the critical path: it usually returns at once, but a large merge takes seconds.
     pub fn maintain(&self) -> Result<(), Error> {
         let recovery = match self.writer.try_lock() {
             Some(mut writer) => self.finish_recovery(&mut writer),
             None => Ok(()),
         };
-        self.index.maintain().and(recovery)
+        let probe = self.write_failures.try_resolve(|| self.write_probe());
+        self.index.maintain().and(recovery).and(probe)
+    }
+
+    fn write_probe(&self) -> Result<(), Error> {
+        let directory = &self.sections.directory;
+        // A file system that compresses stores zeros as a hole, which needs no space.
+        directory.replace_file(PROBE_FILE, &vec![0xff; PROBE_LEN])?;
+        directory.remove(PROBE_FILE)
     }
 
     /// Removes every section whose records are all anchored before `anchor_slot_end`. Older
@@ -120,6 +141,8 @@ impl Store {
     pub fn get_stats(&self) -> Stats {
         let mut stats = self.index.get_stats();
         stats.damaged_count = self.damage.lock().get_count() as u64;
+        stats.failed_write_count = self.write_failures.get_count();
+        stats.is_failing = self.write_failures.is_failing();
         for totals in self.sections.table.read().values() {
             stats.section_count += 1;
             stats.record_count += u64::from(totals.record_count);

@@ -1,6 +1,6 @@
 //! Lookups, listing and shard reads.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use crate::directory::{NamedFile, allow_absent};
 use crate::index::{KeyRow, SlotRow};
 use crate::record::BlockReader;
 use crate::sections::Location;
-use crate::{Error, Hash, Key, ShardData, StoredRecord, Summary};
+use crate::{Error, Hash, Key, ShardData, StoredRecord};
 
 /// The most records that [`Store::find`] returns.
 pub const MAX_MATCHES: usize = 16;
@@ -74,46 +74,9 @@ impl Store {
         }
     }
 
-    /// Returns the first `limit` reports in `anchor_slots` that follow `after`, ordered by anchor
-    /// slot and report hash. The `core` filter still scans the other cores' index rows, so bound
-    /// `anchor_slots` when it comes from an untrusted request.
-    pub fn list(
-        &self,
-        anchor_slots: Range<u32>,
-        core: Option<u16>,
-        after: Option<(u32, Hash)>,
-        limit: usize,
-    ) -> Result<Vec<Summary>, Error> {
-        let mut summaries = Vec::new();
-        if anchor_slots.is_empty() || limit == 0 {
-            return Ok(summaries);
-        }
-        let start = SlotRow::encode_bound((anchor_slots.start, [0; 32]), 0);
-        let first = after.map_or(start, |after| start.max(SlotRow::encode_bound(after, 0xff)));
-        let last = SlotRow::encode_bound((anchor_slots.end - 1, [0xff; 32]), 0xff);
-        self.index.visit_reports(first, last, |rows| {
-            if core.is_none_or(|core| core == rows[0].core) {
-                summaries.extend(self.summarize(rows));
-            }
-            let is_full = summaries.len() == limit;
-            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        Ok(summaries)
-    }
-
     /// Returns the reports found damaged since the last call. Appending them again repairs them.
     pub fn take_damaged(&self) -> Vec<Hash> {
         self.damage.lock().take_unreported()
-    }
-
-    /// Returns `None` if the guarantee is known to be lost, so that it is fetched again.
-    fn summarize(&self, rows: &[SlotRow]) -> Option<Summary> {
-        let damage = self.damage.lock();
-        let &SlotRow { anchor_slot, report_hash, core, .. } =
-            rows.iter().find(|row| damage.get(row.location) != Some(Damage::Head))?;
-        let has_shard = select_current(rows)
-            .any(|row| row.shard_index.is_some() && damage.get(row.location).is_none());
-        Some(Summary { anchor_slot, report_hash, core, has_shard })
     }
 
     fn open_section(&self, location: Location) -> Result<Option<Arc<NamedFile>>, Error> {
@@ -137,7 +100,7 @@ impl Store {
         let last = SlotRow::encode_bound((key_row.anchor_slot, [0xff; 32]), 0xff);
         self.index.visit_reports(first, last, |rows| {
             if let Some(row) = select_current(rows).find(|row| row.location == key_row.location) {
-                self.damage.lock().insert(row.location, row.report_hash, Damage::Head);
+                self.damage.lock().insert(row.location, row.get_position(), Damage::Head);
             }
             Ok(ControlFlow::Continue(()))
         })
@@ -154,7 +117,8 @@ impl Store {
         match file.and_then(|file| read(BlockReader::new(&file, self.header.salt, record))) {
             Some(value) => Ok(value),
             None if self.sections.is_retained(record.location) => {
-                self.damage.lock().insert(record.location, report_hash, Damage::Shard);
+                let position = (record.entry.anchor_slot, report_hash);
+                self.damage.lock().insert(record.location, position, Damage::Shard);
                 Err(Error::Damaged { report_hash })
             }
             None => Err(Error::Expired { report_hash }),

@@ -1,7 +1,6 @@
 //! Appending records.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
 use super::Store;
 use super::read::select_current;
@@ -87,26 +86,23 @@ impl Store {
 
     /// Returns whether an intact copy of `record` is stored, and adds damaged ones to `superseded`.
     fn is_stored(&self, record: &Record, superseded: &mut Vec<Location>) -> bool {
-        let position = (record.entry.anchor_slot, record.entry.report_hash);
-        let [first, last] = [0, 0xff].map(|fill| SlotRow::encode_bound(position, fill));
-        let mut is_stored = false;
         // A lookup that fails costs only a duplicate, so it does not stop the append.
-        let _ = self.index.visit_reports(first, last, |rows| {
-            let shard_index = record.shard.as_ref().map(|shard| shard.index);
-            if shard_index.is_none() {
-                let mut heads = rows.iter().map(|row| self.read_head(row.location));
-                is_stored = heads.any(|head| matches!(head, Ok(Some(_))));
-            } else if let Some(row) = select_current(rows).find(|r| r.shard_index == shard_index) {
-                is_stored = self.verify_record(row)?.1.is_none();
-                if is_stored {
-                    self.damage.lock().remove(row.location);
-                }
+        let position = (record.entry.anchor_slot, record.entry.report_hash);
+        let rows = self.index.get_rows(position).unwrap_or_default();
+        let shard_index = record.shard.as_ref().map(|shard| shard.index);
+        if shard_index.is_none() {
+            if rows.iter().any(|row| matches!(self.read_head(row.location), Ok(Some(_)))) {
+                return true;
             }
-            let replaced = rows.iter().filter(|row| [shard_index, None].contains(&row.shard_index));
-            superseded.extend(replaced.filter(|_| !is_stored).map(|row| row.location));
-            Ok(ControlFlow::Break(()))
-        });
-        is_stored
+        } else if let Some(row) = select_current(&rows).find(|row| row.shard_index == shard_index)
+            && matches!(self.verify_record(row), Ok((_, None)))
+        {
+            self.damage.lock().remove(row.location);
+            return true;
+        }
+        let replaced = rows.iter().filter(|row| [shard_index, None].contains(&row.shard_index));
+        superseded.extend(replaced.map(|row| row.location));
+        false
     }
 
     /// Returns the section for a batch whose newest anchor is `anchor_slot`.

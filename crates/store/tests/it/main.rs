@@ -6,5 +6,6 @@ mod crash;
 mod damage;
 mod expiry;
 mod fixture;
+mod missing;
 mod records;
 mod small_files;
