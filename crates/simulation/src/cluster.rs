@@ -134,6 +134,11 @@ impl Cluster {
         0..self.hosts.len() as HostIndex
     }
 
+    /// Returns the hosts that have a process.
+    pub fn list_running_hosts(&self) -> Vec<HostIndex> {
+        self.list_hosts().filter(|&host| self.get_host(host).node.is_some()).collect()
+    }
+
     /// Returns the host whose key has index `validator` in `slot`.
     pub fn get_holder(&self, validator: ValIndex, slot: Slot) -> HostIndex {
         let epoch = self.schedule.get_epoch_at(slot).expect("the schedule covers `slot`");
@@ -165,7 +170,7 @@ impl Cluster {
         self.observer.register(self.sign(core, builder))
     }
 
-    /// Returns a client that knows only `network.json`.
+    /// Returns a client that knows only `network.json`, and any bootstrap peers of host 0.
     pub fn create_client(&mut self) -> Client {
         self.next_client_index += 1;
         let schedule = Arc::new(Schedule::new(self.schedule.network().clone()));
@@ -174,6 +179,7 @@ impl Cluster {
             clock: Arc::new(self.clock),
             seed: self.rng.random::<[u8; 32]>().into(),
             link_mbit: self.link.mbit as u32,
+            bootstrap_peers: self.get_host(0).settings.bootstrap_peers.clone(),
             ..ClientConfig::new(schedule, socket)
         };
         Client::new(config).expect("the configuration is valid")
@@ -248,14 +254,27 @@ impl Cluster {
         );
     }
 
+    /// Returns a new host for index `validator`. No record names it yet.
+    pub fn add_host(&mut self, validator: ValIndex) -> HostIndex {
+        let index = self.list_hosts().end;
+        let settings = self.get_host(validator).settings.clone();
+        self.hosts.push(Host::new(index, validator, settings, self.clock, self.rng.random()));
+        index
+    }
+
     /// Signs a record of `epoch_count` epochs in which a new host holds index `validator`, and
     /// returns that host. Nobody knows the record yet.
     pub fn replace_validator(&mut self, validator: ValIndex, epoch_count: u32) -> HostIndex {
-        let index = self.list_hosts().end;
-        let settings = self.get_host(validator).settings.clone();
-        let host = Host::new(index, validator, settings, self.clock, self.rng.random());
+        let index = self.add_host(validator);
+        let entry = Validator::new(&self.get_host(index).seed, get_address(index));
+        self.append_record(epoch_count, |roster| roster.validators[usize::from(validator)] = entry);
+        index
+    }
+
+    /// Signs a record of `epoch_count` epochs with the last roster, as `edit` changes it.
+    pub fn append_record(&mut self, epoch_count: u32, edit: impl FnOnce(&mut Roster)) {
         let mut roster = Roster::clone(&self.schedule.get_last_record().roster);
-        roster.validators[usize::from(validator)] = Validator::new(&host.seed, get_address(index));
+        edit(&mut roster);
         let record = Record {
             first_epoch: self.schedule.end_epoch(),
             epoch_count,
@@ -266,8 +285,6 @@ impl Cluster {
         let authority = development::get_authority_seed().derive_signing_key();
         let signed = record.sign(&self.schedule.network().id(), &authority);
         self.schedule.extend(RecordList(vec![signed])).expect("the record follows the last one");
-        self.hosts.push(host);
-        index
     }
 
     /// Offers the authority's records to the validators that are up, as the authority does.
