@@ -7,7 +7,6 @@ use super::read::select_current;
 use crate::append_file::AppendFile;
 use crate::directory::SECTIONS;
 use crate::error::check_max_len;
-use crate::index::SlotRow;
 use crate::sections::{Location, SectionTotals, get_section_name};
 use crate::{Error, Record, identity};
 
