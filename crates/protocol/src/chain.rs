@@ -1,6 +1,6 @@
 //! What the system needs from a chain, without the chain.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use crate::{
     CoreIndex, EpochIndex, Group, Hash, Network, Parameters, Public, Roster, Slot, ValIndex,
@@ -14,6 +14,16 @@ pub trait ChainView: Send + Sync + 'static {
 
     /// Returns epoch `index`, or `None` while it is unknown. Nothing is signed for an unknown epoch.
     fn get_epoch(&self, index: EpochIndex) -> Option<Arc<Epoch>>;
+
+    /// Returns the newest known epoch whose index is at most `max_index`.
+    fn get_latest_epoch(&self, max_index: EpochIndex) -> Arc<Epoch>;
+
+    /// Returns each key and address that index `validator` has in `epochs`, newest first. An
+    /// unknown epoch counts as the latest known one before it.
+    ///
+    /// # Panics
+    /// If `validator` is not below the validator count.
+    fn get_holders(&self, validator: ValIndex, epochs: Range<EpochIndex>) -> Vec<Validator>;
 
     /// Returns the network's fixed parameters.
     fn parameters(&self) -> &Parameters {

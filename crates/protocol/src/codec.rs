@@ -4,6 +4,7 @@
 //! function here rejects input that does not re-encode to the same bytes.
 
 use bytes::Bytes;
+use jam_codec::{Compact, Input};
 pub use jam_codec::{Decode, Encode};
 
 /// Why bytes were rejected.
@@ -47,6 +48,18 @@ pub fn decode_sequence<T: Decode + Encode>(mut input: &[u8]) -> Result<Vec<T>, D
         values.push(decode_prefix(&mut input)?);
     }
     Ok(values)
+}
+
+/// Decodes a length-prefixed list, and fails before it allocates if that has over `max_len` items.
+pub(crate) fn decode_bounded_list<T: Decode>(
+    input: &mut impl Input,
+    max_len: usize,
+) -> Result<Vec<T>, jam_codec::Error> {
+    let len = Compact::<u32>::decode(input)?.0 as usize;
+    if len > max_len {
+        return Err("a list has more items than its limit".into());
+    }
+    jam_codec::decode_vec_with_len(input, len)
 }
 
 /// Encodes `value` as a message.

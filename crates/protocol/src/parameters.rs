@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use coreguard_coding::Code;
-use jam_types::{MAX_CORE_COUNT, MIN_VAL_COUNT, VALS_PER_CORE};
+use jam_types::{MAX_CORE_COUNT, MIN_VAL_COUNT, ProtocolParameters, VALS_PER_CORE};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,7 +16,7 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(500);
 
 /// JAM accepts a report for this many slots after its anchor.
 const MIN_WINDOW_SLOTS: Slot = 8;
-const MAX_VALIDATOR_COUNT: ValIndex = MAX_CORE_COUNT * VALS_PER_CORE as ValIndex;
+pub(crate) const MAX_VALIDATOR_COUNT: ValIndex = MAX_CORE_COUNT * VALS_PER_CORE as ValIndex;
 const SLOT_MS_RANGE: Range<u32> = 100..3_600_001;
 
 /// The parameters that never change during a network's life.
@@ -77,6 +77,32 @@ impl Parameters {
             ));
         }
         Ok(())
+    }
+
+    /// As [`Self::validate`], and also applies JAM's rules, which an existing network may break.
+    pub fn validate_new(&self) -> Result<(), String> {
+        self.validate()?;
+        let Self { rotation_slots, epoch_slots, .. } = self;
+        self.to_protocol_parameters().validate().map_err(|rule| {
+            format!(
+                "rotation_slots is {rotation_slots} and epoch_slots is {epoch_slots}, which JAM \
+                 does not allow: {rule}"
+            )
+        })
+    }
+
+    /// Returns the parameters in JAM's form, as JIP-2 reports them.
+    pub fn to_protocol_parameters(&self) -> ProtocolParameters {
+        let saturate = |value: u32| u16::try_from(value).unwrap_or(u16::MAX);
+        ProtocolParameters {
+            core_count: self.core_count(),
+            epoch_period: self.epoch_slots,
+            epoch_tail_start: (u64::from(self.epoch_slots) * 5 / 6) as u32,
+            rotation_period: saturate(self.rotation_slots),
+            slot_period_sec: saturate(self.slot_ms.div_ceil(1_000)),
+            recent_block_count: saturate(self.window_slots()),
+            ..ProtocolParameters::full()
+        }
     }
 
     /// Returns the number of cores, V / 3.

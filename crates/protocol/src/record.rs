@@ -4,13 +4,14 @@ use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc};
 
 use jam_codec::{Compact, Input, Output};
 use jam_std_common::{PeerAddr, bandersnatch, hash_encoded};
+use jam_types::VALS_PER_CORE;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::{
     AuthorizerHash, CodeHash, EpochIndex, Hash, NetworkId, Parameters, PeerDetails, PeerId, Public,
     Seed, Signature, SignedMessage, SigningKey,
-    codec::{Decode, Encode},
+    codec::{Decode, Encode, decode_bounded_list},
     hex::{Hex, to_hex},
 };
 
@@ -46,7 +47,7 @@ impl Validator {
 
 /// The part of a record that rarely changes.
 #[serde_as]
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Roster {
     /// The validators, by index.
@@ -57,6 +58,15 @@ pub struct Roster {
     /// The refine programs that packages may use.
     #[serde_as(as = "Vec<Hex>")]
     pub code_hashes: Vec<CodeHash>,
+}
+
+impl Decode for Roster {
+    fn decode<I: Input>(input: &mut I) -> Result<Self, jam_codec::Error> {
+        let validators = Vec::decode(input)?;
+        // An empty list has 1 byte on the wire and 24 in memory, so their count must be bounded.
+        let authorizers = decode_bounded_list(input, validators.len() / VALS_PER_CORE)?;
+        Ok(Self { validators, authorizers, code_hashes: Vec::decode(input)? })
+    }
 }
 
 /// Why a [`Roster`] is invalid.

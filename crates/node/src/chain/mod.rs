@@ -12,11 +12,11 @@ mod clock;
 mod peers;
 mod schedule;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
-    Schedule, Slot, ValIndex, VerifiedGuarantee, codec::Encode,
+    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
 };
 use coreguard_runtime::Clock;
 use rand::SeedableRng;
@@ -119,5 +119,13 @@ impl ChainView for Chain {
 
     fn get_epoch(&self, index: EpochIndex) -> Option<Arc<Epoch>> {
         self.schedule.get_epoch(index)
+    }
+
+    fn get_latest_epoch(&self, max_index: EpochIndex) -> Arc<Epoch> {
+        self.schedule.get_latest_epoch(max_index)
+    }
+
+    fn get_holders(&self, validator: ValIndex, epochs: Range<EpochIndex>) -> Vec<Validator> {
+        self.schedule.get_holders(validator, epochs)
     }
 }

@@ -1,5 +1,6 @@
 //! Messages with which validators and clients catch up.
 
+pub use crate::schedule::RecordDelta;
 use crate::{
     CoreIndex, EpochIndex, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
     codec::{Decode, Encode},
@@ -19,6 +20,19 @@ pub const MAX_RECORD_LIST_LEN: usize = 8 << 20;
 
 /// The most records in one `RecordList` on the wire.
 pub const MAX_LISTED_RECORDS: usize = 32;
+
+/// Asks for the records that cover the epochs from `first_epoch` up to, and excluding, `end_epoch`.
+///
+/// The reply starts with the changes of authority from `gap_start` on, and may stop early. If the
+/// acceptor's schedule ends inside the gap, its last record takes the place of the requested ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct ScheduleRequest {
+    /// The end of the initiator's last record before `first_epoch`.
+    pub gap_start: EpochIndex,
+    pub first_epoch: EpochIndex,
+    pub end_epoch: EpochIndex,
+}
 
 /// What a validator says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
