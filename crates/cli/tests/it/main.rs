@@ -1,6 +1,7 @@
 //! Tests of the `coreguard` binary, with each validator in its own process.
 #![allow(clippy::unwrap_used)]
 
+mod compatibility;
 mod devnet;
 mod harness;
 mod offline;

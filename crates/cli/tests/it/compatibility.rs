@@ -1,0 +1,203 @@
+//! A network that release e1ce96c wrote continues with this code. See `fixtures/write-fixture`.
+
+use std::{collections::BTreeSet, process::Command, sync::Arc};
+
+use coreguard_client::{
+    Client, ClientConfig, PackageBuilder, Source, SubmitOptions,
+    authority::{Authority, Planner},
+};
+use coreguard_network::simulation::{self, Link};
+use coreguard_node::{Config, Environment, Node, Settings};
+use coreguard_protocol::{
+    EpochIndex, Network, Receipt, Schedule, Seed, Slot, VerifiedReceipt,
+    hex::to_hex,
+    messages::{GuaranteeKey, TicketOutcome},
+};
+use coreguard_runtime::{TokioClock, enable_inline_execution};
+use coreguard_store::{Identity, Key, OsFileSystem, SigningError, Store, StoreConfig};
+use serde_json::{Value, json};
+
+use crate::harness::Workspace;
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/e1ce96c.tar.gz");
+/// Host 6 replaced host 5.
+const HOSTS: [u16; 6] = [0, 1, 2, 3, 4, 6];
+const PACKAGES: [&str; 5] = ["small", "segments", "imports", "new-roster", "new-authority"];
+/// Shortly after the validators were killed.
+const RESTART_SLOT: Slot = 185;
+const SCHEDULE_END_EPOCH: EpochIndex = 7;
+
+/// An extracted copy of [`ARCHIVE`], on a simulated network and clock.
+struct Fixture {
+    workspace: Workspace,
+    network: Network,
+    links: simulation::Network,
+    clock: Arc<TokioClock>,
+}
+
+impl Fixture {
+    fn extract() -> Self {
+        enable_inline_execution();
+        let workspace = Workspace::new();
+        let directory = workspace.get_path("");
+        let status = Command::new("tar").args(["-xzof", ARCHIVE]).current_dir(directory).status();
+        assert!(status.unwrap().success());
+        let network = Network::from_json(&workspace.read_text("network.json")).unwrap();
+        let clock = Arc::new(TokioClock::new(network.parameters().get_slot_start(RESTART_SLOT)));
+        Self { workspace, network, links: simulation::Network::new(1), clock }
+    }
+
+    fn read_json(&self, name: &str) -> Value {
+        serde_json::from_str(&self.workspace.read_text(name)).unwrap()
+    }
+
+    fn load_seed(&self, name: &str) -> Seed {
+        self.workspace.read_text(name).parse().unwrap()
+    }
+
+    fn verify_receipt(&self, package: &str) -> VerifiedReceipt {
+        let bytes = self.workspace.read_file(&format!("packages/{package}.receipt"));
+        Receipt::from_bytes(&bytes).unwrap().verify(&self.network).unwrap()
+    }
+
+    fn open_store(&self, host: u16) -> Store {
+        let key = self.load_seed(&format!("validator-{host}/validator.key")).derive_signing_key();
+        let (network_id, validator_key) = (self.network.id(), key.public().to_bytes());
+        let config = StoreConfig {
+            directory: self.workspace.get_path(&format!("validator-{host}/data")),
+            identity: Identity { network_id, validator_key },
+            retention_slots: self.network.parameters().retention_slots,
+        };
+        Store::open(Arc::new(OsFileSystem), config).unwrap()
+    }
+
+    async fn start_node(&self, host: u16) -> Node {
+        let config =
+            Config::load(&self.workspace.get_path(&format!("validator-{host}/config.toml")));
+        let Config { data_directory, listen_address, settings, .. } = config.unwrap();
+        // New ring proofs would take most of the test's time.
+        let settings = Settings { is_ticket_generation_enabled: false, ..settings };
+        let seed = self.load_seed(&format!("validator-{host}/validator.key"));
+        let socket = self.links.bind_address(listen_address.unwrap(), Link::default());
+        let environment = Environment { clock: self.clock.clone(), ..Environment::new(socket) };
+        let start = Node::start(self.network.clone(), seed, data_directory, settings, environment);
+        start.await.unwrap()
+    }
+
+    fn create_client(&self) -> Client {
+        let schedule = Arc::new(Schedule::new(self.network.clone()));
+        let defaults = ClientConfig::new(schedule, self.links.bind(0, Link::default()));
+        Client::new(ClientConfig { clock: self.clock.clone(), seed: [1; 32].into(), ..defaults })
+            .unwrap()
+    }
+}
+
+#[tokio::test]
+async fn receipts_verify_against_the_records_file_with_the_same_fields() {
+    let fixture = Fixture::extract();
+    for package in PACKAGES {
+        let result = fixture.workspace.run_json(&format!(
+            "verify --network network.json packages/{package}.receipt \
+             --file packages/{package}.bin --records authority-2.key.records"
+        ));
+        let submitted = fixture.read_json(&format!("packages/{package}.json"));
+        for (field, expected) in submitted.as_object().unwrap() {
+            assert!(field == "elapsed_ms" || result[field] == *expected, "{field} of {result}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn store_keeps_its_index_run_shards_and_signing_history() {
+    let fixture = Fixture::extract();
+    let receipts = PACKAGES.map(|package| fixture.verify_receipt(package));
+    let (mut recorded_count, mut pruned_count) = (0, 0);
+    // These hosts held their index from the start.
+    for host in 0..5 {
+        let store = fixture.open_store(host);
+        assert_eq!(store.get_stats().run_count, 1);
+        for guarantee in receipts.iter().map(VerifiedReceipt::guarantee) {
+            let package_hash = guarantee.package_hash().0;
+            for key in [Key::Package(package_hash), Key::SegmentsRoot(guarantee.segments_root().0)]
+            {
+                store.read_shard(&store.find(key).unwrap()[0]).unwrap();
+            }
+            if guarantee.signers().any(|signer| signer == host) {
+                match store.signing_log().record(package_hash, [0; 32], guarantee.anchor_slot(), 0)
+                {
+                    Err(SigningError::Conflict { .. }) => recorded_count += 1,
+                    Err(SigningError::Unrecorded) => pruned_count += 1,
+                    result => panic!("host {host} answered a second report with {result:?}"),
+                }
+            }
+        }
+    }
+    assert!(recorded_count > 0 && pruned_count > 0, "{recorded_count}, {pruned_count}");
+}
+
+/// Each node runs alone, so no peer can supply what it failed to read. The second start reads what
+/// the first one migrated.
+#[tokio::test(start_paused = true)]
+async fn node_loads_its_schedule_records_and_tickets_without_peers() {
+    let fixture = Fixture::extract();
+    for host in HOSTS.repeat(2) {
+        let node = fixture.start_node(host).await;
+        assert_eq!(node.schedule().end_epoch(), SCHEDULE_END_EPOCH);
+        assert!(node.get_status().store.record_count >= PACKAGES.len() as u64);
+        for epoch in [3, 4] {
+            let expected = fixture.read_json(&format!("validator-{host}/tickets-{epoch}.json"));
+            let status = node.get_lottery_status(Some(epoch)).await.unwrap();
+            let pool = (status.pool.iter())
+                .map(|ticket| json!({ "id": to_hex(&ticket.id), "attempt": ticket.attempt }));
+            assert_eq!(pool.collect::<Value>(), expected["pool"]);
+            let own_ticket = status.own_tickets.unwrap().pop().unwrap();
+            assert_eq!(to_hex(&own_ticket.body.id), expected["own_tickets"][0]["id"]);
+            assert_eq!(own_ticket.outcome, Some(TicketOutcome::Delivered { missing: [].into() }));
+        }
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn network_serves_every_package_and_certifies_under_new_records() {
+    let fixture = Fixture::extract();
+    let mut nodes = Vec::new();
+    for host in HOSTS {
+        nodes.push(fixture.start_node(host).await);
+    }
+    let client = fixture.create_client();
+    client.wait_for_slot(RESTART_SLOT + 20).await;
+
+    let mut package_hashes = BTreeSet::new();
+    for package in PACKAGES {
+        let receipt = fixture.verify_receipt(package);
+        let package_hash = receipt.guarantee().package_hash();
+        let guarantee = client.find_guarantee(GuaranteeKey::Package(package_hash)).await.unwrap();
+        assert_eq!(guarantee.report(), receipt.guarantee().report());
+        let file = client.fetch_file(&guarantee, Source::Shards).await.unwrap();
+        assert_eq!(file, fixture.workspace.read_file(&format!("packages/{package}.bin")));
+        client.fetch_bundle(&guarantee, Source::Shards).await.unwrap();
+        client.collect_receipt(&guarantee).await.unwrap();
+        package_hashes.insert(package_hash);
+    }
+    let mut listed_hashes = BTreeSet::new();
+    for core in 0..client.parameters().core_count() {
+        let guarantees = client.list_guarantees(core, 0..RESTART_SLOT).await.unwrap();
+        listed_hashes.extend(guarantees.iter().map(|guarantee| guarantee.package_hash()));
+    }
+    assert_eq!(listed_hashes, package_hashes);
+
+    let seed = fixture.load_seed("authority-2.key");
+    let planner = Planner { seed, horizon_epochs: Planner::DEFAULT_HORIZON_EPOCHS };
+    let records_path = fixture.workspace.get_path("authority-2.key.records");
+    let mut authority = Authority::open(client.clone(), planner, records_path).unwrap();
+    let target = authority.load_target(&fixture.workspace.get_path("desired-state.toml")).unwrap();
+    authority.advance(&target).await.unwrap();
+    client.wait_for_slot(client.parameters().get_epoch_start(SCHEDULE_END_EPOCH)).await;
+
+    let exporter = fixture.verify_receipt("segments").guarantee().segments_root();
+    let work = PackageBuilder::compute(1).import(exporter, 2).build().unwrap();
+    let key = fixture.load_seed("builder-2.key").derive_signing_key();
+    let receipt = client.submit_work(&work, &key, 1, &[], SubmitOptions::default()).await.unwrap();
+    receipt.to_receipt().verify(&fixture.network).unwrap();
+}
