@@ -48,6 +48,8 @@ pub struct PeerState {
     pub is_unreachable: bool,
     /// The smoothed round-trip time of the established connection.
     pub rtt: Option<Duration>,
+    /// When the peer last acknowledged a packet or connected, on Tokio's clock.
+    pub answered_at: Option<tokio::time::Instant>,
 }
 
 /// Counters and gauges of an endpoint.

@@ -229,7 +229,7 @@ impl Engine {
 
     pub(super) fn handle_peer_answered(&mut self, key: ConnectionKey, now: Instant) {
         if let Some(id) = self.get_primary_peer(key)
-            && self.mark_reachable(id)
+            && self.mark_reachable(id, now)
         {
             let prober = &mut self.prober;
             prober.extra_probe_count =
@@ -270,11 +270,12 @@ impl Engine {
     }
 
     /// Returns whether the peer was unreachable.
-    pub(super) fn mark_reachable(&mut self, id: PeerId) -> bool {
-        let Some(peer) = self.peers.get_mut(&id.0).filter(|peer| peer.is_unreachable) else {
-            return false;
-        };
-        peer.waiters.wake_all();
+    pub(super) fn mark_reachable(&mut self, id: PeerId, now: Instant) -> bool {
+        let Some(peer) = self.peers.get_mut(&id.0) else { return false };
+        peer.answered_at = Some(now);
+        if peer.is_unreachable {
+            peer.waiters.wake_all();
+        }
         std::mem::take(&mut peer.is_unreachable)
     }
 

@@ -22,6 +22,7 @@ pub(super) struct Peer {
     /// An established connection in the other direction, which is closed once it is idle.
     pub spare_connection: Option<ConnectionKey>,
     pub is_unreachable: bool,
+    pub answered_at: Option<Instant>,
     pub is_in_probe_queue: bool,
     pub is_in_demand_queue: bool,
     pub dialed_at: Option<Instant>,
@@ -39,6 +40,7 @@ impl Peer {
             connection: None,
             spare_connection: None,
             is_unreachable: false,
+            answered_at: None,
             is_in_probe_queue: false,
             is_in_demand_queue: false,
             dialed_at: None,
@@ -155,8 +157,13 @@ impl Engine {
     pub(super) fn describe_peer(&self, peer: &Peer) -> PeerState {
         let connection = peer.connection.map(|key| &self.connections[key]);
         let rtt = connection.filter(|c| c.is_established).map(|connection| connection.quic.rtt());
-        let is_unreachable = peer.is_unreachable;
-        PeerState { is_connected: rtt.is_some() && !is_unreachable, is_unreachable, rtt }
+        let (is_unreachable, answered_at) = (peer.is_unreachable, peer.answered_at.map(Into::into));
+        PeerState {
+            is_connected: rtt.is_some() && !is_unreachable,
+            is_unreachable,
+            rtt,
+            answered_at,
+        }
     }
 
     pub(super) fn is_validator(&self, id: &PeerId) -> bool {
@@ -218,7 +225,7 @@ impl Engine {
                 self.close_connection(previous_key, CloseReason::Replaced, now);
             }
         }
-        self.mark_reachable(id);
+        self.mark_reachable(id, now);
         self.wake_peer_waiters(key);
     }
 
