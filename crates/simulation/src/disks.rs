@@ -1,16 +1,23 @@
 //! Faults of the hosts' disks, and checks of their content that bypass the node.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
-use coreguard_protocol::ChainView;
+use coreguard_protocol::{ChainView, Slot};
 use coreguard_store::{
-    FileSystem, Identity, Key, MemoryFileSystem, Store, StoreConfig, locate_shards,
+    FileSystem, Identity, Key, MemoryFileSystem, Stats, Store, StoreConfig, locate_shards,
 };
 use rand::Rng;
 
 use crate::{Cluster, HostIndex, TestPackage, Violation};
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
+
+pub(crate) struct DiskContent {
+    pub stats: Stats,
+    /// Retained guarantees without a shard, from none to all damaged shards counted: the node may
+    /// not have scrubbed those yet.
+    pub missing_shard_counts: RangeInclusive<u64>,
+}
 
 impl Cluster {
     /// Kills host `index`, drops or tears its unsynced writes, and checks its assurances.
@@ -63,22 +70,42 @@ impl Cluster {
         }
     }
 
+    /// Returns what the gauges of host `index` must show.
+    pub(crate) fn measure_disk(&self, index: HostIndex) -> DiskContent {
+        let store = self.open_disk_copy(index).expect("the node has opened the same disk");
+        let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_slot());
+        let summaries = store.list(oldest_anchor..Slot::MAX, None, None, usize::MAX);
+        let (stats, mut absent_count, mut unreadable_count) = (store.get_stats(), 0, 0);
+        for summary in summaries.expect("the index is readable") {
+            let records = store.find(Key::Report(summary.report_hash)).unwrap_or_default();
+            absent_count += u64::from(!summary.has_shard);
+            unreadable_count +=
+                u64::from(records.iter().all(|record| store.read_shard(record).is_err()));
+        }
+        DiskContent { stats, missing_shard_counts: absent_count..=unreadable_count }
+    }
+
     /// Opens a copy of the disk as a starting node would.
+    fn open_disk_copy(&self, index: HostIndex) -> Result<Store, coreguard_store::Error> {
+        let host = self.get_host(index);
+        let config = StoreConfig {
+            directory: DATA_DIRECTORY.into(),
+            identity: Identity {
+                network_id: self.schedule.network().id(),
+                validator_key: host.public_key.to_bytes(),
+            },
+            retention_slots: self.parameters().retention_slots,
+        };
+        Store::open(Arc::new(host.disk.snapshot()), config)
+    }
+
     pub(crate) fn find_missing_shards(
         &self,
         index: HostIndex,
         packages: &[Arc<TestPackage>],
     ) -> Vec<Violation> {
         let (host, parameters) = (self.get_host(index), self.parameters());
-        let config = StoreConfig {
-            directory: DATA_DIRECTORY.into(),
-            identity: Identity {
-                network_id: self.schedule.network().id(),
-                validator_key: host.get_key().public().to_bytes(),
-            },
-            retention_slots: parameters.retention_slots,
-        };
-        let store = Store::open(Arc::new(host.disk.snapshot()), config);
+        let store = self.open_disk_copy(index);
         let check_shard = |package: &TestPackage| -> Result<(), Box<dyn std::error::Error>> {
             let store = store.as_ref().map_err(ToString::to_string)?;
             let record = store.find(Key::Report(package.report.hash().0))?.pop();

@@ -3,9 +3,11 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use coreguard_client::Client;
 use coreguard_network::{Endpoint, Incoming, Stream, TrafficClass};
 use coreguard_protocol::{
-    Assurance, ChainView, Reason, Refusal, Schedule, SigningKey, ValIndex, codec,
+    Assurance, ChainView, Reason, Refusal, Schedule, SigningKey, ValIndex, VerifiedGuarantee,
+    codec,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListPosition, ListRequest, ListResponse,
         MAX_GUARANTEES_PER_KEY, NodeStatus, ShardParts, ShardRequest, kind,
@@ -92,9 +94,7 @@ impl FaultyPeer {
         kind: u8,
         messages: Vec<Bytes>,
     ) -> Option<Bytes> {
-        let mut stream = self.open_stream(host, kind, messages).await?;
-        stream.finish();
-        timeout(REQUEST_TIMEOUT, stream.receive(usize::MAX)).await.ok()?.ok()
+        send_request(&self.endpoint, host, kind, messages).await
     }
 
     /// Sends `messages` to `host` on a new stream, which stays unfinished until it is dropped.
@@ -104,16 +104,11 @@ impl FaultyPeer {
         kind: u8,
         messages: Vec<Bytes>,
     ) -> Option<Stream> {
-        let send = async {
-            let mut stream =
-                self.endpoint.open(&get_peer(host), kind, TrafficClass::Shards).await.ok()?;
-            stream.send_all(messages).await.ok().map(|()| stream)
-        };
-        timeout(REQUEST_TIMEOUT, send).await.ok()?
+        open_stream(&self.endpoint, host, kind, messages).await
     }
 
     /// Returns the stream kind and the messages, or `None` if `route` has nothing to send.
-    pub(crate) fn build_request(
+    fn build_request(
         &self,
         route: Route,
         forgery: &Forgery,
@@ -139,6 +134,45 @@ impl FaultyPeer {
             Route::Listing => return None,
         })
     }
+}
+
+impl Cluster {
+    /// Returns the running hosts that give `client` an assurance of `guarantee`.
+    pub async fn list_assurers(
+        &self,
+        client: &Client,
+        guarantee: &VerifiedGuarantee,
+    ) -> Vec<HostIndex> {
+        let requests = self.list_running_hosts().into_iter().map(|host| async move {
+            let messages = vec![codec::encode(&guarantee.report_hash())];
+            send_request(client.endpoint(), host, kind::GET_ASSURANCE, messages).await.map(|_| host)
+        });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+}
+
+async fn send_request(
+    endpoint: &Endpoint,
+    host: HostIndex,
+    kind: u8,
+    messages: Vec<Bytes>,
+) -> Option<Bytes> {
+    let mut stream = open_stream(endpoint, host, kind, messages).await?;
+    stream.finish();
+    timeout(REQUEST_TIMEOUT, stream.receive(usize::MAX)).await.ok()?.ok()
+}
+
+async fn open_stream(
+    endpoint: &Endpoint,
+    host: HostIndex,
+    kind: u8,
+    messages: Vec<Bytes>,
+) -> Option<Stream> {
+    let send = async {
+        let mut stream = endpoint.open(&get_peer(host), kind, TrafficClass::Shards).await.ok()?;
+        stream.send_all(messages).await.ok().map(|()| stream)
+    };
+    timeout(REQUEST_TIMEOUT, send).await.ok()?
 }
 
 struct Responder {

@@ -29,6 +29,16 @@ pub enum RepeatedKey {
     PackageHash,
 }
 
+impl RepeatedKey {
+    /// Every variant.
+    pub const ALL: [Self; 4] = [
+        Self::ErasureRoot,
+        Self::ErasureRootWithWrongLength,
+        Self::SegmentsRoot,
+        Self::PackageHash,
+    ];
+}
+
 /// A false report with valid signatures.
 #[derive(Clone)]
 pub struct Forgery {

@@ -13,6 +13,7 @@ mod host;
 mod observer;
 mod package;
 pub mod random;
+mod samples;
 mod violation;
 
 pub use cluster::{Cluster, ClusterConfig, get_builder_key, get_peer};

@@ -12,18 +12,19 @@ use coreguard_protocol::{
     Assurance, ChainView, CodeHash, Hash, Public, ReportGuarantee, Schedule, ValIndex,
     WorkPackageHash, WorkReportHash,
     codec::{self, Encode},
-    messages::{GroupUpdate, ReportSignature, kind},
+    messages::{GroupUpdate, ReportSignature, Status, kind},
 };
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::Clock;
 use parking_lot::Mutex;
 
-use crate::{Behavior, HostIndex, TestPackage, Violation};
+use crate::{Behavior, HostIndex, TestPackage, Violation, samples::MessageSamples};
 
 /// The record of one run.
 pub struct Observer {
     schedule: Arc<Schedule>,
     state: Mutex<State>,
+    pub(crate) samples: Mutex<MessageSamples>,
 }
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ struct State {
     /// The process number of each refine.
     refines: BTreeMap<(HostIndex, WorkPackageHash), Vec<u32>>,
     signatures: BTreeSet<(HostIndex, WorkPackageHash)>,
+    /// The packages of which a guarantee has left a host.
+    guaranteed: BTreeSet<WorkPackageHash>,
     /// False while a fault that damaged the shard releases the host from its assurance.
     assurances: BTreeMap<(HostIndex, WorkPackageHash), bool>,
     violations: Vec<Violation>,
@@ -41,7 +44,7 @@ struct State {
 
 impl Observer {
     pub(crate) fn new(schedule: Arc<Schedule>) -> Self {
-        Self { schedule, state: Mutex::default() }
+        Self { schedule, state: Mutex::default(), samples: Mutex::default() }
     }
 
     /// Computes the results of `signed`. Only registered packages may be refined and signed.
@@ -68,6 +71,11 @@ impl Observer {
     /// Returns whether a signature of `package` has left `host`.
     pub fn has_signed(&self, host: HostIndex, package: &TestPackage) -> bool {
         self.state.lock().signatures.contains(&(host, package.hash()))
+    }
+
+    /// Returns whether a guarantee of `package` has left any host.
+    pub fn is_guaranteed(&self, package: &TestPackage) -> bool {
+        self.state.lock().guaranteed.contains(&package.hash())
     }
 
     /// Returns the packages that `host` has assured since it last lost data.
@@ -113,7 +121,7 @@ impl Probe {
             }
             (kind::UPDATE_GROUP, true, 1..) => match codec::decode(message).ok()? {
                 GroupUpdate::Signed(signed) => self.check_signature(signed.report_hash),
-                GroupUpdate::Guaranteed(_) => {}
+                GroupUpdate::Guaranteed(guarantee) => self.record_guarantee(&guarantee),
                 GroupUpdate::Assured(batch) => {
                     batch.iter().find(|assurance| self.is_own(assurance, context.subject))?;
                     // A retried update repeats an old assurance.
@@ -125,6 +133,12 @@ impl Probe {
             (kind::PUSH_SHARD | kind::RELAY_SHARDS, true, 0) => {
                 let guarantee: ReportGuarantee = codec::decode(message).ok()?;
                 self.record_signature(guarantee.report.hash());
+                self.record_guarantee(&guarantee);
+            }
+            (kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE, false, _) => {
+                if let Status::Guaranteed(guarantee) = codec::decode(message).ok()? {
+                    self.record_guarantee(&guarantee);
+                }
             }
             (kind::PUSH_SHARD, false, _) => self.record_assurance(context.subject?.into()),
             (kind::PUSH_SHARDS, false, _) => {
@@ -158,6 +172,10 @@ impl Probe {
 
     fn find_package(&self, report: WorkReportHash) -> Option<Arc<TestPackage>> {
         self.observer.state.lock().packages_by_report.get(&report).cloned()
+    }
+
+    fn record_guarantee(&self, guarantee: &ReportGuarantee) {
+        self.observer.state.lock().guaranteed.insert(guarantee.report.package_spec.hash);
     }
 
     fn record_assurance(&self, package: WorkPackageHash) {
@@ -200,6 +218,7 @@ impl Interceptor for Probe {
         let header = (self.clock.now().as_millis(), self.host, context.peer.0, context.kind);
         self.observer.state.lock().messages.update(&header.encode()).update(&message);
         self.inspect(context, &message);
+        self.observer.samples.lock().insert(context.into(), message.clone());
         match &mut self.behavior.lock().rewrite {
             Some(rewrite) => rewrite(context, message),
             None => Some(message),

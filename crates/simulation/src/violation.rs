@@ -12,6 +12,8 @@ pub enum Violation {
     WrongReport { host: HostIndex, report: WorkReportHash },
     #[error("P1: host {host} released a signature for package {} in slot {slot}, when it was not current", to_hex(.package))]
     NotCurrent { host: HostIndex, package: WorkPackageHash, slot: Slot },
+    #[error("P1: report {} was signed after its window, and hosts {assurers:?} assure it", to_hex(.report))]
+    LateCertificate { report: WorkReportHash, assurers: Vec<HostIndex> },
     #[error("P2: host {host} lacks a durable shard of package {}: {cause}", to_hex(.package))]
     LostShard { host: HostIndex, package: WorkPackageHash, cause: String },
     #[error("P2: package {} is not readable: {cause}", to_hex(.package))]
@@ -22,6 +24,10 @@ pub enum Violation {
     WrongData(WorkPackageHash),
     #[error("P5: the builder of package {} got a false status: {cause}", to_hex(.package))]
     FalseStatus { package: WorkPackageHash, cause: String },
+    #[error("the audit of honest package {} failed: {cause}", to_hex(.package))]
+    FailedAudit { package: WorkPackageHash, cause: String },
+    #[error("host {host} has a false gauge: {cause}")]
+    FalseGauge { host: HostIndex, cause: String },
     #[error("no progress: {0}")]
     NoProgress(String),
 }

@@ -1,22 +1,23 @@
 //! Draws faults, injects them and heals them.
 //!
-//! Any number of hosts may crash or be cut off. Only a fixed third may lose data or send corrupt
-//! data, which is P2's bound.
+//! Any number of hosts may crash or be cut off. Only a fixed third may lose data or send false
+//! messages, which is P2's bound.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bytes::BytesMut;
-use coreguard_network::{MessageContext, simulation::Link};
+use coreguard_network::{MessageContext, Stream, simulation::Link};
 use coreguard_protocol::messages::kind;
 use coreguard_store::{Fault as DiskFault, FaultKind, MemoryFileSystem};
+use futures::future::join_all;
 use rand::{
-    Rng,
+    Rng, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
 };
+use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use super::{Counters, workload::Workload};
-use crate::{Behavior, Cluster, HostIndex, Violation, delay_current_job};
+use super::{Counters, collusion::Collusion, false_messages, workload::Workload};
+use crate::{Behavior, Cluster, FaultyPeer, HostIndex, Route, Violation, delay_current_job};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -36,10 +37,13 @@ enum Fault {
     OldDisk,
     DamagedShard,
     CorruptReplies,
+    FalseMessages,
+    ReplayedRequests,
+    Forgeries,
 }
 
-/// Each fault's name, and whether it destroys or falsifies data.
-const FAULTS: [(Fault, &str, bool); 16] = [
+/// Each drawn fault's name, and whether it destroys or falsifies data.
+const FAULTS: [(Fault, &str, bool); 18] = [
     (Fault::Restart, "restarts", false),
     (Fault::Kill, "kills", false),
     (Fault::PowerLoss, "power losses", false),
@@ -56,10 +60,19 @@ const FAULTS: [(Fault, &str, bool); 16] = [
     (Fault::OldDisk, "old disks", true),
     (Fault::DamagedShard, "damaged shards", true),
     (Fault::CorruptReplies, "corrupt responders", true),
+    (Fault::FalseMessages, "senders of false messages", true),
+    (Fault::ReplayedRequests, "senders of replayed and stalled requests", true),
 ];
+
+const STALLED_STREAMS_PER_HOST: usize = 40;
 
 pub struct FaultInjector {
     pub counters: Counters,
+    pub collusion: Collusion,
+    /// The hosts that have not stopped for good.
+    hosts: Vec<HostIndex>,
+    /// The endpoints that run in place of a node, each with its stalled streams.
+    faulty_peers: BTreeMap<HostIndex, (FaultyPeer, Vec<Stream>)>,
     /// At most one per host.
     active: BTreeMap<HostIndex, Fault>,
     /// The hosts that may destroy or falsify data, each with an earlier state of its disk.
@@ -73,15 +86,19 @@ impl FaultInjector {
         let validator_count = cluster.parameters().validator_count;
         let validators = (0..validator_count)
             .choose_multiple(&mut cluster.rng, usize::from(validator_count / 3));
-        let hosts = cluster
-            .list_hosts()
-            .filter(|&host| validators.contains(&cluster.get_host(host).validator));
-        let unreliable = hosts.map(|host| (host, cluster.get_host(host).disk.snapshot()));
+        let is_unreliable =
+            |&host: &HostIndex| validators.contains(&cluster.get_host(host).validator);
+        let hosts = cluster.list_running_hosts();
+        let unreliable = (hosts.iter().copied().filter(is_unreliable))
+            .map(|host| (host, cluster.get_host(host).disk.snapshot()));
         Self {
             counters: Counters::new(),
+            collusion: Collusion::new(cluster.list_hosts().filter(is_unreliable).collect()),
+            faulty_peers: BTreeMap::new(),
             active: BTreeMap::new(),
             unreliable: unreliable.collect(),
             damaged: Vec::new(),
+            hosts,
         }
     }
 
@@ -94,10 +111,11 @@ impl FaultInjector {
                 && !self.damaged.contains(host)
                 && cluster.get_host(*host).node.is_some()
         };
-        cluster.list_hosts().filter(|host| !is_serving(host)).count() <= cluster.hosts.len() / 3
+        let max_count = usize::from(cluster.parameters().validator_count / 3);
+        self.hosts.iter().filter(|host| !is_serving(host)).count() <= max_count
     }
 
-    /// Injects up to three kinds of fault, each on one or several hosts.
+    /// Injects up to three kinds of fault, each on one or several hosts, and often forgeries.
     pub async fn inject(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
         for _ in 0..cluster.rng.random_range(1..=3) {
             // The latest package is in flight when the fault starts.
@@ -107,7 +125,7 @@ impl FaultInjector {
             let max_count =
                 cluster.hosts.len() / if cluster.rng.random_ratio(1, 8) { 1 } else { 3 };
             let count = cluster.rng.random_range(1..=max_count);
-            let candidates = cluster.list_hosts().filter(|host| {
+            let candidates = self.hosts.iter().copied().filter(|host| {
                 !self.active.contains_key(host)
                     && (!is_destructive || self.unreliable.contains_key(host))
             });
@@ -120,6 +138,25 @@ impl FaultInjector {
             self.update_cuts(cluster);
             workload.resubmit_recent(cluster);
         }
+        workload.resubmit_any(cluster);
+        if cluster.rng.random_ratio(1, 3) {
+            self.distribute_forgeries(cluster, workload).await;
+        }
+    }
+
+    /// Replaces the node of an unreliable host with a peer that distributes forgeries.
+    async fn distribute_forgeries(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
+        let candidates = self.unreliable.keys().filter(|host| !self.active.contains_key(host));
+        let Some(&host) = candidates.choose(&mut cluster.rng) else { return };
+        let Some(target) = workload.choose_target(cluster) else { return };
+        let forgeries = self.collusion.draw_forgeries(cluster, &target);
+        let route = *Route::ALL.choose(&mut cluster.rng).expect("there are routes");
+        tracing::info!(host, ?route, count = forgeries.len(), "distributing forgeries");
+        *self.counters.entry("forged guarantees").or_default() += forgeries.len() as u64;
+        let peer = FaultyPeer::start(cluster, host);
+        peer.distribute(route, &forgeries).await;
+        self.faulty_peers.insert(host, (peer, Vec::new()));
+        self.active.insert(host, Fault::Forgeries);
     }
 
     /// Ends each fault with `probability`.
@@ -130,6 +167,7 @@ impl FaultInjector {
             }
             tracing::info!(?fault, host, "healing");
             self.active.remove(&host);
+            self.faulty_peers.remove(&host);
             if fault == Fault::PowerLoss || fault == Fault::SyncError && cluster.rng.random() {
                 cluster.cut_power(host);
             }
@@ -198,16 +236,26 @@ impl FaultInjector {
                 return self.damaged.push(host);
             }
             Fault::CorruptReplies => {
-                let position = rng.random::<u32>() as usize;
+                let offset = rng.random::<u32>() as usize;
                 behavior.lock().rewrite = Some(Box::new(move |context, message| {
-                    let mut message = BytesMut::from(message);
-                    if is_data_reply(context) && !message.is_empty() {
-                        let index = position % message.len();
-                        message[index] ^= 1;
-                    }
-                    Some(message.freeze())
+                    Some(if is_data_reply(context) {
+                        false_messages::flip_bit(message, offset)
+                    } else {
+                        message
+                    })
                 }));
             }
+            Fault::FalseMessages => {
+                let rng = ChaCha8Rng::from_rng(rng);
+                behavior.lock().rewrite =
+                    Some(false_messages::build_rewrite(cluster.observer.clone(), rng));
+            }
+            Fault::ReplayedRequests => {
+                let peer = FaultyPeer::start(cluster, host);
+                let streams = replay_requests(cluster, &peer).await;
+                self.faulty_peers.insert(host, (peer, streams));
+            }
+            Fault::Forgeries => unreachable!("`distribute_forgeries` starts it"),
         }
         self.active.insert(host, fault);
     }
@@ -232,6 +280,24 @@ async fn start_node(cluster: &mut Cluster, host: HostIndex) {
         let cause = format!("host {host} does not start: {error}");
         cluster.observer.report(Violation::NoProgress(cause));
     }
+}
+
+/// Sends each running host a request of every kind, and then many of one kind that never end.
+/// Returns the streams of those.
+async fn replay_requests(cluster: &mut Cluster, peer: &FaultyPeer) -> Vec<Stream> {
+    let (mut complete, mut stalled) = (Vec::new(), Vec::new());
+    for host in cluster.list_running_hosts() {
+        let requests = cluster.observer.samples.lock().choose_requests(&mut cluster.rng);
+        let (&kind, messages) =
+            requests.iter().choose(&mut cluster.rng).expect("nodes have synced");
+        let open = |_| peer.open_stream(host, kind, messages[..1].to_vec());
+        stalled.extend((0..STALLED_STREAMS_PER_HOST).map(open));
+        complete.extend(
+            requests.into_iter().map(|(kind, messages)| peer.send_request(host, kind, messages)),
+        );
+    }
+    join_all(complete).await;
+    join_all(stalled).await.into_iter().flatten().collect()
 }
 
 fn is_data_reply(context: &MessageContext) -> bool {

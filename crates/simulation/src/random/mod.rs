@@ -1,13 +1,18 @@
 //! The random scenario: load under rounds of random faults, then healing and a full check.
 
+mod checks;
+mod collusion;
+mod false_messages;
 mod faults;
+mod history;
+mod reads;
 mod workload;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
-use coreguard_protocol::{ChainView, EpochIndex, Slot};
+use coreguard_protocol::{EpochIndex, Slot};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,26 +20,41 @@ use self::{faults::FaultInjector, workload::Workload};
 use crate::{Cluster, ClusterConfig, Outcome, Violation, simulate};
 
 const ROUND_COUNT: usize = 8;
-/// A first record that ends by this epoch is followed by one that replaces a validator.
+/// The last epoch at which `Turnover::DuringFaults` replaces a validator.
 const MAX_REPLACEMENT_EPOCH: EpochIndex = 3;
 /// A node whose clock was wrong retries twice per slot, and lost peers are redialed with a backoff.
 const MAX_RESYNC_SLOTS: Slot = 16;
-/// Covers a package's signing window and scatter, the settled pass and two sweeps.
-const MAX_REPAIR_SLOTS: Slot = 100;
 
 /// How often each fault was injected and each check was made, by name.
 pub type Counters = BTreeMap<&'static str, u64>;
 
+/// When validators are replaced.
+#[derive(Clone, Copy, Debug)]
+enum Turnover {
+    None,
+    /// Once.
+    DuringFaults,
+    /// Repeatedly, before the faults.
+    LongHistory,
+}
+
 /// Runs the scenario that `seed` determines.
 pub fn run_seed(seed: u64) -> Outcome<Counters> {
-    simulate(draw_config(seed), async |cluster| {
-        if cluster.schedule.end_epoch() <= MAX_REPLACEMENT_EPOCH {
-            let validator = cluster.rng.random_range(cluster.list_hosts());
-            let successor = cluster.replace_validator(validator, 1_000);
-            cluster.publish_schedule().await;
-            cluster.restart([successor]).await;
-        }
+    let (config, turnover) = draw_config(seed);
+    simulate(config, async |cluster| {
+        tracing::info!(parameters = ?cluster.parameters(), ?turnover, "starting");
         let mut workload = Workload::new(cluster);
+        let replacement_count = match turnover {
+            Turnover::None => 0,
+            Turnover::DuringFaults => {
+                let validator = cluster.rng.random_range(cluster.list_hosts());
+                let successor = cluster.replace_validator(validator, 1_000);
+                cluster.publish_schedule().await;
+                cluster.restart([successor]).await;
+                1
+            }
+            Turnover::LongHistory => history::run(cluster, &mut workload).await,
+        };
         let mut injector = FaultInjector::new(cluster);
         for _ in 0..ROUND_COUNT {
             let slot_count = cluster.rng.random_range(1.0..6.0);
@@ -46,13 +66,17 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         }
         injector.heal(cluster, 1.0).await;
         check_recovery(cluster, &mut workload).await;
+        let late_count = injector.collusion.check_late_guarantees(cluster).await;
+        cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;
+        counters.insert("replaced validators", replacement_count as u64);
+        counters.insert("late guarantees checked", late_count as u64);
         counters.append(&mut injector.counters);
         counters
     })
 }
 
-fn draw_config(seed: u64) -> ClusterConfig {
+fn draw_config(seed: u64) -> (ClusterConfig, Turnover) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut config = ClusterConfig::new(seed, 3 * rng.random_range(2..=4));
     let parameters = &mut config.parameters;
@@ -61,14 +85,22 @@ fn draw_config(seed: u64) -> ClusterConfig {
     parameters.epoch_slots = rng.random_range(8..=30);
     // With the shorter retention, packages expire during the run.
     parameters.retention_slots = *[30, 10_000].choose(&mut rng).expect("there are choices");
-    if rng.random_ratio(1, 3) {
-        config.epoch_count = rng.random_range(1..=MAX_REPLACEMENT_EPOCH);
-    }
+    let turnover = match rng.random_range(0..6) {
+        0 => {
+            (parameters.epoch_slots, config.epoch_count) = (8, 2);
+            Turnover::LongHistory
+        }
+        1 | 2 => {
+            config.epoch_count = rng.random_range(1..=MAX_REPLACEMENT_EPOCH);
+            Turnover::DuringFaults
+        }
+        _ => Turnover::None,
+    };
     if rng.random_ratio(1, 3) {
         config.settings.shard_relay = ShardRelay::Always;
     }
     config.link = Link { delay: Duration::from_millis(rng.random_range(0..=60)), ..config.link };
-    config
+    (config, turnover)
 }
 
 /// Checks that every core certifies again, and that every validator regains every shard.
@@ -78,19 +110,9 @@ async fn check_recovery(cluster: &mut Cluster, workload: &mut Workload) {
         cluster.observer.report(Violation::NoProgress(format!("not all sign: {statuses:?}")));
     }
     workload.finish(cluster).await;
-    let list_missing_shards = |cluster: &Cluster| -> Vec<Violation> {
-        let packages = workload.list_retained(cluster, 0);
-        let epoch = cluster.schedule.get_epoch_at(cluster.get_slot()).expect("a record covers it");
-        let is_current =
-            |&host: &_| epoch.find_validator(&cluster.get_host(host).get_key().public()).is_some();
-        let hosts = cluster.list_hosts().filter(is_current);
-        hosts.flat_map(|host| cluster.find_missing_shards(host, &packages)).collect()
-    };
-    let end_slot = cluster.get_slot() + MAX_REPAIR_SLOTS;
-    while cluster.get_slot() < end_slot && !list_missing_shards(cluster).is_empty() {
-        cluster.wait_slots(4).await;
-    }
-    list_missing_shards(cluster).into_iter().for_each(|missing| cluster.observer.report(missing));
+    checks::wait_for_repair(cluster, workload).await;
+    checks::check_gauges(cluster).await;
     workload.read_all(cluster).await;
-    cluster.list_hosts().for_each(|host| cluster.cut_power(host));
+    workload.audit_importers(cluster).await;
+    workload.check_rejections(cluster);
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use coreguard_client::{
-    Client, Error, EventKind, PackageBuilder, Source, SubmitError, SubmitEvent, SubmitOptions,
+    Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions,
 };
 use coreguard_protocol::{
     ChainView, CoreIndex, Reason, Receipt, RootIdentifier, SegmentTreeRoot, Slot, VerifiedReceipt,
+    WorkPackageHash,
 };
-use futures::future::join_all;
 use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom},
@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::Counters;
+use super::{Counters, reads};
 use crate::{Cluster, TestPackage, Violation};
 
 /// Below the admission rate of two.
@@ -35,6 +35,11 @@ pub struct Workload {
     builder: Client,
     submitted: Vec<Arc<TestPackage>>,
     certified: Vec<Arc<TestPackage>>,
+    rejected: Vec<(Arc<TestPackage>, String)>,
+    /// The certified packages whose keys forgeries repeat.
+    targets: Vec<WorkPackageHash>,
+    /// The share of packages that export the same segment.
+    repeated_root_ratio: f64,
     submissions: JoinSet<Submission>,
 }
 
@@ -45,6 +50,11 @@ impl Workload {
             builder: cluster.create_client(),
             submitted: Vec::new(),
             certified: Vec::new(),
+            rejected: Vec::new(),
+            targets: Vec::new(),
+            repeated_root_ratio: *[0.0, 0.1, 0.6]
+                .choose(&mut cluster.rng)
+                .expect("there are choices"),
             submissions: JoinSet::new(),
         }
     }
@@ -57,9 +67,7 @@ impl Workload {
         let end = Instant::now() + slot_duration.mul_f64(slot_count);
         while Instant::now() < end {
             sleep(mean_gap.mul_f64(cluster.rng.random_range(0.0..2.0))).await;
-            while let Some(submission) = self.submissions.try_join_next() {
-                self.check_submission(cluster, submission.expect("a submission does not panic"));
-            }
+            self.collect_finished(cluster);
             let core = cluster.rng.random_range(0..core_count);
             self.submit_new(cluster, core);
         }
@@ -73,11 +81,47 @@ impl Workload {
         }
     }
 
-    /// Waits for all submissions, then requires a receipt from every core.
-    pub async fn finish(&mut self, cluster: &mut Cluster) {
+    /// Sends any earlier package again, as a builder does after a crash. Its window may have ended.
+    pub fn resubmit_any(&mut self, cluster: &mut Cluster) {
+        if let Some(package) = self.submitted.choose(&mut cluster.rng) {
+            self.submit(cluster, package.clone());
+        }
+    }
+
+    /// Returns a certified package for forgeries to repeat. Later packages prefer to import it.
+    pub fn choose_target(&mut self, cluster: &mut Cluster) -> Option<Arc<TestPackage>> {
+        let target = self.choose_exporter(cluster)?;
+        self.targets.push(target.hash());
+        Some(target)
+    }
+
+    /// Checks the submissions that have ended.
+    pub fn collect_finished(&mut self, cluster: &Cluster) {
+        while let Some(submission) = self.submissions.try_join_next() {
+            self.check_submission(cluster, submission.expect("a submission does not panic"));
+        }
+    }
+
+    pub async fn wait_for_submissions(&mut self, cluster: &Cluster) {
         while let Some(submission) = self.submissions.join_next().await {
             self.check_submission(cluster, submission.expect("a submission does not panic"));
         }
+    }
+
+    /// Requires that no package was guaranteed before or after it was reported as rejected.
+    pub fn check_rejections(&mut self, cluster: &Cluster) {
+        self.counters.insert("rejections", self.rejected.len() as u64);
+        for (package, error) in &self.rejected {
+            if cluster.observer.is_guaranteed(package) {
+                let cause = format!("it was guaranteed, but {error}");
+                cluster.observer.report(Violation::FalseStatus { package: package.hash(), cause });
+            }
+        }
+    }
+
+    /// Waits for all submissions, then requires a receipt from every core.
+    pub async fn finish(&mut self, cluster: &mut Cluster) {
+        self.wait_for_submissions(cluster).await;
         (0..cluster.parameters().core_count()).for_each(|core| self.submit_new(cluster, core));
         for submission in std::mem::take(&mut self.submissions).join_all().await {
             if let Err(error) = &submission.1 {
@@ -111,6 +155,17 @@ impl Workload {
         self.start_reads(cluster, retained, true).await;
     }
 
+    /// Audits the packages that import one of `targets` by its hash.
+    pub async fn audit_importers(&mut self, cluster: &mut Cluster) {
+        let mut importers = self.list_retained(cluster, RETENTION_MARGIN_SLOTS);
+        importers.retain(|package| {
+            self.targets.iter().any(|hash| package.bundle.mappings().get(hash).is_some())
+        });
+        let importers = importers.into_iter().choose_multiple(&mut cluster.rng, SAMPLE_SIZE);
+        *self.counters.entry("audits").or_default() += importers.len() as u64;
+        reads::audit_packages(cluster, &importers).await;
+    }
+
     fn start_reads(
         &mut self,
         cluster: &mut Cluster,
@@ -119,29 +174,31 @@ impl Workload {
     ) -> impl Future<Output = ()> + use<> {
         let name = if must_succeed { "reads within P2's bound" } else { "reads past P2's bound" };
         *self.counters.entry(name).or_default() += packages.len() as u64;
-        let (reader, observer) = (cluster.create_client(), cluster.observer.clone());
-        let source = if cluster.rng.random_bool(0.7) { Source::Shards } else { Source::Any };
-        async move {
-            let reads = packages.iter().map(|package| package.read_back(&reader, source));
-            for (package, result) in packages.iter().zip(join_all(reads).await) {
-                match result {
-                    Ok(true) => {}
-                    Ok(false) => observer.report(Violation::WrongData(package.hash())),
-                    Err(error) if must_succeed || matches!(error, Error::NotFound(_)) => {
-                        let (package, cause) = (package.hash(), error.to_string());
-                        observer.report(Violation::Unreadable { package, cause });
-                    }
-                    Err(_) => {}
-                }
-            }
-            reader.close().await;
-        }
+        reads::read_packages(cluster, packages, must_succeed)
+    }
+
+    fn choose_exporter(&self, cluster: &mut Cluster) -> Option<Arc<TestPackage>> {
+        let mut exporters = self.list_retained(cluster, RETENTION_MARGIN_SLOTS);
+        exporters.retain(|exporter| exporter.exports.count() > 0);
+        let get_weight = |exporter: &Arc<TestPackage>| {
+            if self.targets.contains(&exporter.hash()) { 10 } else { 1 }
+        };
+        exporters.choose_weighted(&mut cluster.rng, get_weight).ok().cloned()
     }
 
     fn submit_new(&mut self, cluster: &mut Cluster, core: CoreIndex) {
-        let mut exporters = self.list_retained(cluster, RETENTION_MARGIN_SLOTS);
-        exporters.retain(|exporter| exporter.exports.count() > 0);
+        let builder = self.draw_work(cluster);
+        let package = cluster.prepare(core, builder);
+        self.submitted.push(package.clone());
+        self.submit(cluster, package);
+    }
+
+    fn draw_work(&self, cluster: &mut Cluster) -> PackageBuilder {
         let rng = &mut cluster.rng;
+        if rng.random_bool(self.repeated_root_ratio) {
+            let unique_gas_limit = (1 << 30) + self.submitted.len() as u64;
+            return PackageBuilder::publish("state".into()).refine_gas_limit(unique_gas_limit);
+        }
         // One package in a hundred is large enough to be relayed.
         let lens = if rng.random_ratio(1, 100) { 2 << 20..3 << 20 } else { 8..4 << 10 };
         let mut extrinsic = vec![0; rng.random_range(lens)];
@@ -150,16 +207,15 @@ impl Workload {
             .extrinsic(extrinsic.into())
             .export_count(rng.random_range(0..=2));
         for _ in 0..rng.random_range(0..=2) {
-            let Some(exporter) = exporters.choose(rng) else { break };
-            let root: RootIdentifier = match rng.random() {
+            let Some(exporter) = self.choose_exporter(cluster) else { break };
+            let root: RootIdentifier = match cluster.rng.random() {
                 true => exporter.hash().into(),
                 false => SegmentTreeRoot::from(exporter.exports.root()).into(),
             };
-            builder = builder.import(root, rng.random_range(0..exporter.exports.count() as u16));
+            let index = cluster.rng.random_range(0..exporter.exports.count() as u16);
+            builder = builder.import(root, index);
         }
-        let package = cluster.prepare(core, builder);
-        self.submitted.push(package.clone());
-        self.submit(cluster, package);
+        builder
     }
 
     fn submit(&mut self, cluster: &Cluster, package: Arc<TestPackage>) {
@@ -205,6 +261,9 @@ impl Workload {
                 if refusal.reason.is_permanent() && refusal.reason != Reason::StaleAnchor =>
             {
                 refusal.to_string()
+            }
+            Err(error @ SubmitError::Rejected(_)) => {
+                return self.rejected.push((package, error.to_string()));
             }
             Err(_) => return,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use coreguard_protocol::{Slot, messages::kind};
+use coreguard_protocol::Slot;
 use coreguard_simulation::{Cluster, FaultyPeer, Forgery, HostIndex, Pair, RepeatedKey, Route};
 
 use crate::{repeated_keys::Exporter, support::*};
@@ -43,9 +43,9 @@ impl LateGuarantee {
         }
     }
 
-    async fn collect_assurances(&mut self, cluster: &Cluster) {
-        let hosts = self.list_honest_hosts(cluster);
-        self.assurers.extend(list_assurers(&self.peers[0], hosts, &self.forgery).await);
+    async fn collect_assurances(&mut self, cluster: &mut Cluster) {
+        let client = cluster.create_client();
+        self.assurers.extend(cluster.list_assurers(&client, &self.forgery.guarantee).await);
     }
 
     /// Requires that a faulty third could not complete a certificate, and that the honest package
@@ -57,19 +57,6 @@ impl LateGuarantee {
         assert!(assurers.len() + faulty_count < parameters.quorum(), "hosts {assurers:?} assured");
         self.exporter.check_usable(cluster).await;
     }
-}
-
-async fn list_assurers(
-    peer: &FaultyPeer,
-    hosts: impl IntoIterator<Item = HostIndex>,
-    forgery: &Forgery,
-) -> Vec<HostIndex> {
-    let mut assurers = Vec::new();
-    for host in hosts {
-        let request = vec![forgery.guarantee.report_hash().0.to_vec().into()];
-        assurers.extend(peer.send_request(host, kind::GET_ASSURANCE, request).await.map(|_| host));
-    }
-    assurers
 }
 
 fn check_route(route: Route, wait_slots: Slot) {
@@ -93,8 +80,9 @@ fn timely_guarantee_is_assured_after_each_kind_of_push_and_an_announcement() {
             let reply_count = peer.distribute(route, &forgeries).await.len();
             assert_eq!(reply_count, if route == Route::Announcement { 0 } else { 8 }, "{route:?}");
             cluster.wait_for_slot(slot + 1).await;
-            let hosts = cluster.list_hosts().filter(|&host| host != pair[0]);
-            assert_eq!(list_assurers(&peer, hosts, &forgeries[0]).await.len(), 8, "{route:?}");
+            let client = cluster.create_client();
+            let assurers = cluster.list_assurers(&client, &forgeries[0].guarantee).await;
+            assert_eq!(assurers.len(), 8, "{route:?}");
         }
     });
 }
