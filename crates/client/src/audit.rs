@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{ChainView, VerifiedBundle, VerifiedGuarantee, messages::GuaranteeKey};
+use coreguard_protocol::{
+    ChainView, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, messages::GuaranteeKey,
+};
 use coreguard_recovery::Source;
 use coreguard_refine::{Refiner, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
@@ -81,18 +83,37 @@ impl Client {
             found => found?,
         };
         let mut unverified = Vec::new();
-        for (key, guarantees) in keys.into_iter().zip(found) {
-            if guarantees.is_empty() && !may_have_expired {
-                return Err(Error::UnknownDependency(key));
-            }
+        for (key, mut guarantees) in keys.into_iter().zip(found) {
             if let GuaranteeKey::Package(package_hash) = key
                 && let Some(root) = bundle.mappings().get(&package_hash)
-                && guarantees.iter().any(|guarantee| guarantee.segments_root() != *root)
+                && is_contradicted(root, &guarantees)
             {
-                return Err(Error::FalseMapping(package_hash));
+                // Any group can sign a report that claims the hash, also after the real one expired.
+                let options = self.prepare_read(Source::Any).await?;
+                guarantees = match self
+                    .recovery
+                    .authenticate_reports(package_hash, guarantees, options)
+                    .await
+                {
+                    Err(_) if may_have_expired => Vec::new(),
+                    authentic => authentic?,
+                };
+                guarantees.retain(|guarantee| {
+                    !guarantee.is_expired(self.parameters(), self.get_current_slot())
+                });
+                if is_contradicted(root, &guarantees) {
+                    return Err(Error::FalseMapping(package_hash));
+                }
+            }
+            if guarantees.is_empty() && !may_have_expired {
+                return Err(Error::UnknownDependency(key));
             }
             unverified.extend(guarantees.is_empty().then_some(key));
         }
         Ok(unverified)
     }
+}
+
+fn is_contradicted(root: &SegmentTreeRoot, guarantees: &[VerifiedGuarantee]) -> bool {
+    !guarantees.is_empty() && guarantees.iter().all(|guarantee| guarantee.segments_root() != *root)
 }

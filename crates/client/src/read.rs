@@ -20,10 +20,21 @@ const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
-    /// Returns the guarantee that `key` names. Of several with one segments root, it is the newest.
+    /// Returns the guarantee that `key` names. Of several with one segments root, it is the oldest
+    /// whose data can be rebuilt.
     pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
-        let guarantees = self.find_guarantees(key).await?.into_iter();
-        Ok(guarantees.max_by_key(VerifiedGuarantee::anchor_slot).expect("there is at least one"))
+        let (guarantees, slot) = (self.find_guarantees(key).await?, self.get_current_slot());
+        let is_repeated = guarantees.len() > 1;
+        let newest = guarantees.into_iter().max_by_key(VerifiedGuarantee::anchor_slot);
+        let newest = newest.expect("there is at least one");
+        match key {
+            GuaranteeKey::SegmentsRoot(root)
+                if is_repeated && !newest.is_expired(self.parameters(), slot) =>
+            {
+                Ok(self.recovery.find_exporter(root, self.prepare_read(Source::Any).await?).await?)
+            }
+            _ => Ok(newest),
+        }
     }
 
     /// Returns the one or more guarantees that `key` names.
@@ -123,7 +134,7 @@ impl Client {
         .await?)
     }
 
-    async fn prepare_read(&self, source: Source) -> Result<FetchOptions, Error> {
+    pub(crate) async fn prepare_read(&self, source: Source) -> Result<FetchOptions, Error> {
         self.fetch_latest_epoch().await?;
         Ok(FetchOptions { source, class: TrafficClass::Reads, timeout: READ_TIMEOUT })
     }

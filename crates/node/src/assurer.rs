@@ -7,11 +7,9 @@ use coreguard_coding::Shard;
 use coreguard_protocol::{
     Assurance, Reason, ReportGuarantee, WorkReportHash, codec, get_commitment, is_within_limits,
     messages::{
-        MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN,
-        MAX_SMALL_MESSAGE_LEN, ShardParts,
+        MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, ShardParts,
     },
 };
-use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{
     chain::Chain,
@@ -90,13 +88,5 @@ impl Assurer {
             Some((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).ok()?))
         });
         Ok(assurances.collect())
-    }
-
-    /// Serves CE 206: repeats an assurance, after checking that the shard is still intact.
-    pub async fn serve_assurance(&self, request: &mut Request) -> Result<(), RequestError> {
-        let report_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let catalog = self.custody.catalog.clone();
-        let shard = run_blocking(Pool::Short, move || catalog.check_shard(report_hash)).await?;
-        request.reply(&self.signer.sign_assurance(&shard)?).await
     }
 }

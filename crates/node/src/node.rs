@@ -193,7 +193,12 @@ impl Node {
                 supervisor.clone(),
                 assurer.clone(),
             ),
-            reads: Reads::new(chain.clone(), custody.clone(), settings.link_mbit.get()),
+            reads: Reads::new(
+                chain.clone(),
+                custody.clone(),
+                signer.clone(),
+                settings.link_mbit.get(),
+            ),
             chain,
             custody,
             signer,

@@ -100,7 +100,6 @@ impl Server {
 
             kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),
             kind::PUSH_SHARDS => (Validators, assurer.handle_batch(request).boxed()),
-            kind::GET_ASSURANCE => (Anyone, assurer.serve_assurance(request).boxed()),
             kind::RELAY_SHARDS => (Validators, relay.handle_shards(request).boxed()),
             kind::ANNOUNCE_GUARANTEE => {
                 (Validators, synchronizer.handle_announcement(request).boxed())
@@ -108,6 +107,10 @@ impl Server {
 
             kind::GET_REPORT => (Anyone, reads.serve_report(request).boxed()),
             kind::FIND_GUARANTEES => (Anyone, reads.serve_guarantees(request).boxed()),
+            kind::SURVEY_KEY => (Anyone, reads.serve_survey(request).boxed()),
+            kind::GET_ASSURANCE | kind::GET_ENDORSED_ASSURANCE => {
+                (Anyone, reads.serve_assurance(request).boxed())
+            }
             kind::LIST_GUARANTEES => (Anyone, reads.serve_list(request).boxed()),
             kind::GET_SHARD => (Validators, reads.serve_shard(request).boxed()),
             kind::GET_BUNDLE_SHARD => (Anyone, reads.serve_bundle_shard(request).boxed()),

@@ -24,8 +24,8 @@ use crate::{
 const COPY_COUNT: usize = 6;
 
 /// A bundle and exports that re-encode to their erasure root.
-struct Rebuilt {
-    bundle: Bytes,
+pub(crate) struct Rebuilt {
+    pub bundle: Bytes,
     exports: Exports,
     encoded: EncodedPackage,
 }
@@ -104,7 +104,7 @@ impl Recovery {
         self.check_retention(guarantee)
     }
 
-    async fn rebuild_package(
+    pub(crate) async fn rebuild_package(
         &self,
         guarantee: &VerifiedGuarantee,
         fetch: Fetch,

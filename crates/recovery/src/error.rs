@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coreguard_protocol::{
-    EpochIndex, Reason, Refusal, Slot, WorkPackageHash, hex::to_hex,
+    EpochIndex, Reason, Refusal, SegmentTreeRoot, Slot, WorkPackageHash, hex::to_hex,
     messages::MAX_REQUESTED_SEGMENTS,
 };
 
@@ -31,6 +31,8 @@ pub enum Error {
         to_hex(.package)
     )]
     InvalidEncoding { package: WorkPackageHash },
+    #[error("no package with segments root {} has enough reachable holders", to_hex(.0))]
+    RootUnavailable(SegmentTreeRoot),
     #[error("{actual} validators sent a valid assurance, but the quorum is {quorum}")]
     NoQuorum { actual: usize, quorum: usize },
     #[error("too few validators answered the lookup; check the connection to the network")]
@@ -53,9 +55,10 @@ impl From<Error> for Refusal {
             }
             Error::TooManySegments(_) => Reason::Oversize,
             Error::NoGuarantee => Reason::UnknownRoot,
-            Error::Unavailable { .. } | Error::InvalidEncoding { .. } | Error::Unreachable => {
-                Reason::ImportsUnavailable
-            }
+            Error::Unavailable { .. }
+            | Error::InvalidEncoding { .. }
+            | Error::RootUnavailable(_)
+            | Error::Unreachable => Reason::ImportsUnavailable,
             Error::NoQuorum { .. } => Reason::NoQuorum,
             Error::NotSynced => Reason::NotSynced,
             Error::UnknownEpoch(_) => Reason::UnknownEpoch,

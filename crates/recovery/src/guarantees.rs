@@ -18,7 +18,7 @@ use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Error, Recovery, gather::Failure, peers::Holder, send_request};
+use crate::{Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, send_request};
 
 /// When each wave starts, in milliseconds, and how many peers it asks.
 const WAVES: [(u64, usize); 7] =
@@ -31,6 +31,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A validator settles for this many denials, which bounds the cost of an invalid import. They may
 /// all come from one side of a partition, so its refusal is not final. A client's answer is.
 const MAX_VALIDATOR_DENIAL_COUNT: usize = 32;
+/// If a third of the validators lie, all of this many do so in one of 43 million random samples.
+const MAX_CORROBORATION_COUNT: usize = 16;
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest of a longer reply is not read. The next wave asks for those keys again.
 const MAX_REPLY_LEN: usize = 1 << 20;
 const MAX_LOOKUP_LEN: usize = MAX_GUARANTEES_PER_KEY * MAX_GUARANTEE_LEN;
@@ -40,9 +43,11 @@ struct Search {
     key: GuaranteeKey,
     guarantees: Vec<VerifiedGuarantee>,
     /// Whether one of `guarantees` is retained. An expired one may have a newer equivalent.
-    is_resolved: bool,
-    /// The synced validators that know no retained guarantee.
-    deniers: BTreeSet<ValIndex>,
+    has_retained: bool,
+    /// Whether a competing report would have been seen. One peer could show only a false one.
+    is_corroborated: bool,
+    /// The validators that answered, other than with `NotSynced`.
+    responders: BTreeSet<ValIndex>,
     has_unsynced_reply: bool,
     /// The epoch of a guarantee that could not be verified for lack of its schedule record.
     unknown_epoch: Option<EpochIndex>,
@@ -51,13 +56,42 @@ struct Search {
 impl Recovery {
     /// Returns the verified guarantees that match each of `keys`; none means that the key is
     /// unknown. It returns at once if all are stored locally, and after a second if one is unknown.
+    ///
+    /// A segments root may have more guarantees than the few that are returned. A package hash has
+    /// several only if it is disputed: see [`Self::authenticate_reports`].
     pub async fn find_guarantees(
         &self,
         keys: &[GuaranteeKey],
         class: TrafficClass,
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
-        let chunks = keys.chunks(MAX_GUARANTEE_KEYS).map(|keys| self.search(keys, class));
-        Ok(try_join_all(chunks).await?.concat())
+        let mut searches: Vec<_> = keys.iter().copied().map(Search::new).collect();
+        let chunks = searches.chunks_mut(MAX_GUARANTEE_KEYS);
+        try_join_all(chunks.map(|searches| self.search(searches, class))).await?;
+        let options = FetchOptions { source: Source::Any, class, timeout: CONFLICT_TIMEOUT };
+        try_join_all(searches.into_iter().map(|Search { key, guarantees, .. }| async move {
+            match key {
+                GuaranteeKey::Package(hash) if guarantees.len() > 1 => {
+                    Box::pin(self.authenticate_reports(hash, guarantees, options)).await
+                }
+                _ => Ok(guarantees),
+            }
+        }))
+        .await
+    }
+
+    /// Returns the guarantee of each of `report_hashes` that some peer supplies.
+    pub(crate) async fn find_known_reports(
+        &self,
+        report_hashes: &[WorkReportHash],
+        class: TrafficClass,
+    ) -> Vec<Option<VerifiedGuarantee>> {
+        let mut searches: Vec<_> =
+            report_hashes.iter().map(|&hash| Search::new(GuaranteeKey::Report(hash))).collect();
+        for searches in searches.chunks_mut(MAX_GUARANTEE_KEYS) {
+            // An error concerns only the hashes that were not found.
+            let _ = self.search(searches, class).await;
+        }
+        searches.into_iter().map(|mut search| search.guarantees.pop()).collect()
     }
 
     /// Asks `peer` alone for the guarantees of `report_hashes`, and returns those that verify.
@@ -88,27 +122,32 @@ impl Recovery {
         Ok(guarantees.collect())
     }
 
-    async fn search(
-        &self,
-        keys: &[GuaranteeKey],
-        class: TrafficClass,
-    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
-        let mut searches: Vec<_> = keys.iter().copied().map(Search::new).collect();
-        self.search_locally(&mut searches).await;
-        if !searches.iter().all(|search| search.is_resolved) {
-            self.search_peers(&mut searches, class).await?;
+    async fn search(&self, searches: &mut [Search], class: TrafficClass) -> Result<(), Error> {
+        self.search_locally(searches).await;
+        if searches.iter().all(Search::is_resolved) {
+            return Ok(());
         }
-        Ok(searches.into_iter().map(|search| search.guarantees).collect())
+        self.search_peers(searches, class).await
     }
 
     async fn search_locally(&self, searches: &mut [Search]) {
         let Some(local) = self.inner.local.clone() else { return };
-        let keys = get_unresolved_keys(searches);
+        let (keys, is_synced) = (get_unresolved_keys(searches), local.is_synced());
         let find = move |(position, key)| (position, local.find_guarantees(key));
         let job = move || keys.into_iter().map(find).collect::<Vec<_>>();
         for (position, guarantees) in run_blocking(Pool::Short, job).await {
-            guarantees.into_iter().for_each(|found| self.add_found(&mut searches[position], found));
+            let search: &mut Search = &mut searches[position];
+            search.is_corroborated |= is_synced && !guarantees.is_empty();
+            guarantees.into_iter().for_each(|found| self.add_found(search, found));
         }
+    }
+
+    /// Returns how many peers must answer for a key that is not unique.
+    fn get_corroboration_count(&self) -> usize {
+        let parameters = self.parameters();
+        MAX_CORROBORATION_COUNT
+            .min(parameters.endorsement_threshold())
+            .min(parameters.recovery_threshold())
     }
 
     async fn search_peers(
@@ -121,51 +160,50 @@ impl Recovery {
             self.rank_validators(&*self.get_latest_epoch()?, 0..parameters.validator_count);
         holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
         // If more validators lack a guarantee than are outside a quorum, it has no certificate.
-        let outside_quorum_count = usize::from(parameters.validator_count) - parameters.quorum();
         let required_denial_count = match self.inner.local {
-            Some(_) => (outside_quorum_count + 1).min(MAX_VALIDATOR_DENIAL_COUNT),
-            None => outside_quorum_count + 1,
+            Some(_) => parameters.endorsement_threshold().min(MAX_VALIDATOR_DENIAL_COUNT),
+            None => parameters.endorsement_threshold(),
         };
-        let is_settled =
-            |search: &Search| search.is_resolved || search.deniers.len() >= required_denial_count;
+        let is_settled = |search: &Search| {
+            search.is_resolved() || search.responders.len() >= required_denial_count
+        };
 
         let mut rotation = holders.iter().copied().cycle();
         let mut waves = WAVES.iter().peekable();
         let mut requests = FuturesUnordered::new();
-        while !searches.iter().all(|search| search.is_resolved) {
+        while !searches.iter().all(Search::is_resolved) {
             let can_conclude = searches.iter().all(is_settled);
             let end_time = started_at + if can_conclude { UNKNOWN_DELAY } else { TIMEOUT };
             let wave_time = (waves.peek())
                 .map_or(end_time, |(offset_ms, _)| started_at + Duration::from_millis(*offset_ms));
             tokio::select! {
-                            biased;
-                            Some((holder, reply)) = requests.next() => {
-                                if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
-                                    self.record_bad_reply(holder.id);
-                                }
-                            }
-                            () = sleep_until(end_time) => {
-                                self.search_locally(searches).await;
-                                break;
-                            }
-                            () = sleep_until(wave_time) => {
-                                let Some(&(offset_ms, mut peer_count)) = waves.next() else { continue };
-                                if offset_ms >= WIDE_WAVE_OFFSET_MS {
-                                    peer_count = peer_count.max(required_denial_count);
-                                }
-                                if offset_ms > 0 {
-                                    self.search_locally(searches).await;
-                                }
-                                let keys = get_unresolved_keys(searches);
-                                let peer_count =
-                                    if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
-                                self.update_stats(|stats| stats.request_count += peer_count as u64);
-                                requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
-                                    let keys = keys.clone();
-            async move { (holder, self.request_lookups(&holder.to_peer(), keys, class).await) }
-                                }));
-                            }
-                        }
+                biased;
+                Some((holder, reply)) = requests.next() => {
+                    if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
+                        self.record_bad_reply(holder.id);
+                    }
+                    continue;
+                }
+                () = sleep_until(end_time) => { self.search_locally(searches).await; break; }
+                () = sleep_until(wave_time) => {}
+            }
+            let Some(&(offset_ms, mut peer_count)) = waves.next() else { continue };
+            if offset_ms > 0 {
+                self.search_locally(searches).await;
+            }
+            if searches.iter().any(|search| !search.is_corroborated) {
+                peer_count = peer_count.max(self.get_corroboration_count());
+            }
+            if offset_ms >= WIDE_WAVE_OFFSET_MS {
+                peer_count = peer_count.max(required_denial_count);
+            }
+            let keys = get_unresolved_keys(searches);
+            let peer_count = if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
+            self.update_stats(|stats| stats.request_count += peer_count as u64);
+            requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
+                let keys = keys.clone();
+                async move { (holder, self.request_lookups(&holder.to_peer(), keys, class).await) }
+            }));
         }
         for search in searches.iter().filter(|search| !search.has_final_answer()) {
             match search.unknown_epoch {
@@ -211,7 +249,7 @@ impl Recovery {
         for (position, lookup) in reply? {
             let search = &mut searches[position];
             match lookup {
-                _ if search.is_resolved => {}
+                _ if search.is_resolved() => {}
                 GuaranteeLookup::Found(found) if found.len() > MAX_GUARANTEES_PER_KEY => {
                     return Err(Failure::Invalid);
                 }
@@ -219,7 +257,7 @@ impl Recovery {
                     positions.extend(found.iter().map(|_| position));
                     unverified.extend(found);
                 }
-                GuaranteeLookup::Unknown => drop(search.deniers.insert(holder.validator)),
+                GuaranteeLookup::Unknown => self.add_responder(search, holder),
                 GuaranteeLookup::NotSynced => search.has_unsynced_reply = true,
             }
         }
@@ -235,7 +273,7 @@ impl Recovery {
             match result {
                 Ok(guarantee) if search.key.is_match(&guarantee) => {
                     self.add_found(search, guarantee);
-                    search.deniers.insert(holder.validator);
+                    self.add_responder(search, holder);
                 }
                 Err(GuaranteeError::UnknownEpoch(epoch)) if epoch <= current_epoch => {
                     search.unknown_epoch = Some(epoch);
@@ -246,8 +284,13 @@ impl Recovery {
         Ok(())
     }
 
+    fn add_responder(&self, search: &mut Search, holder: Holder) {
+        search.responders.insert(holder.validator);
+        search.is_corroborated |= search.responders.len() >= self.get_corroboration_count();
+    }
+
     fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {
-        search.is_resolved |= self.check_retention(&guarantee).is_ok();
+        search.has_retained |= self.check_retention(&guarantee).is_ok();
         if search.guarantees.iter().all(|known| known.report_hash() != guarantee.report_hash()) {
             search.guarantees.push(guarantee);
         }
@@ -259,24 +302,29 @@ impl Search {
         Self {
             key,
             guarantees: Vec::new(),
-            is_resolved: false,
-            deniers: BTreeSet::new(),
+            has_retained: false,
+            is_corroborated: matches!(key, GuaranteeKey::Report(_)),
+            responders: BTreeSet::new(),
             has_unsynced_reply: false,
             unknown_epoch: None,
         }
     }
 
+    fn is_resolved(&self) -> bool {
+        self.has_retained && self.is_corroborated
+    }
+
     /// Only a segments root can have a retained guarantee besides an expired one.
     fn has_final_answer(&self) -> bool {
         match self.key {
-            GuaranteeKey::SegmentsRoot(_) => self.is_resolved,
-            _ => !self.guarantees.is_empty(),
+            GuaranteeKey::SegmentsRoot(_) => self.is_resolved(),
+            _ => self.is_corroborated && !self.guarantees.is_empty(),
         }
     }
 }
 
 /// Returns each unresolved key with its position in `searches`.
 fn get_unresolved_keys(searches: &[Search]) -> Vec<(usize, GuaranteeKey)> {
-    let unresolved = searches.iter().enumerate().filter(|(_, search)| !search.is_resolved);
+    let unresolved = searches.iter().enumerate().filter(|(_, search)| !search.is_resolved());
     unresolved.map(|(position, search)| (position, search.key)).collect()
 }

@@ -7,6 +7,7 @@
 
 mod bundle;
 mod certificate;
+mod conflicts;
 mod error;
 mod exchange;
 mod gather;
@@ -16,6 +17,7 @@ mod pacer;
 mod peers;
 mod recovery;
 mod segments;
+mod survey;
 mod types;
 
 pub use error::Error;

@@ -29,7 +29,10 @@ impl Default for RecoveryConfig {
 
 /// A validator's own store and cache.
 pub trait LocalSource: Send + Sync {
-    /// Returns the stored guarantees that match `key`. It may block.
+    /// Returns whether the store has every guarantee that its peers hold.
+    fn is_synced(&self) -> bool;
+
+    /// Returns the newest `MAX_GUARANTEES_PER_KEY` stored guarantees that match `key`. It may block.
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee>;
 
     /// Returns the cached exports that have `root`. It must not block.

@@ -32,7 +32,7 @@ pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};
 pub use log::Log;
 pub use signing::SigningLog;
 pub use state_files::StateFiles;
-pub use store::{MAX_MATCHES, Store};
+pub use store::Store;
 pub use types::{
     Entry, Hash, Key, Position, Record, ScrubReport, ShardData, Stats, StoreConfig, StoredRecord,
     Summary, Tuning,

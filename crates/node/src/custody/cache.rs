@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_coding::{Code, EncodedPackage, Exports};
-use coreguard_protocol::{ErasureRoot, SegmentTreeRoot};
+use coreguard_protocol::{ErasureRoot, SegmentTreeRoot, Slot};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 
@@ -34,6 +34,7 @@ pub struct PackageCache {
 
 #[derive(Clone)]
 struct CachedPackage {
+    expiry_slot: Slot,
     erasure_root: ErasureRoot,
     /// `None` once it has been evicted.
     bundle: Option<Bytes>,
@@ -60,7 +61,13 @@ impl PackageCache {
 
     /// Adds a package, without keeping `shards` alive. A full cache first evicts the bundles
     /// outside its newest third, and then the oldest packages.
-    pub fn insert(&self, bundle: Bytes, exports: Exports, shards: &Arc<EncodedPackage>) {
+    pub fn insert(
+        &self,
+        bundle: Bytes,
+        exports: Exports,
+        shards: &Arc<EncodedPackage>,
+        expiry_slot: Slot,
+    ) {
         if bundle.len() + exports.data().len() > self.capacity_bytes {
             return;
         }
@@ -68,7 +75,13 @@ impl PackageCache {
         let shards = Arc::new(Arc::downgrade(shards).into());
         let mut packages = self.packages.lock();
         packages.retain(|package| package.erasure_root != erasure_root);
-        packages.push_front(CachedPackage { erasure_root, bundle: Some(bundle), exports, shards });
+        packages.push_front(CachedPackage {
+            expiry_slot,
+            erasure_root,
+            bundle: Some(bundle),
+            exports,
+            shards,
+        });
         packages.truncate(MAX_PACKAGE_COUNT);
         let mut total_bytes: usize = packages.iter().map(CachedPackage::get_len).sum();
 
@@ -125,6 +138,11 @@ impl PackageCache {
         Some(shards)
     }
 
+    /// Removes the packages whose retention has ended by `slot`.
+    pub fn expire(&self, slot: Slot) {
+        self.packages.lock().retain(|package| slot < package.expiry_slot);
+    }
+
     /// Drops the oldest kept encoding. Calling it once per slot frees them all when repair ends.
     pub fn release_encoding(&self) {
         self.recent_encodings.lock().pop_back();
@@ -148,7 +166,7 @@ mod tests {
     fn insert_bundle(cache: &PackageCache, fill: u8, len: usize) -> ErasureRoot {
         let (bundle, exports) = (Bytes::from(vec![fill; len]), Exports::new(Bytes::new()).unwrap());
         let shards = Arc::new(EncodedPackage::encode(get_code(), &bundle, &exports));
-        cache.insert(bundle, exports, &shards);
+        cache.insert(bundle, exports, &shards, 10);
         shards.erasure_root().into()
     }
 
@@ -167,7 +185,7 @@ mod tests {
             let data = Bytes::from(vec![fill as u8; SEGMENT_LEN]);
             let exports = Exports::new(data.clone()).unwrap();
             let shards = Arc::new(EncodedPackage::encode(get_code(), &data, &exports));
-            cache.insert(data, exports.clone(), &shards);
+            cache.insert(data, exports.clone(), &shards, 10);
             (shards.erasure_root().into(), exports.root().into())
         });
         let bundles = roots.iter().map(|(root, _)| cache.get_bundle(*root).is_some());

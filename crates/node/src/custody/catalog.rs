@@ -6,11 +6,14 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     Reason, VerifiedGuarantee, WorkReportHash,
-    messages::{GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, ShardRequest},
+    messages::{
+        GuaranteeKey, Holding, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS,
+        MAX_LISTED_GUARANTEES, ShardRequest, SurveyRequest,
+    },
 };
 use coreguard_store::{Key, ShardData, Store, StoredRecord, Summary};
 
-use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
+use super::record::{AssurableShard, HeldGuarantee, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
 
 #[derive(Clone)]
@@ -19,17 +22,34 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Returns the stored guarantees that match `key`, newest first.
+    /// Returns the newest few guarantees that match `key`. A reader that gets several surveys the
+    /// validators for the rest.
     pub fn find_guarantees(
         &self,
         key: GuaranteeKey,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
-        let key = match key {
-            GuaranteeKey::Report(hash) => Key::Report(hash.0),
-            GuaranteeKey::Package(hash) => Key::Package(hash.0),
-            GuaranteeKey::SegmentsRoot(root) => Key::SegmentsRoot(root.0),
-        };
-        self.store.find(key)?.iter().map(decode_guarantee).collect()
+        let newest = self.store.iterate_matches(to_store_key(key), 0)?.rev();
+        newest.take(MAX_GUARANTEES_PER_KEY).map(|record| decode_guarantee(&record?)).collect()
+    }
+
+    /// Returns one page of the reports whose shard is held.
+    pub fn list_holdings(
+        &self,
+        SurveyRequest { key, mut after }: SurveyRequest,
+    ) -> Result<Vec<Holding>, RequestError> {
+        let mut records = self.store.iterate_matches(to_store_key(key), after.anchor_slot)?;
+        let mut page = Vec::new();
+        while page.len() < MAX_HOLDINGS
+            && let Some(record) = records.next().transpose()?
+        {
+            let HeldGuarantee { guarantee, is_witnessed } = HeldGuarantee::decode(&record)?;
+            let position = ListPosition::from(&guarantee);
+            if record.shard_index().is_some() && position > after {
+                page.push(Holding { position, is_witnessed });
+                after = position;
+            }
+        }
+        Ok(page)
     }
 
     pub fn find_record(
@@ -41,9 +61,13 @@ impl Catalog {
 
     /// Returns the record that holds the requested shard.
     pub fn find_shard(&self, request: ShardRequest) -> Result<StoredRecord, RequestError> {
-        (self.store.find(Key::ErasureRoot(request.erasure_root.0))?.into_iter())
-            .find(|record| record.shard_index() == Some(request.shard_index))
-            .ok_or(Reason::NotFound.into())
+        for record in self.store.iterate_matches(Key::ErasureRoot(request.erasure_root.0), 0)? {
+            let record = record?;
+            if record.shard_index() == Some(request.shard_index) {
+                return Ok(record);
+            }
+        }
+        Err(Reason::NotFound.into())
     }
 
     /// Returns one page of the listing, and for each entry whether its shard is held.
@@ -70,11 +94,17 @@ impl Catalog {
         })
     }
 
-    /// Reads the shard of `report_hash`, to check that it is still intact.
-    pub fn check_shard(&self, report_hash: WorkReportHash) -> Result<AssurableShard, RequestError> {
-        let record = self.find_record(report_hash)?.ok_or(Reason::NotFound)?;
-        let index = self.read_shard(&record)?.index;
-        Ok(AssurableShard { guarantee: decode_guarantee(&record)?, index })
+    /// Checks that the guarantee of `record` is witnessed or endorsed, and its shard still intact.
+    pub fn check_assurable(
+        &self,
+        record: &StoredRecord,
+        is_endorsed: impl FnOnce(&VerifiedGuarantee) -> bool,
+    ) -> Result<AssurableShard, RequestError> {
+        let HeldGuarantee { guarantee, is_witnessed } = HeldGuarantee::decode(record)?;
+        if !is_witnessed && !is_endorsed(&guarantee) {
+            return Err(Reason::StaleAnchor.into());
+        }
+        Ok(AssurableShard { guarantee, index: self.read_shard(record)?.index })
     }
 
     /// Concatenates the segment shards at `indices`.
@@ -99,5 +129,13 @@ impl Catalog {
         let (bundle_shard, proof) = self.store.read_bundle_shard(record)?;
         let (digest, justification) = decode_proof(proof)?;
         Ok((bundle_shard, digest, justification))
+    }
+}
+
+fn to_store_key(key: GuaranteeKey) -> Key {
+    match key {
+        GuaranteeKey::Report(hash) => Key::Report(hash.0),
+        GuaranteeKey::Package(hash) => Key::Package(hash.0),
+        GuaranteeKey::SegmentsRoot(root) => Key::SegmentsRoot(root.0),
     }
 }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    CoreIndex, MAX_CLOCK_SKEW, Reason, ReportGuarantee, Slot, VerifiedGuarantee,
+    CoreIndex, MAX_CLOCK_SKEW, Reason, ReportGuarantee, Slot, VerifiedGuarantee, WorkReportHash,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::Record;
@@ -32,7 +32,7 @@ pub enum Origin {
     Live,
     /// This validator asked a peer that listed it.
     History,
-    /// As `History`, and more than a third of the validators hold it, so no quota applies.
+    /// As `History`, and many peers hold it, so no quota applies.
     ConfirmedHistory,
 }
 
@@ -52,6 +52,13 @@ enum ArrivedGuarantee {
 impl Arrival {
     pub fn new(guarantee: VerifiedGuarantee, shard: Option<Shard>) -> Self {
         Self { guarantee: ArrivedGuarantee::Verified(guarantee), shard }
+    }
+
+    pub fn get_report_hash(&self) -> WorkReportHash {
+        match &self.guarantee {
+            ArrivedGuarantee::Verified(guarantee) => guarantee.report_hash(),
+            ArrivedGuarantee::Unverified(guarantee) => guarantee.report.hash(),
+        }
     }
 
     /// Leaves the signatures of `guarantee` to the commit's batch.

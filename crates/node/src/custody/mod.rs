@@ -27,6 +27,7 @@ use coreguard_coding::Exports;
 use coreguard_protocol::{SegmentTreeRoot, VerifiedGuarantee, messages::GuaranteeKey};
 use coreguard_recovery::LocalSource;
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
+use tokio::time::sleep;
 
 use self::{cache::PackageCache, ingest::Ingest};
 pub use self::{
@@ -63,6 +64,7 @@ pub struct Custody {
     pub catalog: Catalog,
     pub cache: PackageCache,
     pub progress: Arc<SyncProgress>,
+    chain: Arc<Chain>,
 }
 
 impl Custody {
@@ -75,17 +77,34 @@ impl Custody {
         supervisor: &Supervisor,
     ) -> Arc<Self> {
         let catalog = Catalog { store };
-        Arc::new(Self {
-            ingest: Ingest::start(catalog.clone(), chain, load, events, supervisor),
+        let this = Arc::new(Self {
+            ingest: Ingest::start(catalog.clone(), chain.clone(), load, events, supervisor),
             catalog,
             cache: PackageCache::new(cache_bytes),
             progress: Arc::new(progress),
-        })
+            chain,
+        });
+        supervisor.spawn_service("cache expiry", this.clone().expire_cache());
+        this
+    }
+
+    async fn expire_cache(self: Arc<Self>) {
+        loop {
+            let slot = self.chain.get_current_slot();
+            self.cache.expire(slot);
+            // Waking at least once per slot notices a jump of the clock.
+            let delay = self.chain.get_time_until(slot.saturating_add(1));
+            sleep(delay.min(self.chain.parameters().slot_duration())).await;
+        }
     }
 }
 
 /// The cheapest source of a fetch.
 impl LocalSource for Custody {
+    fn is_synced(&self) -> bool {
+        self.progress.get_first_synced_anchor(self.chain.get_current_slot()) == 0
+    }
+
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {
         // After a disk error, peers answer instead.
         self.catalog.find_guarantees(key).unwrap_or_default()

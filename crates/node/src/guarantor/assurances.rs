@@ -3,6 +3,8 @@
 //! They are verified only when a builder waits for the certificate, which spares two of the three
 //! guarantors a thousand signature checks per package.
 
+use std::collections::BTreeSet;
+
 use coreguard_protocol::{Assurance, Signature, ValIndex};
 
 use super::{Guarantor, job::Job};
@@ -25,8 +27,9 @@ pub struct AssuranceSet {
     len: usize,
     /// What this guarantor collected itself, in order of arrival, for forwarding.
     collected: Vec<Assurance>,
-    /// Co-guarantors that forwarded an invalid assurance, and whose word no longer saves a push.
-    distrusted: Vec<ValIndex>,
+    /// Forwarded assurances that were invalid, and that `insert` does not accept again. A forwarder
+    /// does not verify, so the fault may be the assurer's, and its other assurances are kept.
+    rejected: BTreeSet<(ValIndex, Provenance)>,
 }
 
 impl AssuranceSet {
@@ -36,7 +39,7 @@ impl AssuranceSet {
             signatures: vec![Signature([0; 64].into()); validator_count.into()],
             len: 0,
             collected: Vec::new(),
-            distrusted: Vec::new(),
+            rejected: BTreeSet::new(),
         }
     }
 
@@ -55,11 +58,9 @@ impl AssuranceSet {
     fn insert(&mut self, assurance: Assurance, provenance: Provenance) {
         let index = usize::from(assurance.validator);
         let Some(existing) = self.provenances.get_mut(index) else { return };
-        let is_distrusted = matches!(
-            provenance,
-            Provenance::Forwarded(sender) if self.distrusted.contains(&sender)
-        );
-        if is_distrusted || *existing >= Some(provenance) {
+        if *existing >= Some(provenance)
+            || self.rejected.contains(&(assurance.validator, provenance))
+        {
             return;
         }
         self.len += usize::from(existing.replace(provenance).is_none());
@@ -94,13 +95,8 @@ impl AssuranceSet {
             self.provenances[index] = None;
             self.len -= 1;
         }
-        if let Provenance::Forwarded(sender) = provenance
-            && !self.distrusted.contains(&sender)
-        {
-            self.distrusted.push(sender);
-            for entry in &mut self.provenances {
-                self.len -= entry.take_if(|other| *other == provenance).iter().len();
-            }
+        if let Provenance::Forwarded(_) = provenance {
+            self.rejected.insert((assurance.validator, provenance));
         }
     }
 }
@@ -145,14 +141,16 @@ mod tests {
     }
 
     #[test]
-    fn invalid_assurance_discards_everything_from_its_forwarder() {
+    fn invalid_assurance_is_not_accepted_again_and_discards_no_other() {
         let mut set = AssuranceSet::new(6);
         (0..3).for_each(|validator| {
             set.insert(build_assurance(validator, 1), Provenance::Forwarded(4))
         });
         set.insert(build_assurance(3, 1), Provenance::Forwarded(5));
         set.resolve(build_assurance(0, 1), Provenance::Forwarded(4), false);
-        set.insert(build_assurance(1, 1), Provenance::Forwarded(4));
-        assert_eq!((set.len(), set.contains(3)), (1, true));
+        set.insert(build_assurance(0, 2), Provenance::Forwarded(4));
+        assert_eq!((set.len(), set.contains(0)), (3, false));
+        set.insert(build_assurance(0, 2), Provenance::Forwarded(5));
+        assert!(set.contains(0));
     }
 }

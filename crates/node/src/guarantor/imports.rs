@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use coreguard_coding::get_segment_proof_len;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Hash, Mappings, Package, Reason, Refusal, SEGMENT_LEN, VerifiedGuarantee, codec::Encode,
-    messages::GuaranteeKey,
+    Hash, Mappings, Package, Reason, Refusal, SEGMENT_LEN, VerifiedGuarantee,
+    codec::Encode,
+    messages::{GuaranteeKey, MAX_GUARANTEES_PER_KEY},
 };
 use coreguard_recovery::{FetchOptions, ProvenSegment, SegmentId, SegmentSelection, Source};
+use futures::future::try_join_all;
 use tokio::sync::watch;
 
 use super::{
@@ -22,7 +24,6 @@ const SEGMENTS_PER_PART: usize = PART_LEN / SEGMENT_LEN;
 /// What a package determines about its bundle, before any imported data is fetched.
 pub struct ResolvedImports {
     pub mappings: Mappings,
-    pub bundle_len: usize,
     /// One per root or package imported from, in the order of their first imports.
     selections: Vec<SegmentSelection>,
     /// The imports, in the bundle's order.
@@ -44,23 +45,19 @@ impl ResolvedImports {
         let mut guarantees_by_key = find_retained_guarantees(guarantor, &keys).await?;
         guarantees_by_key.truncate(indices_by_key.len());
 
-        let mut resolved = Self {
-            mappings: Mappings::new(),
-            bundle_len: package.encoded().len() + package.extrinsics_len(),
-            selections: Vec::new(),
-            segment_ids: Vec::new(),
-        };
+        let mut resolved =
+            Self { mappings: Mappings::new(), selections: Vec::new(), segment_ids: Vec::new() };
         let (mut roots, mut selections) = (BTreeMap::new(), BTreeMap::new());
-        for ((key, indices), mut guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
-            guarantees
-                .retain(|guarantee| indices.iter().all(|&index| index < guarantee.export_count()));
-            let exporter = guarantees.first().ok_or(Reason::IndexOutOfRange)?;
+        for ((key, indices), guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
+            let exporter = &guarantees[0];
+            if get_export_count(&guarantees)
+                .is_some_and(|count| indices.iter().any(|&index| index >= count))
+            {
+                return Err(Reason::IndexOutOfRange);
+            }
             if let GuaranteeKey::Package(package_hash) = key {
                 resolved.mappings.insert(package_hash, exporter.segments_root());
             }
-            let proof_len =
-                1 + size_of::<Hash>() * get_segment_proof_len(exporter.export_count().into());
-            resolved.bundle_len += indices.len() * (SEGMENT_LEN + proof_len);
             roots.insert(key, exporter.segments_root());
             selections.insert(key, SegmentSelection { guarantees, indices });
         }
@@ -72,6 +69,28 @@ impl ResolvedImports {
         Ok(resolved)
     }
 
+    /// Returns the length of the imported segments and their proofs in the bundle.
+    pub async fn get_len(&self, guarantor: &Guarantor) -> Result<usize, Reason> {
+        let lens =
+            self.selections.iter().map(|SegmentSelection { guarantees, indices }| async move {
+                let hash_count = match get_export_count(guarantees) {
+                    Some(count) => get_segment_proof_len(count.into()),
+                    // Only a proof that verifies shows the depth of the tree.
+                    None => {
+                        let first = [SegmentSelection {
+                            guarantees: guarantees.clone(),
+                            indices: vec![indices[0]],
+                        }];
+                        let fetch =
+                            guarantor.recovery.fetch_segments(&first, get_fetch_options(guarantor));
+                        Box::pin(fetch).await.map_err(to_reason)?[0][0].proof().len()
+                    }
+                };
+                Ok::<_, Reason>(indices.len() * (SEGMENT_LEN + 1 + hash_count * size_of::<Hash>()))
+            });
+        Ok(try_join_all(lens).await?.into_iter().sum())
+    }
+
     /// Fetches the imports into `arrived`.
     pub async fn fetch(
         &self,
@@ -81,14 +100,7 @@ impl ResolvedImports {
         if self.segment_ids.is_empty() {
             return Ok(());
         }
-        let options = FetchOptions {
-            source: match guarantor.settings.import_path {
-                ImportPath::Any => Source::Any,
-                ImportPath::Shards => Source::Shards,
-            },
-            class: TrafficClass::Critical,
-            timeout: guarantor.chain.parameters().slot_duration() * 2,
-        };
+        let options = get_fetch_options(guarantor);
         let on_progress = |segments: &[(SegmentId, ProvenSegment)]| {
             arrived.send_modify(|arrived| arrived.extend(segments.iter().cloned()))
         };
@@ -97,10 +109,7 @@ impl ResolvedImports {
             options,
             &on_progress,
         );
-        let segments = fetch.await.map_err(|error| {
-            tracing::warn!(%error, "cannot fetch a package's imports");
-            Refusal::from(error).reason
-        })?;
+        let segments = fetch.await.map_err(to_reason)?;
         arrived.send_modify(|arrived| {
             for (selection, segments) in self.selections.iter().zip(segments) {
                 let root = selection.guarantees[0].segments_root();
@@ -128,6 +137,29 @@ impl ResolvedImports {
     }
 }
 
+fn get_fetch_options(guarantor: &Guarantor) -> FetchOptions {
+    FetchOptions {
+        source: match guarantor.settings.import_path {
+            ImportPath::Any => Source::Any,
+            ImportPath::Shards => Source::Shards,
+        },
+        class: TrafficClass::Critical,
+        timeout: guarantor.chain.parameters().slot_duration() * 2,
+    }
+}
+
+fn to_reason(error: coreguard_recovery::Error) -> Reason {
+    tracing::warn!(%error, "cannot fetch a package's imports");
+    Refusal::from(error).reason
+}
+
+/// Returns the export count of a root, if `guarantees` are all that have it and they agree.
+fn get_export_count(guarantees: &[VerifiedGuarantee]) -> Option<u16> {
+    let count = guarantees.first()?.export_count();
+    let is_agreed = guarantees.iter().all(|guarantee| guarantee.export_count() == count);
+    (is_agreed && guarantees.len() < MAX_GUARANTEES_PER_KEY).then_some(count)
+}
+
 /// Returns, for each key, at least one guarantee that is inside retention.
 async fn find_retained_guarantees(
     guarantor: &Guarantor,
@@ -140,11 +172,10 @@ async fn find_retained_guarantees(
     let slot = guarantor.chain.get_current_slot();
     (keys.iter().zip(found.map_err(|_| Reason::NotSynced)?))
         .map(|(key, mut guarantees)| {
-            let first_report = guarantees.first().ok_or(Reason::UnknownRoot)?.report_hash();
-            if matches!(key, GuaranteeKey::Package(_))
-                && guarantees.iter().any(|guarantee| guarantee.report_hash() != first_report)
-            {
-                return Err(Reason::Disputed);
+            match (key, guarantees.len()) {
+                (_, 0) => return Err(Reason::UnknownRoot),
+                (GuaranteeKey::Package(_), 2..) => return Err(Reason::Disputed),
+                _ => {}
             }
             guarantees
                 .retain(|guarantee| !guarantee.is_expired(guarantor.chain.parameters(), slot));

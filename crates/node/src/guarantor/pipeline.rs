@@ -57,7 +57,8 @@ impl Guarantor {
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         let report_hash = report.hash();
         self.sign_report(job, report_hash).await?;
-        self.custody.cache.insert(bundle.encoded().clone(), exports, &shards);
+        let expiry_slot = self.chain.parameters().get_expiry_slot(job.package.anchor_slot());
+        self.custody.cache.insert(bundle.encoded().clone(), exports, &shards, expiry_slot);
 
         let guarantee_and_scatter = async {
             let guarantee = tokio::select! {

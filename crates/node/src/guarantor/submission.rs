@@ -110,7 +110,9 @@ impl Guarantor {
         if builder_mappings.as_ref().is_some_and(|mappings| *mappings != imports.mappings) {
             return Err(Reason::BadMappings.into());
         }
-        let mut writer = FeedWriter::new(job, imports.mappings.clone(), imports.bundle_len);
+        let bundle_len =
+            package.encoded().len() + package.extrinsics_len() + imports.get_len(self).await?;
+        let mut writer = FeedWriter::new(job, imports.mappings.clone(), bundle_len);
         writer.append(package.encoded().clone());
         // Another source is being shared already; a second copy would compete with it for the links.
         if is_only_source {

@@ -1,13 +1,11 @@
 //! Reports, guarantees and listings.
 
-use std::cmp::Reverse;
-
 use bytes::Bytes;
 use coreguard_protocol::{
     Reason, codec,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        MAX_GUARANTEES_PER_KEY, MAX_READ_REQUEST_LEN, MAX_SMALL_MESSAGE_LEN,
+        MAX_READ_REQUEST_LEN, MAX_SMALL_MESSAGE_LEN,
     },
 };
 use tokio::time::timeout;
@@ -53,6 +51,14 @@ impl Reads {
         Ok(())
     }
 
+    /// Serves CE 225.
+    pub async fn serve_survey(&self, request: &mut Request) -> Result<(), RequestError> {
+        let survey = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let read = self.start_read(request);
+        let page = read.run_job(move |catalog| catalog.list_holdings(survey)).await?;
+        read.reply(vec![codec::encode(&page)]).await
+    }
+
     /// Serves CE 208.
     pub async fn serve_list(&self, request: &mut Request) -> Result<(), RequestError> {
         let list_request: ListRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
@@ -82,12 +88,11 @@ fn look_up_keys(
 ) -> Result<Vec<Bytes>, RequestError> {
     let (mut messages, mut batch_len) = (Vec::new(), 0);
     for key in keys {
-        let mut guarantees = catalog.find_guarantees(key)?;
-        // Backfill appends old guarantees after new ones.
-        guarantees.sort_by_key(|guarantee| Reverse(guarantee.anchor_slot()));
-        let newest = guarantees.iter().take(MAX_GUARANTEES_PER_KEY);
+        let guarantees = catalog.find_guarantees(key)?;
         let message = codec::encode(&match (guarantees.is_empty(), is_synced) {
-            (false, _) => GuaranteeLookup::Found(newest.map(|g| g.guarantee().clone()).collect()),
+            (false, _) => {
+                GuaranteeLookup::Found(guarantees.iter().map(|g| g.guarantee().clone()).collect())
+            }
             (true, true) => GuaranteeLookup::Unknown,
             (true, false) => GuaranteeLookup::NotSynced,
         });

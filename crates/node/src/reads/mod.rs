@@ -3,6 +3,7 @@
 //! Reads that a guarantor's imports wait for have their own lane of threads, memory and bandwidth,
 //! so clients, audits and repair cannot delay them. Within a lane, peers take turns.
 
+mod assurances;
 mod cached;
 mod guarantees;
 mod limits;
@@ -14,11 +15,13 @@ use self::limits::{Lane, Quota};
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Reason, messages::kind};
+use coreguard_recovery::LocalSource;
 
 use crate::{
     chain::Chain,
     custody::{Catalog, Custody},
     request::{Request, RequestError},
+    signer::Signer,
 };
 
 /// Both lanes together leave three of `Pool::Short`'s eight threads to the assurer and guarantor.
@@ -33,6 +36,7 @@ const LOOKUPS_PER_JOB: usize = 128;
 pub struct Reads {
     chain: Arc<Chain>,
     custody: Arc<Custody>,
+    signer: Arc<Signer>,
     import_lane: Lane,
     bulk_lane: Lane,
 }
@@ -45,10 +49,16 @@ struct Read<'a> {
 }
 
 impl Reads {
-    pub fn new(chain: Arc<Chain>, custody: Arc<Custody>, link_mbit: u32) -> Self {
+    pub fn new(
+        chain: Arc<Chain>,
+        custody: Arc<Custody>,
+        signer: Arc<Signer>,
+        link_mbit: u32,
+    ) -> Self {
         Self {
             chain,
             custody,
+            signer,
             import_lane: Lane::new(IMPORT_THREAD_COUNT, link_mbit, MAX_IMPORT_BACKLOG),
             bulk_lane: Lane::new(BULK_THREAD_COUNT, link_mbit, MAX_BULK_BACKLOG),
         }
@@ -59,6 +69,7 @@ impl Reads {
         let (lane, class) = match request.kind {
             kind::GET_SHARD => (&self.bulk_lane, TrafficClass::Background),
             kind::FIND_GUARANTEES
+            | kind::SURVEY_KEY
             | kind::GET_SEGMENTS
             | kind::GET_SEGMENT_SHARDS
             | kind::GET_JUSTIFIED_SEGMENT_SHARDS
@@ -96,8 +107,7 @@ impl Read<'_> {
     /// Returns whether the whole retention window is synced. Call it before the lookup, during
     /// which a range may become synced.
     fn is_synced(&self) -> bool {
-        let Reads { chain, custody, .. } = self.reads;
-        custody.progress.get_first_synced_anchor(chain.get_current_slot()) == 0
+        self.reads.custody.is_synced()
     }
 
     /// Reserves the memory for `messages`, sends them and finishes the stream.

@@ -71,6 +71,11 @@ pub const GET_LOTTERY_STATUS: u8 = 222;
 /// `-> PoolRequest`, `<- len++[Ticket]` that the initiator lacks, between validators.
 pub const FETCH_TICKETS: u8 = 223;
 
+/// `-> SurveyRequest`, `<- len++[Holding]` in ascending order of position.
+pub const SURVEY_KEY: u8 = 225;
+/// As [`GET_ASSURANCE`], with `-> Endorsement` for an acceptor that did not witness the guarantee.
+pub const GET_ENDORSED_ASSURANCE: u8 = 226;
+
 /// `-> FIN`, `<- CustodyStatus`.
 pub const GET_CUSTODY_STATUS: u8 = 230;
 /// `-> [ListPosition]`, then `<- Option<ShardParts>` for each position, between validators.

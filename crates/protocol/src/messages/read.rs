@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::ListPosition;
 use crate::{
     ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
     WorkPackageHash, WorkReportHash,
@@ -20,6 +21,12 @@ pub const MAX_GUARANTEE_KEYS: usize = 1_024;
 
 /// The most guarantees in one [`GuaranteeLookup`].
 pub const MAX_GUARANTEES_PER_KEY: usize = 4;
+
+/// The most entries in the reply to a [`SurveyRequest`]. A reply with fewer is the last.
+pub const MAX_HOLDINGS: usize = 256;
+
+/// A bound on that reply.
+pub const MAX_HOLDINGS_LEN: usize = MAX_HOLDINGS * 37 + 2;
 
 /// A bound on any encoded request of this module.
 pub const MAX_READ_REQUEST_LEN: usize = MAX_REQUESTED_SEGMENT_SHARDS * 37;
@@ -96,4 +103,21 @@ pub enum GuaranteeLookup {
     Unknown,
     /// None matches, but the validator has not synced the whole retention window.
     NotSynced,
+}
+
+/// Asks which reports with `key` a validator holds its shard of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct SurveyRequest {
+    pub key: GuaranteeKey,
+    pub after: ListPosition,
+}
+
+/// A report whose shard a validator holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Holding {
+    /// The report's anchor slot and hash.
+    pub position: ListPosition,
+    /// Whether the validator received the guarantee in its distribution window.
+    pub is_witnessed: bool,
 }

@@ -15,17 +15,20 @@ use coreguard_protocol::{
     messages::{MAX_JUSTIFICATION_LEN, ShardRequest, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join, try_join_all},
+};
 use rand::seq::IteratorRandom;
-use tokio::time::Instant;
+use tokio::time::sleep;
 
 use super::{
-    SegmentId, Segments, Selections,
+    SegmentId, SegmentSelection, Segments, Selections,
     decoding::{Query, Rows, decode_queries},
 };
 use crate::{
     Error, Recovery, exchange,
-    gather::{Collector, Failure},
+    gather::{Collector, Failure, race_with_fallback},
     peers::Holder,
     recovery::Fetch,
     send_request,
@@ -35,9 +38,8 @@ use crate::{
 const PROBED_SEGMENT_COUNT: usize = 4;
 /// The usual length of a CE 140 justification at 1,023 validators.
 const PROOF_LEN: usize = 700;
-/// How long a root's first guarantee is tried before the next. It doubles with each round.
-const FIRST_ALTERNATIVE_DELAY: Duration = Duration::from_millis(500);
-const MAX_ALTERNATIVE_DELAY: Duration = Duration::from_secs(60);
+/// How long the first of a root's several guarantees is tried before the validators are surveyed.
+const SURVEY_DELAY: Duration = Duration::from_millis(500);
 
 /// For some of a round's queries, by position, the row of one assurer if it holds the shard.
 type Reply = Vec<(usize, Option<Bytes>)>;
@@ -45,13 +47,55 @@ type Reply = Vec<(usize, Option<Bytes>)>;
 impl Recovery {
     pub(super) async fn decode_from_assurers(
         &self,
+        selections: Selections,
+        fetch: Fetch,
+    ) -> Result<Segments, Error> {
+        let transfer_time = self.get_transfer_time(selections.count_segments() * SEGMENT_LEN);
+        let (repeated, unique): (Vec<_>, _) =
+            selections.0.into_iter().partition(|selection| selection.guarantees.len() > 1);
+        let from_first =
+            self.decode_by_first_guarantees(Selections(repeated.clone()), fetch).map(Result::ok);
+        let from_any = async {
+            let decodes =
+                repeated.iter().map(|selection| self.decode_by_any_guarantee(selection, fetch));
+            Ok(try_join_all(decodes).await?.into_iter().flatten().collect())
+        };
+        let (mut segments, mut others) = try_join(
+            self.decode_by_first_guarantees(Selections(unique), fetch),
+            race_with_fallback(from_first, sleep(SURVEY_DELAY + 3 * transfer_time), from_any),
+        )
+        .await?;
+        segments.append(&mut others);
+        Ok(segments)
+    }
+
+    async fn decode_by_any_guarantee(
+        &self,
+        selection: &SegmentSelection,
+        fetch: Fetch,
+    ) -> Result<Segments, Error> {
+        let decode = |guarantee| {
+            let (guarantees, indices) = (vec![guarantee], selection.indices.clone());
+            self.decode_by_first_guarantees(
+                Selections(vec![SegmentSelection { guarantees, indices }]),
+                fetch,
+            )
+        };
+        self.race_exporters(selection.root(), fetch, decode).await
+    }
+
+    async fn decode_by_first_guarantees(
+        &self,
         mut missing: Selections,
         fetch: Fetch,
     ) -> Result<Segments, Error> {
+        for SegmentSelection { guarantees, indices } in &missing.0 {
+            self.check_exporter(&guarantees[0], indices)?;
+        }
         let code = self.parameters().code();
         let required = code.recovery_threshold();
         let mut segments = Segments::new();
-        let (mut has_mismatch, mut alternative_delay) = (false, FIRST_ALTERNATIVE_DELAY);
+        let mut has_mismatch = false;
         while !missing.0.is_empty() {
             let probes = if has_mismatch { self.choose_probes(&missing) } else { Vec::new() };
             let queries: Arc<[Query]> = (missing.0.iter())
@@ -61,35 +105,22 @@ impl Recovery {
                     Query::new(selection, &probed_exports, has_mismatch)
                 })
                 .collect();
-            let has_alternative = missing.0.iter().any(|selection| selection.guarantees.len() > 1);
-            let mut deadline = fetch.deadline;
-            if has_alternative {
-                let transfer_time = self.get_transfer_time(missing.count_segments() * SEGMENT_LEN);
-                deadline = deadline.min(Instant::now() + alternative_delay + 3 * transfer_time);
-                alternative_delay = MAX_ALTERNATIVE_DELAY.min(alternative_delay * 2);
-            }
-            let rows = self.gather_rows(queries.clone(), fetch, deadline).await?;
+            let rows = self.gather_rows(queries.clone(), fetch).await?;
             let row_counts: Vec<_> = rows.iter().map(Rows::len).collect();
             let decode = move || decode_queries(code, &queries, &rows);
             let mut decoded = run_blocking(fetch.select_pool(Pool::Short), decode).await;
 
-            for (selection, actual) in missing.0.iter_mut().zip(row_counts) {
+            for (selection, actual) in missing.0.iter().zip(row_counts) {
                 let (root, package) = (selection.root(), selection.guarantees[0].package_hash());
                 let is_wrong = |id: &SegmentId| id.0 == root && !decoded.contains_key(id);
                 if actual < required {
-                    if !has_alternative || Instant::now() >= fetch.deadline {
-                        return Err(Error::Unavailable { package, actual, required });
-                    }
-                    selection.guarantees.rotate_left(1);
-                } else if probes.iter().any(is_wrong) {
-                    // Shards that were all proven decode to a segment that is not under the root.
-                    if selection.guarantees.len() == 1 {
-                        return Err(Error::InvalidEncoding { package });
-                    }
-                    selection.guarantees.remove(0);
-                } else {
-                    has_mismatch |= selection.indices.iter().any(|&index| is_wrong(&(root, index)));
+                    return Err(Error::Unavailable { package, actual, required });
                 }
+                // Shards that were all proven decode to a segment that is not under the root.
+                if probes.iter().any(is_wrong) {
+                    return Err(Error::InvalidEncoding { package });
+                }
+                has_mismatch |= selection.indices.iter().any(|&index| is_wrong(&(root, index)));
             }
             self.update_stats(|stats| stats.shard_segment_count += decoded.len() as u64);
             missing = missing.subtract(&decoded);
@@ -104,12 +135,7 @@ impl Recovery {
         ids.choose_multiple(&mut self.inner.state.lock().rng, PROBED_SEGMENT_COUNT)
     }
 
-    async fn gather_rows(
-        &self,
-        queries: Arc<[Query]>,
-        fetch: Fetch,
-        deadline: Instant,
-    ) -> Result<Vec<Rows>, Error> {
+    async fn gather_rows(&self, queries: Arc<[Query]>, fetch: Fetch) -> Result<Vec<Rows>, Error> {
         let code = self.parameters().code();
         let get_reply_len = |query: &Query| {
             query.coded_indices.len() * code.segment_shard_len()
@@ -121,7 +147,7 @@ impl Recovery {
         let candidates = self.plan_assurer_requests(holders, code.recovery_threshold(), reply_len);
         let rows = vec![Rows::new(); queries.len()];
         let mut round = Round { recovery: self, queries, rows, fetch };
-        self.gather(candidates, &mut round, deadline).await;
+        self.gather(candidates, &mut round, fetch.deadline).await;
         Ok(round.rows)
     }
 

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use coreguard_coding::get_segment_proof_len;
 use coreguard_protocol::{
     Hash, SEGMENT_LEN, VerifiedGuarantee, codec,
-    messages::{SegmentsRequest, kind},
+    messages::{MAX_REQUESTED_SEGMENTS, SegmentsRequest, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -133,8 +133,7 @@ impl Recovery {
         let mut stream =
             send_request(endpoint, &holder.to_peer(), kind::GET_SEGMENTS, fetch.class, message)
                 .await?;
-        let proof_len =
-            1 + get_segment_proof_len(guarantee.export_count().into()) * size_of::<Hash>();
+        let proof_len = 1 + get_segment_proof_len(MAX_REQUESTED_SEGMENTS) * size_of::<Hash>();
         let data = stream.receive(count * SEGMENT_LEN).await?;
         let proofs = stream.receive(count * proof_len).await?;
         stream.receive_end().await?;

@@ -31,7 +31,8 @@ const COPY_COUNT: usize = 4;
 /// Some exports of one segments root.
 #[derive(Clone, Debug)]
 pub struct SegmentSelection {
-    /// All known guarantees with that root: at least one. They may have different erasure roots.
+    /// At least one guarantee with that root. Two or more mean that any package with the root may
+    /// be used, including those that only a survey of the validators finds.
     pub guarantees: Vec<VerifiedGuarantee>,
     /// The indices among the exports, in any order and possibly repeated.
     pub indices: Vec<u16>,
@@ -50,7 +51,7 @@ pub type SegmentId = (SegmentTreeRoot, u16);
 pub type ProgressHandler<'a> = dyn Fn(&[(SegmentId, ProvenSegment)]) + Sync + 'a;
 type Segments = BTreeMap<SegmentId, ProvenSegment>;
 
-/// Selections with distinct roots, ascending indices, and retained guarantees, newest first.
+/// Selections with distinct roots, ascending indices, and their newest usable guarantee first.
 #[derive(Clone)]
 struct Selections(Vec<SegmentSelection>);
 
@@ -186,7 +187,18 @@ impl Recovery {
         Ok(segments)
     }
 
-    /// Checks `selections`, merges those with the same root, and drops unusable guarantees.
+    /// Checks that `guarantee` is retained and has the exports at `indices`.
+    fn check_exporter(&self, guarantee: &VerifiedGuarantee, indices: &[u16]) -> Result<(), Error> {
+        let export_count = guarantee.export_count();
+        match indices.iter().max() {
+            Some(&index) if index >= export_count => {
+                Err(Error::SegmentIndexOutOfRange { index, export_count })
+            }
+            _ => self.check_retention(guarantee),
+        }
+    }
+
+    /// Checks `selections`, and merges those with the same root.
     fn normalize_selections(&self, selections: &[SegmentSelection]) -> Result<Selections, Error> {
         let mut by_root = BTreeMap::<_, (Vec<VerifiedGuarantee>, BTreeSet<u16>)>::new();
         for selection in selections.iter().filter(|selection| !selection.indices.is_empty()) {
@@ -197,26 +209,18 @@ impl Recovery {
             indices.extend(&selection.indices);
         }
         let normalize = |(mut guarantees, indices): (Vec<VerifiedGuarantee>, BTreeSet<u16>)| {
-            let index = *indices.last().expect("empty selections were skipped");
-            let check_guarantee = |guarantee: &VerifiedGuarantee| {
-                let export_count = guarantee.export_count();
-                if index >= export_count {
-                    return Err(Error::SegmentIndexOutOfRange { index, export_count });
-                }
-                self.check_retention(guarantee)
-            };
+            let indices = Vec::from_iter(indices);
             guarantees.sort_by_key(|g| (Reverse(g.anchor_slot()), g.report_hash()));
             guarantees.dedup_by_key(|guarantee| guarantee.report_hash());
-            let newest_result = check_guarantee(&guarantees[0]);
-            guarantees.retain(|guarantee| check_guarantee(guarantee).is_ok());
-            if guarantees.is_empty() {
-                newest_result?;
+            guarantees.sort_by_key(|guarantee| self.check_exporter(guarantee, &indices).is_err());
+            if let [only] = &guarantees[..] {
+                self.check_exporter(only, &indices)?;
             }
-            Ok(SegmentSelection { guarantees, indices: indices.into_iter().collect() })
+            Ok(SegmentSelection { guarantees, indices })
         };
         let in_order = (selections.iter())
             .filter_map(|selection| by_root.remove(&selection.guarantees.first()?.segments_root()));
-        let selections = Selections(in_order.map(normalize).collect::<Result<_, _>>()?);
+        let selections = Selections(in_order.map(normalize).collect::<Result<_, Error>>()?);
         match selections.count_segments() {
             count if count > MAX_REQUESTED_SEGMENTS => Err(Error::TooManySegments(count)),
             _ => Ok(selections),

@@ -32,7 +32,7 @@ async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
         GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
     ];
     let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
-    for (reader, request_count) in [(&validator, 0), (&client, 3)] {
+    for (reader, request_count) in [(&validator, 0), (&client, 16)] {
         assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
         assert_eq!(reader.get_stats().request_count, request_count);
     }
@@ -113,6 +113,9 @@ async fn an_expired_guarantee_does_not_answer_for_its_segments_root_while_peers_
     // The silent validators may hold a newer package with the same exports.
     cluster.set_behavior(&everyone[2..], Behavior::Mute);
     assert_eq!(find_reports(&client, &keys).await, Err(Error::Unreachable));
+    // The two that answer may have signed the expired report to hide a certified one.
     let keys = [GuaranteeKey::Package(guarantee.package_hash())];
+    assert_eq!(find_reports(&client, &keys).await, Err(Error::Unreachable));
+    let keys = [GuaranteeKey::Report(guarantee.report_hash())];
     assert_eq!(find_reports(&client, &keys).await, expired);
 }

@@ -99,12 +99,8 @@ impl Index {
         self.state.read().memtable.range.end
     }
 
-    /// Visits the retained rows with the fingerprint of `key`, newest first.
-    pub fn visit_key(
-        &self,
-        key: Key,
-        mut visit: impl FnMut(KeyRow) -> Result<ControlFlow<()>, Error>,
-    ) -> Result<(), Error> {
+    /// Returns the retained rows with the fingerprint of `key`, newest first.
+    pub fn find_key(&self, key: Key) -> Result<Vec<KeyRow>, Error> {
         let fingerprint = key.compute_fingerprint(self.sections.salt);
         let first = KeyRow { fingerprint, location: Location::MAX, anchor_slot: 0 }.encode();
         let last = KeyRow { fingerprint, location: Location(0), anchor_slot: u32::MAX }.encode();
@@ -114,13 +110,8 @@ impl Index {
         drop(state);
 
         let flushed = runs.iter().rev().flat_map(|run| run.keys.iterate(first, last));
-        for row in recent.into_iter().map(Ok).chain(flushed) {
-            let row = KeyRow::decode(&row?);
-            if self.sections.is_retained(row.location) && visit(row)?.is_break() {
-                break;
-            }
-        }
-        Ok(())
+        let rows = recent.into_iter().map(Ok).chain(flushed).map_ok(|row| KeyRow::decode(&row));
+        rows.filter_ok(|row| self.sections.is_retained(row.location)).collect()
     }
 
     /// Visits, in listing order, each report with rows in `first..=last`. `visit` receives the

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use self::damage::DamageSet;
-pub use self::read::MAX_MATCHES;
 use self::scrub::ScrubState;
 use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};

@@ -1,9 +1,11 @@
 //! Lookups, listing and shard reads.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 
 use super::Store;
 use super::damage::Damage;
@@ -12,9 +14,6 @@ use crate::index::{KeyRow, SlotRow};
 use crate::record::BlockReader;
 use crate::sections::Location;
 use crate::{Error, Hash, Key, ShardData, StoredRecord};
-
-/// The most records that [`Store::find`] returns.
-pub const MAX_MATCHES: usize = 16;
 
 /// Returns those of one report's `rows` (newest first) that no other supersedes: the newest for
 /// each shard index, or the newest of all if none has a shard.
@@ -27,11 +26,34 @@ pub(super) fn select_current(rows: &[SlotRow]) -> impl Iterator<Item = &SlotRow>
 }
 
 impl Store {
-    /// Returns up to [`MAX_MATCHES`] records with `key`, most recently appended first. A report
-    /// appears once, unless shards with several indices were stored for it.
+    /// Returns all records with `key`, most recently appended first. A report appears once, unless
+    /// shards with several indices were stored for it.
     pub fn find(&self, key: Key) -> Result<Vec<StoredRecord>, Error> {
+        self.read_matches(key, self.index.find_key(key)?)
+    }
+
+    /// Iterates over the records with `key` from `first_anchor_slot` on, ordered by anchor slot and
+    /// report hash. It reads one anchor slot's records at a time, which suits a key that has many.
+    pub fn iterate_matches(
+        &self,
+        key: Key,
+        first_anchor_slot: u32,
+    ) -> Result<impl DoubleEndedIterator<Item = Result<StoredRecord, Error>>, Error> {
+        let mut rows_by_anchor = BTreeMap::<u32, Vec<KeyRow>>::new();
+        for row in self.index.find_key(key)? {
+            rows_by_anchor.entry(row.anchor_slot).or_default().push(row);
+        }
+        let groups = rows_by_anchor.split_off(&first_anchor_slot).into_values().map(move |rows| {
+            let mut records = self.read_matches(key, rows)?;
+            records.sort_by_key(|record| record.entry.report_hash);
+            Ok(records)
+        });
+        Ok(groups.flatten_ok())
+    }
+
+    fn read_matches(&self, key: Key, rows: Vec<KeyRow>) -> Result<Vec<StoredRecord>, Error> {
         let mut matches: Vec<StoredRecord> = Vec::new();
-        self.index.visit_key(key, |row| {
+        for row in rows {
             match self.read_head(row.location)? {
                 Some(record) if record.entry.get_keys().any(|other| other == key) => {
                     add_match(&mut matches, record);
@@ -39,9 +61,7 @@ impl Store {
                 Some(_fingerprint_collision) => {}
                 None => self.report_damaged_head(row)?,
             }
-            let is_full = matches.len() == MAX_MATCHES;
-            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
+        }
         let damage = self.damage.lock();
         for record in matches.iter_mut().filter(|record| damage.get(record.location).is_some()) {
             record.layout.shard_index = None;

@@ -80,7 +80,7 @@ fn shards_with_different_indices_are_both_kept() {
 }
 
 #[test]
-fn a_popular_root_returns_the_newest_matches_and_the_zero_root_none() {
+fn a_popular_root_returns_every_match_and_the_zero_root_none() {
     let store = open_store(&MemoryFileSystem::new(6));
     let mut records = create_records(600, 10);
     for (index, record) in records.iter_mut().enumerate() {
@@ -88,8 +88,15 @@ fn a_popular_root_returns_the_newest_matches_and_the_zero_root_none() {
     }
     append_and_maintain(&store, &records);
     let matches = store.find(Key::SegmentsRoot([1; 32])).unwrap();
-    let expected = records.iter().rev().step_by(2).take(MAX_MATCHES).map(|record| &record.entry);
+    let expected = records.iter().rev().step_by(2).map(|record| &record.entry);
     assert!(matches.iter().map(|found| &found.entry).eq(expected));
+    let get_position = |entry: &Entry| (entry.anchor_slot, entry.report_hash);
+    let mut expected = Vec::from_iter(
+        matches.iter().map(|found| get_position(&found.entry)).filter(|position| position.0 >= 3),
+    );
+    expected.sort();
+    let ordered = store.iterate_matches(Key::SegmentsRoot([1; 32]), 3).unwrap();
+    assert!(ordered.map(|found| get_position(&found.unwrap().entry)).eq(expected));
     assert!(store.find(Key::SegmentsRoot([0; 32])).unwrap().is_empty());
     assert!(store.find(Key::Package(records[0].entry.report_hash)).unwrap().is_empty());
 }

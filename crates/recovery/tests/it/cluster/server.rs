@@ -9,8 +9,8 @@ use coreguard_protocol::{
     Assurance, ChainView, ErasureRoot, Reason, Refusal, Schedule, SegmentTreeRoot, ValIndex,
     VerifiedGuarantee, codec, development,
     messages::{
-        GuaranteeKey, GuaranteeLookup, MAX_READ_REQUEST_LEN, SegmentShardsRequest, SegmentsRequest,
-        ShardRequest, kind,
+        GuaranteeKey, GuaranteeLookup, Holding, MAX_READ_REQUEST_LEN, SegmentShardsRequest,
+        SegmentsRequest, ShardRequest, SurveyRequest, kind,
     },
 };
 use coreguard_recovery::LocalSource;
@@ -178,6 +178,16 @@ impl Server {
                 let keys = codec::decode_sequence(request)?.into_iter();
                 keys.map(|key| codec::encode(&self.look_up(key))).collect()
             }
+            kind::SURVEY_KEY => {
+                let SurveyRequest { key, .. } = codec::decode(request)?;
+                let mut page: Vec<_> = self
+                    .find_guarantees(key)
+                    .iter()
+                    .map(|guarantee| Holding { position: guarantee.into(), is_witnessed: true })
+                    .collect();
+                page.sort_by_key(|holding| holding.position);
+                vec![codec::encode(&page)]
+            }
             kind::GET_ASSURANCE => {
                 let found = self.find_guarantees(GuaranteeKey::Report(codec::decode(request)?));
                 let guarantee = found.first().ok_or(Reason::NotFound)?;
@@ -239,6 +249,10 @@ impl Server {
 }
 
 impl LocalSource for Server {
+    fn is_synced(&self) -> bool {
+        self.state.lock().behavior != Behavior::Unsynced
+    }
+
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {
         let packages = &self.state.lock().packages;
         let guarantees = packages.values().map(|package| &package.guarantee);

@@ -1,0 +1,148 @@
+//! Decides between reports that claim the same package hash or segments root.
+
+use std::time::Duration;
+
+use coreguard_protocol::{
+    Package, Parameters, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
+    messages::GuaranteeKey,
+};
+use coreguard_refine::BuilderAuthorizer;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
+
+use crate::{
+    Error, FetchOptions, Recovery,
+    recovery::Fetch,
+    survey::{Survey, Tally},
+};
+
+/// How long a candidate is tried alone.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Recovery {
+    /// Returns the guarantees that speak for `package_hash`, of which a lookup has `found` some that
+    /// claim to. Two or more mean that the package's own core may have certified different reports.
+    ///
+    /// It asks every validator and downloads a bundle, since only the package names its core.
+    pub async fn authenticate_reports(
+        &self,
+        package_hash: WorkPackageHash,
+        found: Vec<VerifiedGuarantee>,
+        options: FetchOptions,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let (retained, expired): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|guarantee| self.check_retention(guarantee).is_ok());
+        let fetch = Fetch::start(options);
+        let mut survey = Survey::new(self, GuaranteeKey::Package(package_hash), fetch);
+        let mut candidates = Vec::new();
+        while let Some(page) = survey.fetch_next_page().await? {
+            candidates.extend(page);
+        }
+        // A package can be imported before it has holders.
+        for guarantee in retained {
+            if candidates.iter().all(|(other, _)| other.report_hash() != guarantee.report_hash()) {
+                candidates.push((guarantee, Tally::default()));
+            }
+        }
+
+        let guarantees: Vec<_> =
+            candidates.iter().map(|(guarantee, _)| guarantee.clone()).collect();
+        let read_package = |guarantee: VerifiedGuarantee| async move {
+            let package =
+                Package::decode_from_bundle(&self.rebuild_package(&guarantee, fetch).await?.bundle);
+            (package.ok().filter(|package| package.hash() == package_hash))
+                .ok_or(Error::InvalidEncoding { package: package_hash })
+        };
+        match race_candidates(guarantees, read_package).await {
+            Ok(package) => {
+                candidates.retain(|(guarantee, _)| is_report_of(&package, guarantee));
+                Ok(select_certified(self.parameters(), candidates))
+            }
+            Err(_) if !expired.is_empty() => Ok(expired.into_iter().take(1).collect()),
+            Err(Error::InvalidEncoding { .. } | Error::NoGuarantee) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the oldest guarantee with segments root `root` whose data can be rebuilt.
+    pub async fn find_exporter(
+        &self,
+        root: SegmentTreeRoot,
+        options: FetchOptions,
+    ) -> Result<VerifiedGuarantee, Error> {
+        let fetch = Fetch::start(options);
+        let rebuild = |guarantee: VerifiedGuarantee| async move {
+            self.rebuild_package(&guarantee, fetch).await.map(|_| guarantee)
+        };
+        self.race_exporters(root, fetch, rebuild).await
+    }
+
+    /// Returns the first success of `attempt` among the guarantees with `root` that have holders.
+    pub(crate) async fn race_exporters<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        root: SegmentTreeRoot,
+        fetch: Fetch,
+        attempt: impl Fn(VerifiedGuarantee) -> F,
+    ) -> Result<T, Error> {
+        let mut survey = Survey::new(self, GuaranteeKey::SegmentsRoot(root), fetch);
+        let mut result = Err(Error::RootUnavailable(root));
+        while result.is_err()
+            && let Some(page) = survey.fetch_next_page().await?
+        {
+            if !page.is_empty() {
+                let (guarantees, _): (_, Vec<_>) = page.into_iter().unzip();
+                result = race_candidates(guarantees, &attempt).await;
+            }
+        }
+        result
+    }
+}
+
+/// Returns the first success of `attempt`. Each starts when the previous has failed or is slow, so
+/// holders that never answer cannot use up the fetch's time. The error is `InvalidEncoding` only if
+/// that is true of every candidate.
+async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
+    candidates: Vec<VerifiedGuarantee>,
+    attempt: impl Fn(VerifiedGuarantee) -> F,
+) -> Result<T, Error> {
+    let (mut candidates, mut attempts) = (candidates.into_iter(), FuturesUnordered::new());
+    let mut failure = Error::NoGuarantee;
+    loop {
+        attempts.extend(candidates.next().map(&attempt));
+        match timeout(ATTEMPT_INTERVAL, attempts.next()).await {
+            Ok(Some(Ok(value))) => return Ok(value),
+            Ok(None) => return Err(failure),
+            Ok(Some(Err(error)))
+                if matches!(failure, Error::NoGuarantee | Error::InvalidEncoding { .. }) =>
+            {
+                failure = error
+            }
+            Ok(Some(Err(_))) | Err(_) => {}
+        }
+    }
+}
+
+/// Checks the fields of a report that `package` determines without refine.
+fn is_report_of(package: &Package, guarantee: &VerifiedGuarantee) -> bool {
+    let (contents, report) = (package.contents(), guarantee.report());
+    BuilderAuthorizer::parse(contents).is_ok_and(|authorizer| {
+        (authorizer.core, authorizer.hash()) == (report.core_index, report.authorizer_hash)
+    }) && report.context == contents.context
+        && usize::from(guarantee.export_count()) == package.export_count()
+}
+
+/// Keeps the candidates with the strongest claim to a certificate. Lost disks and replaced keys
+/// cost a certified report its witnesses, so the weaker claims count if there is no stronger one.
+fn select_certified(
+    parameters: &Parameters,
+    candidates: Vec<(VerifiedGuarantee, Tally)>,
+) -> Vec<VerifiedGuarantee> {
+    let get_strength = |tally: &Tally| {
+        let has_honest_witness = tally.witness_count >= parameters.endorsement_threshold();
+        (has_honest_witness, tally.witness_count + tally.unknown_count >= parameters.quorum())
+    };
+    let strongest = candidates.iter().map(|(_, tally)| get_strength(tally)).max();
+    let selected =
+        candidates.into_iter().filter(|(_, tally)| Some(get_strength(tally)) == strongest);
+    selected.map(|(guarantee, _)| guarantee).collect()
+}

@@ -1,0 +1,173 @@
+//! Asks every validator which reports of one key it holds shards of (CE 225).
+//!
+//! Any two guarantors can sign reports that repeat a package hash or a segments root, so no bounded
+//! lookup can be sure to include the certified one. A survey has no bound: it pages through them
+//! all, oldest first, because a copy cannot be much older than its original.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use coreguard_protocol::{
+    Parameters, ValIndex, VerifiedGuarantee, codec,
+    messages::{
+        GuaranteeKey, Holding, ListPosition, MAX_HOLDINGS, MAX_HOLDINGS_LEN, SurveyRequest, kind,
+    },
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Error, Recovery, exchange, peers::Holder, recovery::Fetch};
+
+/// How long a page waits for the remaining validators once R have answered.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// One validator's reply, in ascending order of position.
+type Page = (ValIndex, Vec<Holding>);
+
+/// What the validators say of one report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Tally {
+    /// Those that hold their shard.
+    pub holder_count: usize,
+    /// The holders that received the guarantee in its distribution window.
+    pub witness_count: usize,
+    /// Those that did not answer, or whose page ended before the report.
+    pub unknown_count: usize,
+}
+
+pub(crate) struct Survey<'a> {
+    recovery: &'a Recovery,
+    fetch: Fetch,
+    next_request: Option<SurveyRequest>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(recovery: &'a Recovery, key: GuaranteeKey, fetch: Fetch) -> Self {
+        let anchor_slot = recovery.parameters().get_oldest_retained_anchor(recovery.get_slot());
+        let after = ListPosition { anchor_slot, report_hash: Default::default() };
+        Self { recovery, fetch, next_request: Some(SurveyRequest { key, after }) }
+    }
+
+    /// Returns the next guarantees that may have R holders, or `None` after the last.
+    pub async fn fetch_next_page(
+        &mut self,
+    ) -> Result<Option<Vec<(VerifiedGuarantee, Tally)>>, Error> {
+        let Some(request) = self.next_request else { return Ok(None) };
+        let (tallies, last) =
+            tally_pages(self.recovery.parameters(), &self.request_pages(request).await?);
+        self.next_request = last.map(|after| SurveyRequest { after, ..request });
+        let report_hashes: Vec<_> =
+            tallies.iter().map(|(position, _)| position.report_hash).collect();
+        let guarantees = self.recovery.find_known_reports(&report_hashes, self.fetch.class).await;
+        let candidates =
+            guarantees.into_iter().zip(tallies).filter_map(|(guarantee, (_, tally))| {
+                Some((guarantee.filter(|guarantee| request.key.is_match(guarantee))?, tally))
+            });
+        Ok(Some(candidates.collect()))
+    }
+
+    async fn request_pages(&self, request: SurveyRequest) -> Result<Vec<Page>, Error> {
+        let (recovery, parameters) = (self.recovery, self.recovery.parameters());
+        let holders =
+            recovery.rank_assurers(parameters.get_epoch_index(request.after.anchor_slot))?;
+        recovery.update_stats(|stats| stats.request_count += holders.len() as u64);
+        let mut replies: FuturesUnordered<_> =
+            holders.into_iter().map(|holder| self.request_page(holder, request)).collect();
+        let (mut pages, mut deadline) = (Vec::new(), self.fetch.deadline);
+        while let Ok(Some(page)) = timeout_at(deadline, replies.next()).await {
+            pages.extend(page);
+            if pages.len() >= parameters.recovery_threshold() {
+                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+            }
+        }
+        if pages.len() < parameters.recovery_threshold() {
+            Err(Error::Unreachable)
+        } else {
+            Ok(pages)
+        }
+    }
+
+    async fn request_page(&self, holder: Holder, request: SurveyRequest) -> Option<Page> {
+        let (endpoint, peer) = (&self.recovery.inner.endpoint, holder.to_peer());
+        let (class, message) = (self.fetch.class, codec::encode(&request));
+        let reply = exchange(endpoint, &peer, kind::SURVEY_KEY, class, message, MAX_HOLDINGS_LEN);
+        let page: Vec<Holding> = codec::decode(&reply.await.ok()?).ok()?;
+        let positions = [request.after].into_iter().chain(page.iter().map(|entry| entry.position));
+        positions.is_sorted_by(|left, right| left < right).then_some((holder.validator, page))
+    }
+}
+
+/// Returns the reports that may have R holders, and the last position covered unless that is all.
+fn tally_pages(
+    parameters: &Parameters,
+    pages: &[Page],
+) -> (Vec<(ListPosition, Tally)>, Option<ListPosition>) {
+    let threshold = parameters.recovery_threshold();
+    let mut page_ends: Vec<ListPosition> =
+        pages.iter().filter_map(|(_, page)| Some(page.get(MAX_HOLDINGS - 1)?.position)).collect();
+    page_ends.sort_unstable();
+    // Up to here, one of any R holders has listed its report. Fewer peers cannot slow the survey.
+    let last = page_ends.get(threshold - 1).copied();
+
+    // An index has several pages if it has changed keys.
+    let mut holders = BTreeMap::<ListPosition, BTreeMap<ValIndex, bool>>::new();
+    for (validator, page) in pages {
+        for entry in page.iter().take_while(|entry| last.is_none_or(|last| entry.position <= last))
+        {
+            *holders.entry(entry.position).or_default().entry(*validator).or_default() |=
+                entry.is_witnessed;
+        }
+    }
+    let responders = BTreeSet::from_iter(pages.iter().map(|(validator, _)| validator));
+    let silent_count = usize::from(parameters.validator_count) - responders.len();
+    let mut tallies: Vec<_> = (holders.into_iter())
+        .filter_map(|(position, holders)| {
+            let ended_count = page_ends.partition_point(|&end| end < position);
+            let tally = Tally {
+                holder_count: holders.len(),
+                witness_count: holders.values().filter(|&&is_witness| is_witness).count(),
+                unknown_count: silent_count + ended_count,
+            };
+            (tally.holder_count + ended_count >= threshold).then_some((position, tally))
+        })
+        .collect();
+    tallies.sort_by_key(|(_, tally)| tally.holder_count < threshold);
+    (tallies, last)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const PAGE_LEN: u32 = MAX_HOLDINGS as u32;
+
+    fn get_position(anchor_slot: u32) -> ListPosition {
+        ListPosition { anchor_slot, report_hash: Default::default() }
+    }
+
+    /// Tallies one page per range of anchor slots, among six validators with R = 3.
+    fn tally_ranges(ranges: &[Range<u32>]) -> (Vec<u32>, Option<u32>) {
+        let to_holding = |slot| Holding { position: get_position(slot), is_witnessed: true };
+        let pages = ranges.iter().map(|range| range.clone().map(to_holding).collect());
+        let (tallies, last) =
+            tally_pages(&Parameters::new(6, Duration::ZERO), &Vec::from_iter((0..).zip(pages)));
+        let slots = tallies.iter().map(|(position, _)| position.anchor_slot);
+        (slots.collect(), last.map(|last| last.anchor_slot))
+    }
+
+    #[test]
+    fn full_pages_of_a_minority_neither_hide_a_report_nor_prolong_the_survey() {
+        let ranges = [0..PAGE_LEN, 0..PAGE_LEN, 900..901, 900..901, 900..901];
+        assert_eq!(tally_ranges(&ranges), (vec![900], None));
+    }
+
+    #[test]
+    fn holders_whose_pages_end_early_still_count() {
+        let (slots, last) = tally_ranges(&[0..PAGE_LEN, 0..PAGE_LEN, 900..900 + PAGE_LEN]);
+        assert_eq!((slots, last), (Vec::from_iter(900..900 + PAGE_LEN), Some(899 + PAGE_LEN)));
+    }
+}
