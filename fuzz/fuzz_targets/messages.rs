@@ -46,7 +46,7 @@ fn check(data: &[u8]) -> Option<()> {
         13 => _ = decode::<ListRequest>(data),
         14 => _ = decode::<ListResponse>(data),
         15 => _ = decode::<Delegation>(data),
-        16 => _ = decode::<Vec<Acknowledgement>>(data),
+        16 => _ = decode::<ProxyReport>(data),
         17 => _ = decode::<Vec<(ValIndex, ShardParts)>>(data),
         18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
         _ => _ = decode::<LotteryStatus>(data),

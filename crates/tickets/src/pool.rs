@@ -89,12 +89,16 @@ impl TicketPool {
         Ok((Self { log_name, log: Mutex::new(log), attempts: Mutex::new(attempts) }, recovered))
     }
 
+    /// Returns the epochs of the pools in `files`.
+    pub fn list_epochs(files: &StateFiles) -> Result<BTreeSet<EpochIndex>, Error> {
+        let parse_epoch = |name: String| name.strip_prefix(LOG_PREFIX)?.parse().ok();
+        Ok(files.list_logs()?.into_iter().filter_map(parse_epoch).collect())
+    }
+
     /// Removes the pools of all epochs before `first_kept_epoch`.
     pub fn expire(files: &StateFiles, first_kept_epoch: EpochIndex) -> Result<(), Error> {
-        let parse_epoch = |name: &str| name.strip_prefix(LOG_PREFIX)?.parse::<EpochIndex>().ok();
-        let is_expired =
-            |name: &&String| parse_epoch(name).is_some_and(|epoch| epoch < first_kept_epoch);
-        files.list_logs()?.iter().filter(is_expired).try_for_each(|name| files.remove_log(name))
+        (Self::list_epochs(files)?.range(..first_kept_epoch))
+            .try_for_each(|epoch| files.remove_log(&format!("{LOG_PREFIX}{epoch}")))
     }
 
     /// Stores `entries` with one sync, and returns the received tickets that are new to the pool.

@@ -3,6 +3,7 @@
 //! The sender believes signed acknowledgements only. It polls its proxy for them, and moves to the
 //! next proxy when that one fails to answer or makes too little progress. If validators are missing
 //! after the first pass, a second proxy serves them too, so that one proxy cannot censor them.
+//! A missing validator that answers anything fails the ticket.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -60,6 +61,8 @@ pub struct Sender {
     /// In order of preference. A proxy that is replaced moves to the end.
     proxies: Vec<Proxy>,
     missing: BTreeSet<ValIndex>,
+    /// The validators that `Delivered` must not list as missing.
+    responsive: BTreeSet<ValIndex>,
     stall_count: u8,
     has_proxy_accepted: bool,
 }
@@ -76,6 +79,7 @@ impl Sender {
             phase: get_phase(&id.0),
             proxies: lottery.get_proxies(id).into_iter().map(create_proxy).collect(),
             missing: (0..validator_count).collect(),
+            responsive: BTreeSet::new(),
             stall_count: 0,
             has_proxy_accepted: false,
         }
@@ -156,6 +160,11 @@ impl Sender {
         }
     }
 
+    /// Records validators that a proxy or the sender can reach. Unless they acknowledge, the ticket fails.
+    pub fn add_responsive(&mut self, validators: impl IntoIterator<Item = ValIndex>) {
+        self.responsive.extend(validators);
+    }
+
     /// Returns the outcome once it is known, at the latest from [`Timing::decision_time`] on.
     pub fn get_outcome(&self, now: Duration) -> Option<TicketOutcome> {
         let failure = if self.missing.is_empty() {
@@ -166,6 +175,8 @@ impl Sender {
             Some(TicketFailure::NoProxy)
         } else if usize::from(self.get_acknowledged_count()) < self.quorum {
             Some(TicketFailure::NoQuorum)
+        } else if !self.missing.is_disjoint(&self.responsive) {
+            Some(TicketFailure::Unacknowledged)
         } else {
             (!self.is_missing_confirmed()).then_some(TicketFailure::Unconfirmed)
         };

@@ -41,6 +41,11 @@ impl Timing {
         }
     }
 
+    /// Returns the length of an epoch.
+    pub fn epoch_duration(&self) -> Duration {
+        self.end - self.start
+    }
+
     /// Returns the length of the forwarding window.
     pub fn window(&self) -> Duration {
         self.window_end - self.window_start
@@ -106,6 +111,16 @@ impl Timing {
         let earliest = now.max(self.start);
         let available = lead_time.min(self.on_time_end().saturating_sub(earliest) / 2);
         earliest + available.mul_f64((1.0 + 2.0 * phase) / 3.0)
+    }
+
+    /// Returns when a validator completes its pool from peers. `phase`, from 0 to 1, spreads them.
+    pub fn get_merge_time(&self, phase: f64) -> Duration {
+        self.window_end + 2 * MAX_CLOCK_SKEW + self.merge_retry_interval().mul_f64(phase)
+    }
+
+    /// Returns the time between two attempts to complete a pool, each of which may download all of it.
+    pub fn merge_retry_interval(&self) -> Duration {
+        self.window() / 10
     }
 
     /// Checks that a validator whose clock reads `now` accepts tickets of this lottery.

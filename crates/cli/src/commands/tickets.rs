@@ -26,7 +26,7 @@ pub struct Args {
     /// A validator's key file: asks that validator, which then also reveals its own tickets
     #[arg(long, value_name = "FILE", conflicts_with = "validator")]
     key: Option<PathBuf>,
-    /// The epoch in which the tickets are used: the current one or the next [default: the next]
+    /// The epoch in which the tickets are used: the current one, the next, or the last before an outage [default: the next]
     #[arg(long)]
     epoch: Option<EpochIndex>,
 }
@@ -40,8 +40,8 @@ pub async fn run(args: Args) -> Result<Report> {
         let current_epoch = client.parameters().get_epoch_index(client.get_current_slot());
         if let Some(epoch) = args.epoch {
             ensure!(
-                (current_epoch..=current_epoch + 1).contains(&epoch),
-                "--epoch is {epoch}, but must be the current epoch, {current_epoch}, or the next"
+                epoch <= current_epoch + 1,
+                "--epoch is {epoch}, but the current epoch is {current_epoch}, and tickets exist only up to the next"
             );
         }
         let (index, validator) =

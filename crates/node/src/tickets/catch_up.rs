@@ -1,7 +1,7 @@
-//! Completes the pool of a validator that started late.
+//! Completes the pool from those of peers.
 //!
-//! Proxies do not repeat what a validator has acknowledged, so one that lost its disk, or that was
-//! down until the half-lottery point, has to fetch tickets from its peers.
+//! Proxies stop at the half-lottery point and never repeat an acknowledged forward. A validator
+//! cannot tell what it missed while it was slow, cut off or without a working disk, so each one asks.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{TryStreamExt, stream};
-use rand::seq::SliceRandom;
+use rand::{Rng, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
 use super::{recipient::ignore_duplicate, session::Session};
@@ -23,25 +23,16 @@ const PEER_COUNT: usize = 3;
 const MAX_PENDING_TICKETS: usize = 64;
 
 impl Session {
-    /// Merges the pools of a few peers into this one, once proxies have finished their first pass.
+    /// Merges pools after the half-lottery point, and after a late start also in time to acknowledge.
     pub async fn catch_up(self: Arc<Self>) {
-        let (timing, parameters) = (self.lottery.timing(), self.lottery.parameters());
-        self.sleep_until(timing.reachable_from()).await;
-        let mut peers: Vec<ValIndex> = (0..parameters.validator_count).collect();
-        peers.retain(|&index| Some(index) != self.member_index);
-        peers.shuffle(&mut self.handles.chain.create_rng("ticket peers"));
-        let is_connected = |&index: &ValIndex| {
-            let peer = self.lottery.members().get_validator(index).to_peer();
-            self.handles.endpoint.get_peer_state(&peer.id).is_connected
-        };
-        let mut merged_count = 0;
-        while merged_count < PEER_COUNT && self.now() < timing.end + (timing.end - timing.start) {
-            let Some(position) = peers.iter().position(is_connected) else {
-                sleep(parameters.slot_duration()).await;
-                continue;
-            };
-            merged_count += usize::from(self.merge_pool(peers.remove(position)).await.is_ok());
+        let (timing, mut rng) =
+            (self.lottery.timing(), self.handles.chain.create_rng("ticket peers"));
+        if (timing.window_start..timing.window_end).contains(&self.now()) {
+            self.sleep_until(timing.reachable_from()).await;
+            self.merge_pools(&mut rng).await;
         }
+        self.sleep_until(timing.get_merge_time(rng.random())).await;
+        self.merge_pools(&mut rng).await;
     }
 
     /// Returns the pooled tickets that member `peer` lacks.
@@ -61,6 +52,29 @@ impl Session {
             Ok(missing.take(MAX_FETCHED_TICKETS).collect())
         };
         run_blocking(Pool::Background, read).await
+    }
+
+    /// Retries until `PEER_COUNT` pools are merged or the tickets' epoch has ended.
+    async fn merge_pools(&self, rng: &mut impl Rng) {
+        let (timing, parameters) = (self.lottery.timing(), self.lottery.parameters());
+        let mut members: Vec<ValIndex> = (0..parameters.validator_count).collect();
+        let mut merged = Vec::new();
+        while self.now() < timing.end + timing.epoch_duration() {
+            members.shuffle(rng);
+            let is_candidate = |&&index: &&ValIndex| {
+                let peer = self.lottery.members().get_validator(index).to_peer();
+                let is_connected = self.handles.endpoint.get_peer_state(&peer.id).is_connected;
+                is_connected && !self.is_local(&peer) && !merged.contains(&index)
+            };
+            let candidates = members.iter().filter(is_candidate).take(PEER_COUNT - merged.len());
+            for member in candidates.copied().collect::<Vec<_>>() {
+                merged.extend(self.merge_pool(member).await.map(|()| member));
+            }
+            if merged.len() == PEER_COUNT {
+                return;
+            }
+            sleep(timing.merge_retry_interval()).await;
+        }
     }
 
     async fn merge_pool(&self, member: ValIndex) -> Result<(), RequestError> {

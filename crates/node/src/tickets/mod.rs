@@ -6,7 +6,7 @@
 //! | `sender` | Makes this validator's tickets and supervises their proxies |
 //! | `proxy` | Accepts tickets from senders and forwards them on schedule |
 //! | `recipient` | Pools forwarded tickets and acknowledges them |
-//! | `catch_up` | Fetches the tickets that a restart or a lost disk left out |
+//! | `catch_up` | Fetches the tickets that the proxies could not deliver |
 
 mod catch_up;
 mod proxy;
@@ -51,7 +51,8 @@ pub struct Handles {
 
 pub struct Tickets {
     handles: Arc<Handles>,
-    /// By the epoch in which the tickets are used: the current one and the next.
+    /// By the epoch in which the tickets are used: the current one, the next, and older ones
+    /// while they have recent outcomes.
     sessions: Mutex<BTreeMap<EpochIndex, Arc<Session>>>,
 }
 
@@ -146,10 +147,10 @@ impl Tickets {
 
     async fn get_retained_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
         let current_epoch = self.get_current_epoch();
-        if !(current_epoch.max(1)..=current_epoch.saturating_add(1)).contains(&epoch) {
-            return Err(Reason::WrongTicketEpoch.into());
+        if (current_epoch.max(1)..=current_epoch.saturating_add(1)).contains(&epoch) {
+            return self.get_session(epoch).await;
         }
-        self.get_session(epoch).await
+        Ok(self.sessions.lock().await.get(&epoch).ok_or(Reason::WrongTicketEpoch)?.clone())
     }
 
     async fn get_open_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
@@ -177,25 +178,56 @@ impl Tickets {
 
     /// Opens each lottery when its epoch starts, and removes the pools of past epochs.
     async fn follow_epochs(self: Arc<Self>) {
-        let handles = &self.handles;
+        let (chain, parameters) = (&self.handles.chain, self.handles.chain.parameters());
+        let mut unopened_epochs = self.list_resumed_epochs().await;
+        let mut first_kept_epoch = 0;
         loop {
             let epoch = self.get_current_epoch();
-            // After a restart, the previous lottery may have own tickets without an outcome.
-            let _ = self.get_session(epoch).await;
-            let next_slot = match self.get_session(epoch.saturating_add(1)).await {
-                Ok(_) => handles.chain.parameters().get_epoch_start(epoch.saturating_add(1)),
-                Err(_) => handles.chain.get_current_slot().saturating_add(1),
-            };
-            sleep(handles.chain.get_time_until(next_slot)).await;
-            self.expire_sessions().await;
+            // A missing schedule record or a disk error is retried in the next slot.
+            for epoch in [epoch, epoch.saturating_add(1)] {
+                let _ = self.get_session(epoch).await;
+            }
+            while let Some(&epoch) = unopened_epochs.last()
+                && self.get_session(epoch).await.is_ok()
+            {
+                unopened_epochs.pop();
+            }
+            if unopened_epochs.is_empty()
+                && let Some(epoch) = self.get_first_kept_epoch().await
+                && std::mem::replace(&mut first_kept_epoch, epoch) != epoch
+            {
+                self.expire_sessions(first_kept_epoch).await;
+            }
+            let next_slot = chain.get_current_slot().saturating_add(1);
+            sleep(chain.get_time_until(next_slot).min(parameters.slot_duration())).await;
         }
     }
 
-    async fn expire_sessions(&self) {
+    /// Returns the last two past epochs that have pools on disk, whose own tickets may lack outcomes.
+    async fn list_resumed_epochs(&self) -> Vec<EpochIndex> {
+        let files = self.handles.files.clone();
+        let epochs = run_blocking(Pool::Background, move || TicketPool::list_epochs(&files)).await;
+        let epochs = epochs.inspect_err(|error| tracing::warn!(%error, "cannot list ticket pools"));
+        epochs
+            .unwrap_or_default()
+            .range(..self.get_current_epoch())
+            .rev()
+            .take(2)
+            .copied()
+            .collect()
+    }
+
+    async fn get_first_kept_epoch(&self) -> Option<EpochIndex> {
         // A clock that jumped ahead must not delete acknowledged tickets.
-        let Some(time) = self.handles.chain.agreement.get_agreed_time() else { return };
-        let parameters = self.handles.chain.parameters();
-        let first_kept_epoch = parameters.get_epoch_index(parameters.get_slot(time));
+        let time = self.handles.chain.agreement.get_agreed_time()?;
+        let (parameters, sessions) = (self.handles.chain.parameters(), self.sessions.lock().await);
+        let agreed_epoch = parameters.get_epoch_index(parameters.get_slot(time));
+        let oldest =
+            sessions.range(..agreed_epoch).find(|(_, session)| session.has_recent_outcomes());
+        Some(oldest.map_or(agreed_epoch, |(&epoch, _)| epoch))
+    }
+
+    async fn expire_sessions(&self, first_kept_epoch: EpochIndex) {
         self.sessions.lock().await.retain(|&epoch, _| epoch >= first_kept_epoch);
         let files = self.handles.files.clone();
         let expire = move || TicketPool::expire(&files, first_kept_epoch);

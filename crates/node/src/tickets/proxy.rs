@@ -8,7 +8,7 @@ use std::{
 use coreguard_protocol::{
     MAX_CLOCK_SKEW, Reason, Signature, ValIndex,
     messages::{
-        Acknowledgement, Delegation, MAX_SMALL_MESSAGE_LEN, TicketEnvelope, TicketId,
+        Acknowledgement, Delegation, MAX_SMALL_MESSAGE_LEN, ProxyReport, TicketEnvelope, TicketId,
         TicketMessage, kind,
     },
 };
@@ -27,6 +27,8 @@ pub struct Duty {
     /// The member that has proved that it made the ticket.
     owner: OnceLock<ValIndex>,
     forwarder: Mutex<Forwarder>,
+    /// The validators that answered a forward with anything but a valid acknowledgement.
+    refusers: Mutex<BTreeSet<ValIndex>>,
     recipients_changed: Notify,
 }
 
@@ -51,12 +53,12 @@ impl Session {
         self.assign(sender, ticket, recipients).await.map(drop)
     }
 
-    /// Applies the instruction of a ticket's maker, and returns the acknowledgements that it lacks.
+    /// Applies the instruction of a ticket's maker, and reports on the validators that it lacks.
     pub async fn accept_delegation(
         self: &Arc<Self>,
         sender: ValIndex,
         Delegation { message, ownership, missing, should_forward }: Delegation,
-    ) -> Result<Vec<Acknowledgement>, RequestError> {
+    ) -> Result<ProxyReport, RequestError> {
         let id = self.lottery.identify(&message.ticket)?;
         if !self.member_index.is_some_and(|index| self.lottery.get_proxies(id).contains(&index)) {
             return Err(Reason::WrongProxy.into());
@@ -73,13 +75,16 @@ impl Session {
             None if should_forward => {
                 self.assign(sender, message.ticket, recipients.clone()).await?
             }
-            None => return Ok(Vec::new()),
+            None => return Ok(ProxyReport::default()),
         };
         duty.owner.get_or_init(|| sender);
         duty.recipients_changed.notify_one();
+        let is_responsive =
+            |&index: &_| self.has_answered(index) || duty.refusers.lock().contains(&index);
+        let responsive = missing.iter().copied().filter(is_responsive).collect();
         let mut forwarder = duty.forwarder.lock();
         forwarder.set_recipients(recipients, self.now());
-        Ok(forwarder.get_acknowledgements(&missing))
+        Ok(ProxyReport { acknowledgements: forwarder.get_acknowledgements(&missing), responsive })
     }
 
     /// Starts to forward a durable `assignment`, unless its ticket is already being forwarded.
@@ -94,6 +99,7 @@ impl Session {
                 message: TicketMessage { epoch: self.lottery.epoch(), ticket },
                 owner: OnceLock::new(),
                 forwarder: Mutex::new(forwarder),
+                refusers: Mutex::default(),
                 recipients_changed: Notify::new(),
             });
             self.handles
@@ -118,10 +124,7 @@ impl Session {
 
     async fn perform_duty(self: Arc<Self>, duty: Arc<Duty>) {
         let window_end = self.lottery.timing().window_end;
-        let is_reachable = |index| {
-            let peer = self.lottery.recipients().get_validator(index).to_peer();
-            !self.handles.endpoint.get_peer_state(&peer.id).is_unreachable
-        };
+        let is_reachable = |index| !self.is_unreachable(index);
         let mut forwards = FuturesUnordered::new();
         while self.now() < window_end {
             let next_time = {
@@ -144,13 +147,17 @@ impl Session {
     async fn forward(&self, duty: &Duty, validator: ValIndex) {
         let sent_at = self.now();
         let exchange = self.request_acknowledgement(&duty.message, validator);
-        let signature = timeout(self.lottery.timing().request_timeout(), exchange).await;
+        let reply = timeout(self.lottery.timing().request_timeout(), exchange).await;
+        let reply = reply.unwrap_or_else(|elapsed| Err(elapsed.into()));
         // One signature costs less to verify than to hand to another thread. A forged one that
         // reached the sender would discredit this proxy.
-        let signature = signature.ok().and_then(Result::ok).filter(|&signature| {
+        let signature = reply.ok().filter(|&signature| {
             self.lottery
                 .verify_acknowledgements(duty.id, &[Acknowledgement { validator, signature }])
         });
+        if signature.is_none() && reply != Err(Reason::Timeout.into()) {
+            duty.refusers.lock().insert(validator);
+        }
         duty.forwarder.lock().handle_result(validator, signature, sent_at);
     }
 
@@ -159,7 +166,7 @@ impl Session {
         message: &TicketMessage,
         validator: ValIndex,
     ) -> Result<Signature, RequestError> {
-        let peer = self.lottery.recipients().get_validator(validator).to_peer();
+        let peer = self.get_recipient(validator);
         if self.is_local(&peer) {
             let own_index = self.member_index.ok_or(Reason::WrongProxy)?;
             return self.receive_and_acknowledge(own_index, message.ticket.clone()).await;

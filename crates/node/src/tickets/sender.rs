@@ -1,20 +1,20 @@
 //! Makes this validator's tickets, and supervises each with a [`Sender`] until it has an outcome.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason, ValIndex, codec,
     messages::{
-        Acknowledgement, Delegation, MAX_ACKNOWLEDGEMENTS_LEN, OwnTicket, TicketBody,
-        TicketEnvelope, TicketFailure, TicketId, TicketMessage, TicketOutcome, kind,
+        Delegation, MAX_PROXY_REPORT_LEN, MAX_SMALL_MESSAGE_LEN, OwnTicket, ProxyReport,
+        TicketBody, TicketEnvelope, TicketFailure, TicketId, TicketMessage, TicketOutcome, kind,
     },
 };
-use coreguard_recovery::send_request;
+use coreguard_recovery::{exchange, send_request};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Request, RingProver, Sender};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::timeout;
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout};
 
 use super::session::Session;
 use crate::{Event, request::RequestError};
@@ -105,8 +105,10 @@ impl Session {
         // The outcome is true even if the disk fails, which `store` logs.
         let _ = self.store(Entry::Decided(own_ticket.clone())).await;
         if let Some(TicketOutcome::Failed(failure)) = own_ticket.outcome {
-            tracing::warn!(%failure, attempt = body.attempt, "a ticket was not delivered");
+            let (epoch, attempt) = (self.lottery.epoch(), body.attempt);
+            tracing::warn!(%failure, epoch, attempt, "a ticket was not delivered");
         }
+        *self.decided_at.lock() = Instant::now();
         self.own_tickets.lock().insert(body.id, own_ticket.clone());
         self.handles
             .events
@@ -119,14 +121,20 @@ impl Session {
         own_ticket: &mut OwnTicket,
         ticket: TicketEnvelope,
     ) -> TicketOutcome {
-        let body = own_ticket.body;
+        let (body, timing) = (own_ticket.body, self.lottery.timing());
         let ownership = self.handles.signer.sign_ticket_ownership(&self.lottery, body).await;
         let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
         let mut sender = Sender::new(&self.lottery, body.id);
-        let mut is_submission = self.now() < self.lottery.timing().on_time_end();
+        let mut is_submission = self.now() < timing.on_time_end();
         let mut requests = FuturesUnordered::new();
+        let mut probe_timer = pin!(self.sleep_until(timing.reachable_from()).fuse());
         loop {
             let now = self.now();
+            if now >= timing.decision_time() {
+                let is_responsive =
+                    |&index: &_| self.has_answered(index) || !self.is_unreachable(index);
+                sender.add_responsive(sender.missing().clone().into_iter().filter(is_responsive));
+            }
             if let Some(outcome) = sender.get_outcome(now) {
                 return outcome;
             }
@@ -145,33 +153,53 @@ impl Session {
             }
             tokio::select! {
                 biased;
-                Some((proxy, acknowledged)) = requests.next() => {
+                Some((proxy, report)) = requests.next() => {
+                    let acknowledged: Option<Vec<_>> = report.map(|report| {
+                        sender.add_responsive(report.responsive);
+                        report.acknowledgements.iter().map(|entry| entry.validator).collect()
+                    });
                     sender.handle_response(proxy, acknowledged.as_deref(), self.now());
                     own_ticket.acknowledged_count = sender.get_acknowledged_count();
                     self.own_tickets.lock().insert(body.id, own_ticket.clone());
+                }
+                () = &mut probe_timer => {
+                    let probes = self.clone().probe_recipients(sender.missing().clone());
+                    self.handles.supervisor.spawn("ticket probes", probes);
                 }
                 () = self.sleep_until(sender.get_next_time(now)) => {}
             }
         }
     }
 
-    /// Returns the arguments of [`Sender::handle_response`]. A ticket's first request is JAMNP-S's.
+    /// Makes the transport find out which of `recipients` answer. An idle connection shows neither.
+    async fn probe_recipients(self: Arc<Self>, recipients: BTreeSet<ValIndex>) {
+        let (endpoint, class) = (&self.handles.endpoint, TrafficClass::Background);
+        let peers: Vec<_> = recipients.into_iter().map(|index| self.get_recipient(index)).collect();
+        let probes = (peers.iter()).map(|peer| {
+            exchange(endpoint, peer, kind::GET_NODE_STATUS, class, None, MAX_SMALL_MESSAGE_LEN)
+        });
+        let _ = timeout(self.lottery.timing().request_timeout(), join_all(probes)).await;
+    }
+
+    /// Returns the proxy with its report, if that is valid. A ticket's first request is JAMNP-S's.
     async fn ask_proxy(
         self: &Arc<Self>,
         request: Request,
         delegation: Delegation,
         is_submission: bool,
-    ) -> (ValIndex, Option<Vec<ValIndex>>) {
+    ) -> (ValIndex, Option<ProxyReport>) {
         let id = delegation.message.ticket.id();
         let exchange = async {
             if is_submission {
-                self.send_to_primary_proxy(delegation.message.ticket).await.map(|()| Vec::new())
+                self.send_to_primary_proxy(delegation.message.ticket)
+                    .await
+                    .map(|()| ProxyReport::default())
             } else {
                 self.delegate(request.proxy, delegation).await
             }
         };
         let acknowledged = match timeout(request.timeout, exchange).await {
-            Ok(Ok(acknowledgements)) => self.verify_acknowledgements(id, acknowledgements).await,
+            Ok(Ok(report)) => self.verify_report(id, report).await,
             _ => None,
         };
         (request.proxy, acknowledged)
@@ -181,24 +209,18 @@ impl Session {
         self: &Arc<Self>,
         proxy: ValIndex,
         delegation: Delegation,
-    ) -> Result<Vec<Acknowledgement>, RequestError> {
+    ) -> Result<ProxyReport, RequestError> {
         if self.member_index == Some(proxy) {
             return self.accept_delegation(proxy, delegation).await;
         }
         let peer = self.lottery.members().get_validator(proxy).to_peer();
-        self.query(&peer, kind::DELEGATE_TICKET, &delegation, MAX_ACKNOWLEDGEMENTS_LEN).await
+        self.query(&peer, kind::DELEGATE_TICKET, &delegation, MAX_PROXY_REPORT_LEN).await
     }
 
-    async fn verify_acknowledgements(
-        &self,
-        id: TicketId,
-        acknowledgements: Vec<Acknowledgement>,
-    ) -> Option<Vec<ValIndex>> {
+    async fn verify_report(&self, id: TicketId, report: ProxyReport) -> Option<ProxyReport> {
         let lottery = self.lottery.clone();
-        let verify = move || {
-            let is_valid = lottery.verify_acknowledgements(id, &acknowledgements);
-            is_valid.then(|| acknowledgements.iter().map(|entry| entry.validator).collect())
-        };
+        let verify =
+            move || lottery.verify_acknowledgements(id, &report.acknowledgements).then_some(report);
         run_blocking(Pool::Background, verify).await
     }
 }

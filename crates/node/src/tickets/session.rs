@@ -18,7 +18,7 @@ use coreguard_tickets::{Entry, Lottery, Penalties, RingVerifier, TicketPool, Ver
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, Semaphore, mpsc},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -42,6 +42,8 @@ pub struct Session {
     pub pending_tickets: Mutex<BTreeSet<TicketId>>,
     pub duties: Mutex<BTreeMap<TicketId, Arc<Duty>>>,
     pub own_tickets: Mutex<BTreeMap<TicketId, OwnTicket>>,
+    /// When the last outcome was decided or loaded.
+    pub decided_at: Mutex<Instant>,
     /// Built on first use, and shared between lotteries with the same ring.
     verifier: Arc<OnceCell<Arc<RingVerifier>>>,
     /// Held while a proof is verified. That limits tickets to one CPU, and it puts a peer's queued
@@ -70,6 +72,7 @@ impl Session {
             pending_tickets: Mutex::default(),
             duties: Mutex::default(),
             own_tickets: Mutex::new(decided.collect()),
+            decided_at: Mutex::new(Instant::now()),
             verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),
             penalties: Penalties::new(lottery.timing()).into(),
             proof_permits: Semaphore::new(MAX_QUEUED_PROOFS),
@@ -84,9 +87,7 @@ impl Session {
             this.start_supervision(ticket);
         }
         this.handles.supervisor.spawn("ticket generation", this.clone().prepare());
-        if this.now() > this.lottery.timing().window_start {
-            this.handles.supervisor.spawn("ticket catch-up", this.clone().catch_up());
-        }
+        this.handles.supervisor.spawn("ticket catch-up", this.clone().catch_up());
         Ok(this)
     }
 
@@ -95,11 +96,23 @@ impl Session {
         LotteryStatus { epoch: self.lottery.epoch(), pool: self.pool.list_tickets(), own_tickets }
     }
 
+    /// Returns whether an outcome has not yet been readable for one epoch, as after an outage.
+    pub fn has_recent_outcomes(&self) -> bool {
+        let own_tickets = self.own_tickets.lock();
+        let is_recent = self.decided_at.lock().elapsed() < self.lottery.timing().epoch_duration();
+        own_tickets.values().any(|ticket| is_recent || ticket.outcome.is_none())
+    }
+
     pub fn now(&self) -> Duration {
         self.handles.chain.now()
     }
 
+    /// Reads the clock once per slot, because it may be set meanwhile.
     pub async fn sleep_until(&self, time: Duration) {
+        let slot_duration = self.lottery.parameters().slot_duration();
+        while self.now() + slot_duration < time {
+            sleep(slot_duration).await;
+        }
         sleep(time.saturating_sub(self.now())).await;
     }
 
@@ -110,6 +123,25 @@ impl Session {
 
     pub fn is_local(&self, peer: &PeerDetails) -> bool {
         peer.id == self.handles.endpoint.local_id()
+    }
+
+    /// Returns whether recipient `index` has acknowledged a packet in the window's last tenth.
+    pub fn has_answered(&self, index: ValIndex) -> bool {
+        let peer = self.get_recipient(index);
+        let Some(period) = self.now().checked_sub(self.lottery.timing().reachable_from()) else {
+            return false;
+        };
+        let answered_at = self.handles.endpoint.get_peer_state(&peer.id).answered_at;
+        self.is_local(&peer) || answered_at.is_some_and(|instant| instant.elapsed() <= period)
+    }
+
+    /// Returns whether the latest traffic to recipient `index` has timed out.
+    pub fn is_unreachable(&self, index: ValIndex) -> bool {
+        self.handles.endpoint.get_peer_state(&self.get_recipient(index).id).is_unreachable
+    }
+
+    pub fn get_recipient(&self, index: ValIndex) -> PeerDetails {
+        self.lottery.recipients().get_validator(index).to_peer()
     }
 
     /// Sends `message` and decodes the one reply.

@@ -13,8 +13,8 @@ use crate::{
 /// A bound on an encoded [`Delegation`].
 pub const MAX_DELEGATION_LEN: usize = 3 << 10;
 
-/// A bound on the encoded acknowledgements of all validators.
-pub const MAX_ACKNOWLEDGEMENTS_LEN: usize = 67 << 10;
+/// A bound on an encoded [`ProxyReport`].
+pub const MAX_PROXY_REPORT_LEN: usize = 69 << 10;
 
 /// The most tickets in the reply to one [`PoolRequest`].
 pub const MAX_FETCHED_TICKETS: usize = 4_096;
@@ -56,6 +56,15 @@ pub struct Acknowledgement {
     pub signature: Signature,
 }
 
+/// A proxy's reply to a [`Delegation`], about the validators in its `missing`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct ProxyReport {
+    /// The acknowledgements that the proxy holds.
+    pub acknowledgements: Vec<Acknowledgement>,
+    /// The validators that answered a forward of the ticket, or anything in the window's last tenth.
+    pub responsive: BTreeSet<ValIndex>,
+}
+
 /// Asks a validator for the rest of its pool.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct PoolRequest {
@@ -70,7 +79,7 @@ pub struct PoolRequest {
 pub enum TicketOutcome {
     /// A quorum acknowledged the ticket.
     Delivered {
-        /// The validators from which two proxies could get no acknowledgement.
+        /// The others, which answered neither two proxies nor the sender.
         missing: BTreeSet<ValIndex>,
     },
     /// The ticket may have missed reachable validators.
@@ -89,6 +98,10 @@ pub enum TicketFailure {
     Unconfirmed,
     #[error("the sender was not running at the half-lottery point")]
     SenderDown,
+    #[error(
+        "reachable validators did not acknowledge the ticket; they may be overloaded, syncing or out of disk space"
+    )]
+    Unacknowledged,
 }
 
 /// The progress of one of a validator's own tickets.

@@ -15,20 +15,27 @@ pub(crate) fn check_delivery(run: &MergedRun) -> Check {
     let tickets = &run.records.tickets;
     let mut tally = tickets.tally.clone();
     for claim in &tickets.claims {
-        let omitted = tickets.omissions.get(&claim.id).map_or(&[][..], Vec::as_slice);
-        let result = check_claim(claim, omitted, !run.scenario.faults.is_empty());
+        let [omitted, refusing] = [&tickets.omissions, &tickets.refusals]
+            .map(|validators| validators.get(&claim.id).map_or(&[][..], Vec::as_slice));
+        let result = check_claim(claim, omitted, refusing, !run.scenario.faults.is_empty());
         let describe = |defect| format!("ticket {}: {defect}", claim.id);
         tally.record(claim.half_lottery_slot, result.map_err(describe));
     }
     Check::from_tally("invariant 4: tickets", tally)
 }
 
-fn check_claim(claim: &Claim, omitted: &[u16], has_faults: bool) -> Result<(), String> {
+fn check_claim(
+    claim: &Claim,
+    omitted: &[u16],
+    refusing: &[u16],
+    has_faults: bool,
+) -> Result<(), String> {
     match &claim.outcome {
         None => Err("its sender has no outcome at the half-lottery point".into()),
-        Some(Ok(())) if omitted.is_empty() => Ok(()),
+        Some(Ok(())) if omitted.is_empty() && refusing.is_empty() => Ok(()),
         Some(Ok(())) => Err(format!(
-            "its sender was told that it was delivered, but reachable validators {omitted:?} lack it"
+            "its sender was told that it was delivered, but reachable validators {:?} lack it",
+            [omitted, refusing].concat()
         )),
         Some(Err(_)) if claim.is_sender_or_proxy_faulted => Ok(()),
         // It was delivered, but other validators' faults left too few to confirm that.
@@ -86,7 +93,13 @@ mod tests {
             let (id, half_lottery_slot) = (String::new(), 0.0);
             let claim =
                 Claim { id, half_lottery_slot, outcome, is_sender_or_proxy_faulted: is_faulted };
-            assert_eq!(check_claim(&claim, omitted, has_faults).is_ok(), expected, "{claim:?}");
+            assert_eq!(
+                check_claim(&claim, omitted, &[], has_faults).is_ok(),
+                expected,
+                "{claim:?}"
+            );
+            let result = check_claim(&claim, omitted, &[2], has_faults);
+            assert_eq!(result.is_ok(), expected && claim.outcome == failure, "{claim:?}");
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct TicketSummary {
     pub(super) claims: Vec<Claim>,
     /// By ticket ID, those of these validators that were reachable and did not get it in time.
     pub(super) omissions: BTreeMap<String, Vec<ValIndex>>,
+    /// The same for those that answered, but whose disk or clock had a fault. They excuse a failure.
+    pub(super) refusals: BTreeMap<String, Vec<ValIndex>>,
     /// By the scenario's slot.
     pub rates: Vec<SlotRate>,
     /// Outcomes and refusals.
@@ -76,6 +78,9 @@ impl Add for TicketSummary {
         self.claims.extend(other.claims);
         for (id, validators) in other.omissions {
             self.omissions.entry(id).or_default().extend(validators);
+        }
+        for (id, validators) in other.refusals {
+            self.refusals.entry(id).or_default().extend(validators);
         }
         self.rates.resize(self.rates.len().max(other.rates.len()), SlotRate::default());
         for (total, rate) in self.rates.iter_mut().zip(other.rates) {
@@ -150,10 +155,10 @@ fn overlaps(injection: &Injection, slots: &Range<f64>) -> bool {
     injection.slots.start < slots.end && slots.start < injection.slots.end
 }
 
-fn prevents_reception(injection: &Injection) -> bool {
+fn causes_refusals(injection: &Injection) -> bool {
     let is_skewed = injection.kind == FaultKind::ClockSkew
         && injection.value.abs() > MAX_CLOCK_SKEW.as_millis() as f64;
-    !injection.kind.is_reachable() || injection.kind == FaultKind::DiskFull || is_skewed
+    injection.kind == FaultKind::DiskFull || is_skewed
 }
 
 fn stops_process(injection: &Injection) -> bool {
@@ -275,13 +280,17 @@ impl<'a> NodeReader<'a> {
             run.to_run_slot(timing.reachable_from())..run.to_run_slot(timing.window_end);
         let index = run.layout.nodes[self.node].index;
         if run.plan.get_holder(index, planned.start_slot) != self.node
-            || run.is_faulted(self.node, last_tenth.clone(), prevents_reception)
+            || run.is_faulted(self.node, last_tenth.clone(), |fault| !fault.kind.is_reachable())
         {
             return;
         }
+        let omissions = match run.is_faulted(self.node, last_tenth.clone(), causes_refusals) {
+            true => &mut self.summary.refusals,
+            false => &mut self.summary.omissions,
+        };
         for ticket in &planned.tickets {
             if self.delivery_slots.get(&ticket.id).is_none_or(|&slot| slot >= last_tenth.end) {
-                self.summary.omissions.insert(to_hex(&ticket.id), vec![index]);
+                omissions.insert(to_hex(&ticket.id), vec![index]);
             }
         }
     }

@@ -16,7 +16,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::build_development_network;
 use coreguard_runtime::{Clock, TokioClock, enable_inline_execution};
-use coreguard_store::MemoryFileSystem;
+use coreguard_store::{Fault, FaultKind, MemoryFileSystem};
 use coreguard_tickets::{Lottery, RingProver};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -112,6 +112,17 @@ impl Cluster {
         self.network.unbind(validator);
         self.nodes[usize::from(validator)] = None;
         self.disks[usize::from(validator)].crash();
+    }
+
+    /// Drops all traffic between `validator` and each of `peers`.
+    pub fn cut_links(&self, validator: ValIndex, peers: impl IntoIterator<Item = ValIndex>) {
+        self.network
+            .set_cuts(peers.into_iter().flat_map(|peer| [(validator, peer), (peer, validator)]));
+    }
+
+    pub fn set_disk_fault(&self, validator: ValIndex, kind: Option<FaultKind>) {
+        let fault = kind.map(|kind| Fault { kind, after_operations: 0 });
+        self.disks[usize::from(validator)].set_fault(fault);
     }
 
     pub fn get_node(&self, validator: ValIndex) -> &Node {

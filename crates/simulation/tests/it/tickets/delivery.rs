@@ -6,10 +6,10 @@ use coreguard_client::{PackageBuilder, SubmitOptions};
 use coreguard_node::Settings;
 use coreguard_protocol::{
     Reason, ValIndex, codec,
-    messages::{Acknowledgement, TicketFailure, TicketId, TicketOutcome, kind},
+    messages::{Acknowledgement, ProxyReport, TicketFailure, TicketId, TicketOutcome, kind},
 };
 use coreguard_runtime::Clock;
-use coreguard_store::{Fault, FaultKind, MemoryFileSystem};
+use coreguard_store::{FaultKind, FileSystem, MemoryFileSystem};
 use parking_lot::Mutex;
 
 use super::cluster::{Cluster, VALIDATOR_COUNT, get_builder_key, prove_ticket};
@@ -41,6 +41,15 @@ async fn assert_delivered(cluster: &Cluster, id: TicketId, missing: &[ValIndex])
         (0..VALIDATOR_COUNT).filter(|index| !missing.contains(index)).collect();
     assert_eq!(cluster.list_announcers(id), holders);
     assert_eq!(cluster.get_outcome(SENDER).await, Some(TicketOutcome::Delivered { missing }));
+}
+
+/// Checks at the half-lottery point that only `validator` lacks the ticket, which therefore failed.
+async fn assert_unacknowledged(cluster: &Cluster, id: TicketId, validator: ValIndex) {
+    cluster.advance_to(100).await;
+    let holders = (0..VALIDATOR_COUNT).filter(|&index| index != validator);
+    assert_eq!(cluster.list_announcers(id), holders.collect());
+    let expected = TicketOutcome::Failed(TicketFailure::Unacknowledged);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
 }
 
 #[tokio::test(start_paused = true)]
@@ -114,8 +123,9 @@ async fn claimed_deliveries_are_not_believed() {
     let cluster = Cluster::start().await;
     let Submitted { id, proxy, .. } = submit_ticket(&cluster).await;
     let signature = cluster.lottery.sign_acknowledgement(id, &get_builder_key());
-    let claims: Vec<_> =
+    let acknowledgements =
         (0..VALIDATOR_COUNT).map(|validator| Acknowledgement { validator, signature }).collect();
+    let claims = ProxyReport { acknowledgements, ..ProxyReport::default() };
     cluster.set_rule(move |validator, context, message| {
         match (validator == proxy, context.kind, context.is_initiator) {
             (true, kind::FORWARD_ACKNOWLEDGED_TICKET, true) => None,
@@ -167,13 +177,81 @@ async fn validator_that_loses_its_disk_fetches_what_it_had_acknowledged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn ticket_that_is_not_durable_is_not_acknowledged() {
+async fn validator_with_a_failing_disk_fails_the_ticket_and_catches_up() {
+    for kind in [FaultKind::SyncError, FaultKind::NoSpace] {
+        let cluster = Cluster::start().await;
+        let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+        cluster.advance_to(0).await;
+        cluster.set_disk_fault(bystander, Some(kind));
+        assert_unacknowledged(&cluster, id, bystander).await;
+        cluster.advance_to(200).await;
+        cluster.set_disk_fault(bystander, None);
+        cluster.advance_to(220).await;
+        assert!(cluster.list_announcers(id).contains(&bystander));
+    }
+}
+
+/// Its transport answers, but no forward completes, as under a shortage of CPU time or bandwidth.
+#[tokio::test(start_paused = true)]
+async fn saturated_validator_fails_the_ticket_and_catches_up() {
+    let cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    let saturated = cluster.lottery.recipients().get_validator(bystander).to_peer().id;
+    cluster.set_rule(move |_, context, message| {
+        let is_forward = context.kind == kind::FORWARD_ACKNOWLEDGED_TICKET;
+        (!is_forward || context.peer != saturated).then_some(message)
+    });
+    assert_unacknowledged(&cluster, id, bystander).await;
+    cluster.advance_to(120).await;
+    assert!(cluster.list_announcers(id).contains(&bystander));
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_that_answers_only_the_sender_fails_the_ticket() {
     let cluster = Cluster::start().await;
     let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
     cluster.advance_to(0).await;
-    let fault = Fault { kind: FaultKind::SyncError, after_operations: 0 };
-    cluster.disks[usize::from(bystander)].set_fault(Some(fault));
-    assert_delivered(&cluster, id, &[bystander]).await;
+    cluster.cut_links(bystander, cluster.lottery.get_proxies(id).into_iter().take(2));
+    assert_unacknowledged(&cluster, id, bystander).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_that_answers_only_the_proxies_fails_the_ticket() {
+    let cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(0).await;
+    cluster.cut_links(bystander, [SENDER]);
+    cluster.set_disk_fault(bystander, Some(FaultKind::NoSpace));
+    assert_unacknowledged(&cluster, id, bystander).await;
+}
+
+/// At the decision, every transport has marked it unreachable.
+#[tokio::test(start_paused = true)]
+async fn validator_that_refused_the_ticket_and_then_fell_silent_fails_the_ticket() {
+    let mut cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(0).await;
+    cluster.set_disk_fault(bystander, Some(FaultKind::NoSpace));
+    cluster.advance_to(88).await;
+    cluster.crash_node(bystander);
+    assert_unacknowledged(&cluster, id, bystander).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_that_returns_epochs_later_has_its_outcome_for_one_epoch() {
+    let mut cluster = Cluster::start().await;
+    submit_ticket(&cluster).await;
+    cluster.crash_node(SENDER);
+    cluster.sleep_until(cluster.get_lottery(4).timing().window_end).await;
+    cluster.start_node(SENDER).await;
+    cluster.sleep_until(cluster.get_lottery(5).timing().decision_time()).await;
+    let expected = TicketOutcome::Failed(TicketFailure::SenderDown);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
+    cluster.sleep_until(cluster.get_lottery(5).timing().end).await;
+    let result = cluster.get_node(SENDER).get_lottery_status(Some(1)).await;
+    assert_eq!(result, Err(Reason::WrongTicketEpoch.into()));
+    let logs = cluster.disks[usize::from(SENDER)].list("/data/logs".as_ref()).unwrap();
+    assert!(!logs.contains(&"tickets-1".into()), "{logs:?}");
 }
 
 #[tokio::test(start_paused = true)]
