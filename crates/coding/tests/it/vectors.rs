@@ -1,6 +1,5 @@
 //! Byte-exact comparison with the published vectors in `JAM_VECTORS_DIR`.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -13,14 +12,9 @@ use crate::support::{
     borrow_shards, create_code, encode_package, run_on_each_level, sample_indices,
 };
 
-fn find_vectors(name: &str) -> Option<PathBuf> {
-    let directory = std::env::var_os("JAM_VECTORS_DIR");
-    if directory.is_none() {
-        // The test harness captures `eprintln!`, but not direct writes.
-        let message = format!("skipped {name}: JAM_VECTORS_DIR is not set\n");
-        std::io::stderr().write_all(message.as_bytes()).unwrap();
-    }
-    Some(Path::new(&directory?).join(name))
+fn find_vectors(name: &str) -> PathBuf {
+    let directory = std::env::var_os("JAM_VECTORS_DIR").expect("JAM_VECTORS_DIR must be set");
+    Path::new(&directory).join(name)
 }
 
 fn read_json(path: &Path) -> Value {
@@ -56,8 +50,9 @@ fn expand_shake128(seed: &str, len: usize) -> Bytes {
 }
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn erasure_shards_match() {
-    let Some(directory) = find_vectors("erasure") else { return };
+    let directory = find_vectors("erasure");
     let no_exports = Exports::new(Bytes::new()).unwrap();
     for (profile, code) in [("tiny", Code::new(6, 2).unwrap()), ("full", create_code(1023))] {
         for data_len in [3, 100, 4104, 10000] {
@@ -81,8 +76,9 @@ fn erasure_shards_match() {
 }
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn shard_distribution_responses_match() {
-    let Some(directory) = find_vectors("shard-distribution") else { return };
+    let directory = find_vectors("shard-distribution");
     let code = Code::new(6, 2).unwrap();
     for export_count in [1, 2, 5, 65] {
         let responses = read_json(&directory.join(format!("full137resp_{export_count}.json")));
@@ -107,7 +103,7 @@ fn shard_distribution_responses_match() {
 }
 
 fn assert_segments_roots_match(counts: impl Iterator<Item = usize>) {
-    let Some(directory) = find_vectors("shard-distribution") else { return };
+    let directory = find_vectors("shard-distribution");
     let expected = read_json(&directory.join("exportedRoots.json"));
     let segments = derive_fibonacci_segments(&directory, 3072);
     for count in counts {
@@ -117,6 +113,7 @@ fn assert_segments_roots_match(counts: impl Iterator<Item = usize>) {
 }
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn segments_roots_match() {
     assert_segments_roots_match(0..=3072);
     // The slower levels get every small count, and each change of depth and of page count.
@@ -125,14 +122,15 @@ fn segments_roots_match() {
 }
 
 #[test]
-#[ignore = "hashes 19 GB per SIMD level"]
+#[ignore = "needs JAM_VECTORS_DIR, and hashes 19 GB per SIMD level"]
 fn all_segments_roots_match_on_each_level() {
     run_on_each_level(3, |_| assert_segments_roots_match(0..=3072));
 }
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn erasure_roots_match() {
-    let Some(path) = find_vectors("roots.json") else { return };
+    let path = find_vectors("roots.json");
     let cases = read_json(&path);
     assert_eq!(cases.as_array().unwrap().len(), 7);
     for case in cases.as_array().unwrap() {

@@ -8,10 +8,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use crate::fixture::get_address;
 
 fn load_cases<T: DeserializeOwned>(file_name: &str) -> Vec<T> {
-    let Some(directory) = env::var_os("JAM_VECTORS_DIR") else {
-        eprintln!("skipped: JAM_VECTORS_DIR is not set");
-        return Vec::new();
-    };
+    let directory = env::var_os("JAM_VECTORS_DIR").expect("JAM_VECTORS_DIR must be set");
     let cases: Vec<T> =
         serde_json::from_slice(&fs::read(Path::new(&directory).join(file_name)).unwrap()).unwrap();
     assert!(!cases.is_empty());
@@ -19,6 +16,7 @@ fn load_cases<T: DeserializeOwned>(file_name: &str) -> Vec<T> {
 }
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn shuffle_matches_vectors() {
     #[derive(Deserialize)]
     struct Case {
@@ -35,6 +33,7 @@ fn shuffle_matches_vectors() {
 }
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn assignment_matches_vectors() {
     #[derive(Deserialize)]
     struct Case {

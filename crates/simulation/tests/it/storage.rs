@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coreguard_client::{Error, Source};
 use coreguard_protocol::{Reason, messages::kind};
-use coreguard_simulation::{Cluster, ClusterConfig};
+use coreguard_simulation::{Cluster, ClusterConfig, delay_current_job};
 use coreguard_store::{Fault, FaultKind};
 use tokio::time::{Instant, sleep};
 
@@ -155,8 +155,13 @@ fn data_expires_at_the_end_of_retention_and_not_before() {
 #[test]
 fn failure_mode_10_expiry_under_load_delays_no_assurance() {
     run_with(build_config(8), async |cluster| {
+        // A job's virtual duration is otherwise independent of its work. A removal that takes over a
+        // slot overlaps a submission, and delays it if anything on its path waits for expiry.
+        let delay_removal = || delay_current_job(Duration::from_secs(7));
         let client = cluster.create_client();
-        for _ in 0..60 {
+        for slot_index in 0..60 {
+            let hook = if (20..40).contains(&slot_index) { delay_removal } else { || () };
+            cluster.hosts.iter().for_each(|host| host.disk.set_removal_hook(hook));
             let (packages, start) = ([prepare_small(cluster, 0)], Instant::now());
             submit_to(&client, cluster.get_guarantors(0)[0], &packages[0].signed).await.unwrap();
             assert!(start.elapsed() < Duration::from_millis(300), "{:?}", start.elapsed());

@@ -46,6 +46,7 @@ struct Disk {
     unsynced: BTreeMap<PathBuf, Vec<Namespace>>,
     locks: BTreeMap<PathBuf, Weak<()>>,
     fault: Option<Fault>,
+    removal_hook: fn(),
     operation_count: u64,
     /// Handles that were opened before the latest crash fail.
     crash_count: u64,
@@ -75,6 +76,7 @@ impl MemoryFileSystem {
             unsynced: BTreeMap::new(),
             locks: BTreeMap::new(),
             fault: None,
+            removal_hook: || (),
             operation_count: 0,
             crash_count: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -106,6 +108,11 @@ impl MemoryFileSystem {
     /// Injects `fault`, or clears the current one.
     pub fn set_fault(&self, fault: Option<Fault>) {
         self.0.lock().fault = fault;
+    }
+
+    /// Calls `hook` in each removal of a file, so that a simulation can give removals a duration.
+    pub fn set_removal_hook(&self, hook: fn()) {
+        self.0.lock().removal_hook = hook;
     }
 
     /// Returns an independent disk that durably holds the current content of this one.
@@ -220,7 +227,9 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        self.0.lock().unlink(path).map(drop)
+        let mut disk = self.0.lock();
+        (disk.removal_hook)();
+        disk.unlink(path).map(drop)
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {

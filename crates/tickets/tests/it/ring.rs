@@ -21,10 +21,9 @@ use serde_json::Value;
 use crate::fixture::{build_lottery, get_secret, prove_ticket};
 
 #[test]
+#[ignore = "needs JAM_VECTORS_DIR"]
 fn conformance_vectors_verify() {
-    let Some(directory) = env::var_os("JAM_VECTORS_DIR") else {
-        return eprintln!("skipped: JAM_VECTORS_DIR is not set");
-    };
+    let directory = env::var_os("JAM_VECTORS_DIR").expect("JAM_VECTORS_DIR must be set");
     let text = fs::read_to_string(Path::new(&directory).join("tickets.json")).unwrap();
     let cases: Vec<Value> = serde_json::from_str(&text).unwrap();
     assert!(!cases.is_empty());
