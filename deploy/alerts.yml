@@ -43,6 +43,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Refine gave two reports for one package. Check the programs and the hardware, then restart.
+      - alert: CoreguardOverloaded
+        expr: avg_over_time(coreguard_overloaded[10m]) > 0.1
+        labels: { severity: warning }
+        annotations:
+          summary: The validator sheds load over 10% of the time. Check its CPU time and its disk's latency.
+      - alert: CoreguardWritesFailing
+        expr: coreguard_disk_failing == 1 or increase(coreguard_failed_writes_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Writes to the data directory fail, so shards are not assured. Check the disk and its free space.
       - alert: CoreguardDiskAlmostFull
         expr: coreguard_disk_available_bytes / coreguard_disk_size_bytes < 0.1
         for: 5m

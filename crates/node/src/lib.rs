@@ -40,4 +40,4 @@ pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRe
 pub use environment::Environment;
 pub use events::{CpuTimes, Event, Milestone, Timeline};
 pub use node::{Node, StartError, Status};
-pub use supervisor::TaskFailure;
+pub use supervisor::{Supervisor, TaskFailure};

@@ -248,6 +248,12 @@ impl Node {
         self.endpoint.get_peer_state(peer)
     }
 
+    /// Pings up to `max_count` validators with idle connections, so that [`Status::network`]
+    /// counts the dead ones as unreachable.
+    pub fn ping_silent_validators(&self, max_count: usize) {
+        self.endpoint.ping_silent_validators(max_count);
+    }
+
     /// Returns the timelines so far of the packages that this validator is guaranteeing. Recently
     /// finished ones may be among them.
     pub fn list_timelines(&self) -> Vec<Timeline> {

@@ -16,6 +16,7 @@ pub enum TaskFailure {
     Exited { task: &'static str },
 }
 
+/// A group of named tasks that fail together.
 #[derive(Clone, Default)]
 pub struct Supervisor {
     tasks: TaskTracker,
@@ -46,6 +47,7 @@ impl Supervisor {
         self.spawn(task, work.map(move |()| this.fail(TaskFailure::Exited { task })));
     }
 
+    /// Waits for the first failure.
     pub async fn wait_for_failure(&self) -> TaskFailure {
         self.failure.wait().await.clone()
     }

@@ -10,12 +10,11 @@ use coreguard_protocol::{
 };
 use tokio::{runtime::Handle, sync::OnceCell};
 
-use crate::{error::Error, limits::Limits, monitor::Monitor, submissions::Submissions};
+use crate::{error::Error, monitor::Monitor, submissions::Submissions};
 
 pub struct Backend {
     pub node: Arc<Node>,
     pub data_directory: PathBuf,
-    pub limits: Arc<Limits>,
     pub monitor: Monitor,
     pub submissions: Submissions,
     node_runtime: Handle,
@@ -24,12 +23,11 @@ pub struct Backend {
 
 impl Backend {
     /// Must be called inside the runtime of `node`.
-    pub fn new(node: Arc<Node>, data_directory: PathBuf, limits: Limits) -> Self {
+    pub fn new(node: Arc<Node>, data_directory: PathBuf) -> Self {
         Self {
-            monitor: Monitor::new(node.schedule().parameters().clone()),
+            monitor: Monitor::new(&node),
             node,
             data_directory,
-            limits: Arc::new(limits),
             submissions: Submissions::default(),
             node_runtime: Handle::current(),
             client: OnceCell::new(),

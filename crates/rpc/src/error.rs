@@ -12,6 +12,7 @@ use serde::Serialize;
 /// JIP-2's codes. `jam-std-common` does not export its constants.
 const OTHER_CODE: i32 = 0;
 const SEGMENT_UNAVAILABLE_CODE: i32 = 3;
+const BUNDLE_UNAVAILABLE_CODE: i32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -35,6 +36,8 @@ pub enum Error {
     ReportUnavailable(WorkReportHash),
     #[error("the segments are unavailable: {0}")]
     SegmentsUnavailable(coreguard_client::Error),
+    #[error("the bundle is unavailable: {0}")]
+    BundleUnavailable(coreguard_client::Error),
     #[error("{}", .0.message)]
     Submission(Failure),
     #[error("the server is shutting down")]
@@ -81,6 +84,7 @@ impl From<Error> for ErrorObjectOwned {
             | Error::TooManyIndices { .. }
             | Error::UnknownCore { .. } => (INVALID_PARAMS_CODE, None),
             Error::Busy { .. } => (SERVER_IS_BUSY_CODE, None),
+            Error::BundleUnavailable(_) => (BUNDLE_UNAVAILABLE_CODE, None),
             Error::SegmentsUnavailable(_) => (SEGMENT_UNAVAILABLE_CODE, None),
             Error::Submission(failure) => (OTHER_CODE, Some(failure)),
             Error::Refused(refusal) => (OTHER_CODE, Some(refusal.into())),

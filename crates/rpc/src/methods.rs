@@ -9,7 +9,7 @@ use coreguard_protocol::{
 };
 use jam_types::AnyBytes;
 use jsonrpsee::{
-    PendingSubscriptionSink, SubscriptionSink,
+    Extensions, PendingSubscriptionSink, SubscriptionSink,
     core::{SubscriptionResult, async_trait, to_json_raw_value},
     proc_macros::rpc,
 };
@@ -19,6 +19,7 @@ use tokio::{sync::broadcast, time::timeout};
 use crate::{
     backend::Backend,
     error::Error,
+    limits::Call,
     monitor::{CoreDetails, Dashboard, Peer},
     submissions::{PackageState, Upload},
     views::{
@@ -30,7 +31,7 @@ use crate::{
 #[rpc(server, namespace = "coreguard")]
 pub trait Coreguard {
     /// As `submitWorkPackage`, but waits for the receipt.
-    #[method(name = "submitAndWait")]
+    #[method(name = "submitAndWait", with_extensions)]
     async fn submit_and_wait(
         &self,
         core: CoreIndex,
@@ -73,12 +74,14 @@ pub trait Coreguard {
 impl CoreguardServer for Arc<Backend> {
     async fn submit_and_wait(
         &self,
+        extensions: &Extensions,
         core: CoreIndex,
         package: AnyBytes,
         extrinsics: Vec<AnyBytes>,
     ) -> Result<ReceiptView, Error> {
         let upload = Upload::from_parts(&package, extrinsics)?;
-        Ok((&*self.submit_until(core, upload, select_receipt).await?).into())
+        let call = Call::from_extensions(extensions);
+        Ok((&*self.submit_until(call, core, upload, select_receipt).await?).into())
     }
 
     async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error> {
@@ -261,12 +264,12 @@ async fn relay_events<T: Serialize>(
     run_until_closed(&sink, relay).await
 }
 
-async fn send_item(sink: &SubscriptionSink, item: &impl Serialize) -> SubscriptionResult {
+pub async fn send_item(sink: &SubscriptionSink, item: &impl Serialize) -> SubscriptionResult {
     Ok(sink.send(to_json_raw_value(item)?).await?)
 }
 
 /// `jsonrpsee` does not cancel a subscription's task when its subscriber leaves.
-async fn run_until_closed(
+pub async fn run_until_closed(
     sink: &SubscriptionSink,
     task: impl Future<Output = SubscriptionResult>,
 ) -> SubscriptionResult {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use coreguard_node::{Node, RpcSettings};
+use coreguard_node::{Node, RpcSettings, Supervisor, TaskFailure};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use jsonrpsee::{
@@ -25,7 +25,10 @@ use tokio::{
 use crate::{
     backend::Backend,
     jip2::Jip2Server,
-    limits::{Limits, MAX_HTTP_CONNECTIONS, RateLimit, build_server_config},
+    limits::{
+        Admission, Clients, MAX_HTTP_CONNECTIONS, MeteredSocket, UnsentResponses,
+        build_server_config,
+    },
     methods::CoreguardServer,
     routes::Router,
 };
@@ -50,6 +53,7 @@ pub enum StartError {
 pub struct Server {
     local_address: SocketAddr,
     runtime: Option<Runtime>,
+    supervisor: Supervisor,
 }
 
 impl Server {
@@ -82,21 +86,31 @@ impl Server {
             .map_err(|error| StartError::Bind { address, error })?;
         listener.set_nonblocking(true)?;
         let local_address = listener.local_addr()?;
-        let limits = Limits::new(settings.max_calls_per_second);
-        let backend = Arc::new(Backend::new(node, data_directory, limits));
+        let clients = Clients::new(settings.max_calls_per_second);
+        let backend = Arc::new(Backend::new(node, data_directory));
 
         let runtime = (Builder::new_multi_thread().worker_threads(THREAD_COUNT))
             .thread_name("rpc")
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
-        let server = Self { local_address, runtime: Some(runtime) };
+        let server =
+            Self { local_address, runtime: Some(runtime), supervisor: Supervisor::default() };
         let _context = handle.enter();
-        handle.spawn(backend.monitor.clone().record_events(backend.node.subscribe()));
+        let (supervisor, Backend { monitor, node, .. }) = (&server.supervisor, &*backend);
+        supervisor.spawn_service("monitor", monitor.clone().record_events(node.subscribe()));
+        supervisor.spawn_service("heartbeat", monitor.clone().run_heartbeat(node.clone()));
         let router = Router { backend, allowed_hosts: settings.allowed_hosts };
-        handle.spawn(accept_connections(TcpListener::from_std(listener)?, Arc::new(router)));
+        let listener = TcpListener::from_std(listener)?;
+        supervisor.spawn_service("rpc", accept_connections(listener, Arc::new(router), clients));
         tracing::info!(url = %format_args!("http://{local_address}/"), "serving RPC and dashboard");
         Ok(server)
+    }
+
+    /// Waits until the listener or a monitoring task has panicked or exited. A panic in a call
+    /// fails only that call.
+    pub async fn wait_for_failure(&self) -> TaskFailure {
+        self.supervisor.wait_for_failure().await
     }
 
     /// Returns the address that the server listens on.
@@ -114,30 +128,40 @@ impl Drop for Server {
     }
 }
 
-async fn accept_connections(listener: TcpListener, router: Arc<Router>) {
+async fn accept_connections(listener: TcpListener, router: Arc<Router>, mut clients: Clients) {
     let mut methods = Methods::from(Jip2Server::into_rpc(router.backend.clone()));
     (methods.merge(CoreguardServer::into_rpc(router.backend.clone())))
         .expect("no JIP-2 method has the prefix coreguard_");
-    let limits = router.backend.limits.clone();
-    let rate_limit = move |service| RateLimit { service, limits: limits.clone() };
-    let rpc_builder = jsonrpsee::server::Server::builder()
-        .set_config(build_server_config())
-        .set_rpc_middleware(RpcServiceBuilder::new().layer_fn(rate_limit))
-        .to_service_builder();
+    let rpc_builder =
+        jsonrpsee::server::Server::builder().set_config(build_server_config()).to_service_builder();
     let (stop_handle, _server_handle) = stop_channel();
     let connection_permits = Arc::new(Semaphore::new(MAX_HTTP_CONNECTIONS));
     while let Ok(permit) = connection_permits.clone().acquire_owned().await {
         let accepted = listener.accept().await;
-        let socket =
-            match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-                Ok(socket) => socket,
+        let (socket, address) =
+            match accepted.and_then(|accepted| accepted.0.set_nodelay(true).map(|()| accepted)) {
+                Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
             };
-        let rpc_service = rpc_builder.clone().build(methods.clone(), stop_handle.clone());
+        let Some((account, host_permit)) = clients.admit_connection(address.ip()) else {
+            tracing::debug!(%address, "closing a connection beyond its host's limit");
+            continue;
+        };
+        let responses = UnsentResponses::default();
+        let socket = MeteredSocket::new(socket, responses.clone(), host_permit);
+        let admission = move |service| Admission {
+            service,
+            account: account.clone(),
+            responses: responses.clone(),
+        };
+        let rpc_service = rpc_builder
+            .clone()
+            .set_rpc_middleware(RpcServiceBuilder::new().layer_fn(admission))
+            .build(methods.clone(), stop_handle.clone());
         let router = router.clone();
         let service = service_fn(move |request| router.clone().route(request, rpc_service.clone()));
         // With a timer, hyper closes a connection that sends no request header for 30 s.

@@ -14,10 +14,11 @@ use tokio::sync::watch;
 use crate::{
     backend::Backend,
     error::{Error, Failure},
+    limits::Call,
 };
 
 /// Running and ended submissions. At 1,023 validators, their receipts take up to 18 MB.
-const MAX_SUBMISSION_COUNT: usize = 256;
+pub const MAX_SUBMISSION_COUNT: usize = 256;
 
 /// How far a package has come.
 #[derive(Clone)]
@@ -110,11 +111,12 @@ impl Backend {
     /// Starts a submission, and returns its first state for which `select` gives a value.
     pub async fn submit_until<T>(
         &self,
+        call: &Call,
         core: CoreIndex,
         upload: Upload,
         select: impl Fn(&PackageState) -> Option<T>,
     ) -> Result<T, Error> {
-        let mut states = self.start_submission(core, upload).await?;
+        let mut states = self.start_submission(call, core, upload).await?;
         loop {
             match &*states.borrow_and_update() {
                 PackageState::Failed(failure) => return Err(Error::Submission(failure.clone())),
@@ -127,11 +129,12 @@ impl Backend {
 
     async fn start_submission(
         &self,
+        call: &Call,
         core: CoreIndex,
         Upload { package, extrinsics, retained_len }: Upload,
     ) -> Result<watch::Receiver<PackageState>, Error> {
         self.check_core(core)?;
-        let permit = self.limits.reserve_bytes(retained_len)?;
+        let permit = call.reserve_submission(retained_len)?;
         let client = self.get_client().await?.clone();
         let sender = self.submissions.insert(package.hash())?;
         let (receiver, event_sender) = (sender.subscribe(), sender.clone());

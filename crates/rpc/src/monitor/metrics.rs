@@ -155,6 +155,8 @@ impl Backend {
         vec![
             ("ready", "1 if /ready succeeds", self.check_readiness(status).is_ok().into()),
             ("syncing", "1 while the validator signs nothing", status.is_syncing.into()),
+            ("overloaded", "1 while the validator sheds load", status.is_overloaded.into()),
+            ("disk_failing", "1 while writes to the data directory fail", store.is_failing.into()),
             ("slot", "The current slot", status.slot.into()),
             ("schedule_remaining_seconds", "Time until the schedule ends", schedule_end.saturating_sub(SystemClock.now()).as_secs()),
             ("validators", "Validators in the network", parameters.validator_count.into()),
@@ -179,6 +181,7 @@ impl Backend {
             ("received_bytes", "UDP payload received", network.received_bytes),
             ("lost_bytes", "UDP payload sent and declared lost", network.lost_bytes),
             ("dials", "Handshakes started", network.dial_count),
+            ("failed_writes", "Writes to the data directory that failed", status.store.failed_write_count),
             ("cache_segments", "Segments taken from the local cache", recovery.cache_segment_count),
             ("signer_segments", "Segments received from their guarantors", recovery.signer_segment_count),
             ("shard_segments", "Segments decoded from shards", recovery.shard_segment_count),

@@ -1,18 +1,22 @@
-//! Turns the node's events and state into metrics and the dashboard's data. It has no timers: work
-//! happens per event and per request.
+//! Turns the node's events and state into metrics and the dashboard's data. Apart from the
+//! heartbeat, work happens per event and per request.
 
 mod dashboard;
+mod heartbeat;
 mod history;
 mod metrics;
 mod readiness;
 
 use std::sync::Arc;
 
-use coreguard_node::Event;
-use coreguard_protocol::Parameters;
+use coreguard_node::{Event, Node};
+use coreguard_protocol::ChainView;
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::Mutex;
-use tokio::sync::broadcast::{Receiver, error::RecvError};
+use tokio::sync::{
+    broadcast::{Receiver, error::RecvError},
+    watch,
+};
 
 pub use self::dashboard::{CoreDetails, Dashboard, Peer};
 use self::{history::History, metrics::EventMetrics};
@@ -21,11 +25,16 @@ use self::{history::History, metrics::EventMetrics};
 pub struct Monitor {
     history: Arc<Mutex<History>>,
     metrics: Arc<EventMetrics>,
+    pub is_syncing: watch::Sender<bool>,
 }
 
 impl Monitor {
-    pub fn new(parameters: Parameters) -> Self {
-        Self { history: Arc::new(Mutex::new(History::new(parameters))), metrics: Arc::default() }
+    pub fn new(node: &Node) -> Self {
+        Self {
+            history: Arc::new(Mutex::new(History::new(node.schedule().parameters().clone()))),
+            metrics: Arc::default(),
+            is_syncing: watch::Sender::new(node.get_status().is_syncing),
+        }
     }
 
     pub async fn record_events(self, mut events: Receiver<Event>) {

@@ -17,10 +17,18 @@ pub enum NotReady {
     NoQuorum { actual: usize, quorum: usize },
     #[error("the validator has just started, and signs packages from slot {0} on")]
     Starting(Slot),
+    #[error("writes to the data directory fail; check the disk and its free space")]
+    DiskFailing,
+    #[error("overloaded: the validator is short of CPU time, or its disk has stalled")]
+    Overloaded,
 }
 
 impl Backend {
     pub fn check_readiness(&self, status: &Status) -> Result<(), NotReady> {
+        // First, because it can also be why syncing does not end.
+        if status.store.is_failing {
+            return Err(NotReady::DiskFailing);
+        }
         let first_anchor = status.sync.first_signable_anchor.ok_or(NotReady::Syncing)?;
         let epoch = self.parameters().get_epoch_index(status.slot);
         let (actual, quorum) =
@@ -33,6 +41,8 @@ impl Backend {
             Err(NotReady::NoQuorum { actual, quorum })
         } else if first_anchor > status.slot {
             Err(NotReady::Starting(first_anchor))
+        } else if status.is_overloaded {
+            Err(NotReady::Overloaded)
         } else {
             Ok(())
         }

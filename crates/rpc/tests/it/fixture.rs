@@ -45,10 +45,19 @@ pub fn build_parameters() -> Parameters {
     Parameters { slot_ms: 1_000, rotation_slots: 600, tickets_per_validator: 0, ..defaults }
 }
 
+pub fn bind_environments() -> [Environment; 6] {
+    [(); 6].map(|()| Environment::bind(ANY_ADDRESS).unwrap())
+}
+
 impl TestNetwork {
     /// Starts all validators, and waits until each is ready.
     pub async fn start(parameters: Parameters) -> Self {
-        let this = Self::start_first(parameters, 6).await;
+        Self::start_in(parameters, bind_environments()).await
+    }
+
+    /// As [`start`](Self::start), in the given environments.
+    pub async fn start_in(parameters: Parameters, environments: [Environment; 6]) -> Self {
+        let this = Self::start_nodes(parameters, environments, 6).await;
         for server in &this.servers {
             wait_until(async || send_get(server, "/ready").await.0 == 200).await;
         }
@@ -57,7 +66,14 @@ impl TestNetwork {
 
     /// Starts the first `node_count` validators.
     pub async fn start_first(parameters: Parameters, node_count: u32) -> Self {
-        let environments = [(); 6].map(|()| Environment::bind(ANY_ADDRESS).unwrap());
+        Self::start_nodes(parameters, bind_environments(), node_count).await
+    }
+
+    async fn start_nodes(
+        parameters: Parameters,
+        environments: [Environment; 6],
+        node_count: u32,
+    ) -> Self {
         let builder = get_builder_key().public();
         let addresses =
             environments.iter().map(|environment| environment.socket.local_addr().unwrap());

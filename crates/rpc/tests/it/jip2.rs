@@ -1,12 +1,18 @@
 //! `jam-std-common`'s own client calls each JIP-2 method that is served.
 
+use std::{sync::Arc, time::Duration};
+
 use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder, SignedPackage};
 use coreguard_protocol::{
     SEGMENT_LEN, SigningKey, VerifiedGuarantee, codec, messages::GuaranteeKey,
 };
+use coreguard_runtime::{Clock, SystemClock};
 use jam_std_common::{NodeError, RpcClient, SyncStatus, VersionedParameters};
-use jsonrpsee::types::error::INVALID_PARAMS_CODE;
+use jam_types::AnyBytes;
+use jsonrpsee::{core::client::ClientT, rpc_params, types::error::INVALID_PARAMS_CODE};
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::fixture::*;
 
@@ -52,6 +58,9 @@ async fn reference_client_calls_every_served_method() {
             let client = connect_http(server);
             let report = client.work_report(guarantee.report_hash()).await.unwrap();
             assert_eq!(report.0, codec::encode(guarantee.report()));
+            // `jam-std-common` 0.1.29 has no function for this method.
+            let bundle = client.request("fetchWorkPackageBundle", rpc_params![package.hash()]);
+            assert_eq!(bundle.await.map(|AnyBytes(bytes)| bytes).unwrap(), build_bundle(package));
             let by_root =
                 client.fetch_segments(guarantee.segments_root(), vec![9, 0, 9]).await.unwrap();
             let by_hash =
@@ -66,6 +75,46 @@ async fn reference_client_calls_every_served_method() {
     }
     let error = client.work_report([9; 32].into()).await.unwrap_err();
     assert!(matches!(error.into(), NodeError::WorkReportUnavailable(hash) if hash.0 == [9; 32]));
+    let bundle =
+        client.request("fetchWorkPackageBundle", rpc_params![AnyBytes(vec![9; 32].into())]);
+    assert_eq!(expect_call_error::<AnyBytes>(bundle.await).code(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sync_status_subscription_follows_a_clock_error_and_its_correction() {
+    #[derive(Default)]
+    struct OffsetClock(Mutex<Duration>);
+    impl Clock for OffsetClock {
+        fn now(&self) -> Duration {
+            SystemClock.now() + *self.0.lock()
+        }
+    }
+    let (mut environments, clock) = (bind_environments(), Arc::new(OffsetClock::default()));
+    environments[0].clock = clock.clone();
+    let test = TestNetwork::start_in(build_parameters(), environments).await;
+    let client = connect_websocket(&test.servers[0]).await;
+    let mut statuses = client.subscribe_sync_status().await.unwrap();
+    for (offset_secs, expected) in
+        [(0, SyncStatus::Completed), (2, SyncStatus::InProgress), (0, SyncStatus::Completed)]
+    {
+        *clock.0.lock() = Duration::from_secs(offset_secs);
+        let status = timeout(TEST_TIMEOUT, statuses.next()).await.unwrap();
+        assert_eq!(status.unwrap().unwrap(), expected);
+    }
+    statuses.unsubscribe().await.unwrap();
+}
+
+#[tokio::test]
+async fn error_for_a_hexadecimal_hash_names_the_expected_encoding() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let (client, hash) = (connect_http(&test.servers[0]), format!("0x{}", "ab".repeat(32)));
+    for method in
+        ["workReport", "fetchSegments", "fetchWorkPackageSegments", "fetchWorkPackageBundle"]
+    {
+        let error = expect_call_error::<()>(client.request(method, rpc_params![&hash, [0]]).await);
+        assert_eq!(error.code(), INVALID_PARAMS_CODE);
+        assert!(error.data().unwrap().get().contains("Base64, not in hexadecimal"), "{error}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

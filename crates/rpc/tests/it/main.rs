@@ -4,4 +4,6 @@
 mod fixture;
 mod http;
 mod jip2;
+mod limits;
 mod methods;
+mod readiness;

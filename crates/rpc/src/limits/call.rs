@@ -1,0 +1,129 @@
+//! Charges each call to its client before the method runs, and until the response is sent.
+
+use std::sync::Arc;
+
+use jsonrpsee::{
+    Extensions, MethodResponse,
+    core::middleware::{Batch, BatchEntry, Notification, RpcServiceT},
+    types::{Id, Request},
+};
+use tokio::sync::OnceCell;
+
+use super::{Account, MAX_MESSAGE_LEN, Reservation, SUBMISSIONS, UnsentResponses};
+use crate::{error::Error, submissions::MAX_SUBMISSION_COUNT};
+
+/// The memory that one call, or one batch, holds.
+pub struct Call {
+    account: Arc<Account>,
+    is_batch: bool,
+    _request: Reservation,
+    read: OnceCell<Reservation>,
+}
+
+impl Call {
+    /// Returns the call whose method was given `extensions`.
+    pub fn from_extensions(extensions: &Extensions) -> &Self {
+        extensions.get::<Arc<Self>>().expect("Admission inserts it into every request")
+    }
+
+    /// Reserves memory for a response with `byte_count` bytes in Base64.
+    pub async fn reserve_read(&self, byte_count: usize) -> Result<(), Error> {
+        // A batch has one response, so a second reservation could wait forever for the first.
+        let len = if self.is_batch { MAX_MESSAGE_LEN } else { byte_count.div_ceil(3) * 4 };
+        self.read.get_or_try_init(|| self.account.reserve_read(len)).await.map(drop)
+    }
+
+    /// Reserves memory for a submission, which may outlive the call.
+    pub fn reserve_submission(&self, byte_count: usize) -> Result<Reservation, Error> {
+        // The minimum gives a client the same share of `MAX_SUBMISSION_COUNT` as of the memory.
+        let byte_count = byte_count.max(SUBMISSIONS.total / MAX_SUBMISSION_COUNT);
+        self.account.try_reserve(|budgets| &budgets.submissions, byte_count)
+    }
+}
+
+/// The middleware of one connection, for HTTP requests and WebSocket messages alike.
+#[derive(Clone)]
+pub struct Admission<S> {
+    pub service: S,
+    pub account: Arc<Account>,
+    pub responses: UnsentResponses,
+}
+
+impl<S> Admission<S> {
+    fn admit(&self, requests: &mut [&mut Request]) -> Result<Arc<Call>, Error> {
+        requests.iter().try_for_each(|_| self.account.admit_call())?;
+        let len = requests.iter().map(|request| measure_request(request)).sum();
+        let call = Arc::new(Call {
+            account: self.account.clone(),
+            is_batch: requests.len() > 1,
+            _request: self.account.try_reserve(|budgets| &budgets.requests, len)?,
+            read: OnceCell::new(),
+        });
+        requests.iter_mut().for_each(|request| _ = request.extensions.insert(call.clone()));
+        Ok(call)
+    }
+}
+
+/// Returns the length of the parts that a client can make arbitrarily long.
+fn measure_request(request: &Request) -> usize {
+    let params = request.params.as_ref().map(|params| params.get());
+    [Some(&*request.method), request.id.as_str(), params].into_iter().flatten().map(str::len).sum()
+}
+
+/// Runs an admitted call, and keeps its memory reserved until its response is sent.
+async fn run_call(
+    admission: Result<(Arc<Call>, impl Future<Output = MethodResponse>), MethodResponse>,
+    responses: UnsentResponses,
+) -> MethodResponse {
+    let (call, response) = match admission {
+        Ok((call, method)) => (call, method.await),
+        Err(refusal) => return refusal,
+    };
+    // A subscription has sent its own response by now.
+    if response.is_method_call() || response.is_batch() {
+        responses.push(response.as_json().get().len(), call);
+    }
+    response
+}
+
+impl<S> RpcServiceT for Admission<S>
+where
+    S: RpcServiceT<MethodResponse = MethodResponse, BatchResponse = MethodResponse>,
+{
+    type MethodResponse = MethodResponse;
+    type BatchResponse = MethodResponse;
+    type NotificationResponse = S::NotificationResponse;
+
+    fn call<'a>(
+        &self,
+        mut request: Request<'a>,
+    ) -> impl Future<Output = MethodResponse> + Send + 'a {
+        let admission = match self.admit(&mut [&mut request]) {
+            Ok(call) => Ok((call, self.service.call(request))),
+            Err(error) => Err(MethodResponse::error(request.id, error)),
+        };
+        run_call(admission, self.responses.clone())
+    }
+
+    fn batch<'a>(&self, mut batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        let mut requests: Vec<_> = (batch.iter_mut())
+            .filter_map(|entry| match entry {
+                Ok(BatchEntry::Call(request)) => Some(request),
+                _ => None,
+            })
+            .collect();
+        let admission = match self.admit(&mut requests) {
+            Ok(call) => Ok((call, self.service.batch(batch))),
+            Err(error) => Err(MethodResponse::error(Id::Null, error)),
+        };
+        run_call(admission, self.responses.clone())
+    }
+
+    /// `jsonrpsee` runs no method for a notification.
+    fn notification<'a>(
+        &self,
+        notification: Notification<'a>,
+    ) -> impl Future<Output = Self::NotificationResponse> + Send + 'a {
+        self.service.notification(notification)
+    }
+}

@@ -1,0 +1,202 @@
+//! The limits on sizes, connections, memory and the call rate: in total, and for each client.
+//!
+//! A client is a remote host, or one connection from this host, where the clients of a tunnel or
+//! proxy share an address.
+
+mod call;
+mod socket;
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    num::NonZeroU32,
+    sync::{Arc, Weak},
+};
+
+use coreguard_runtime::{ByteBudget, BytePermit};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use jsonrpsee::server::{BatchRequestConfig, ServerConfig};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+pub use self::{
+    call::{Admission, Call},
+    socket::{MeteredSocket, UnsentResponses},
+};
+use crate::error::Error;
+
+/// Open HTTP connections. Further ones wait in the kernel's accept queue.
+pub const MAX_HTTP_CONNECTIONS: usize = 64;
+/// WebSocket connections and running HTTP calls together.
+const MAX_RPC_SESSIONS: u32 = 32;
+const MAX_CONNECTIONS_PER_HOST: usize = MAX_RPC_SESSIONS as usize / 2;
+/// The largest bundle, or 3,072 segments, in Base64.
+const MAX_MESSAGE_LEN: usize = 20 << 20;
+const MAX_BATCH_LEN: u32 = 16;
+const MAX_SUBSCRIPTIONS_PER_CONNECTION: u32 = 64;
+/// Running calls of a WebSocket connection, and also the messages that wait for its reader.
+const MESSAGE_QUEUE_LEN: u32 = 16;
+
+const REQUESTS: MemoryLimit =
+    MemoryLimit { quantity: "bytes of unanswered requests", total: 256 << 20, share: 64 << 20 };
+const SUBMISSIONS: MemoryLimit =
+    MemoryLimit { quantity: "bytes of running submissions", total: 256 << 20, share: 64 << 20 };
+const READS: MemoryLimit =
+    MemoryLimit { quantity: "bytes of undelivered reads", total: 256 << 20, share: 32 << 20 };
+
+pub fn build_server_config() -> ServerConfig {
+    ServerConfig::builder()
+        .max_connections(MAX_RPC_SESSIONS)
+        .max_request_body_size(MAX_MESSAGE_LEN as u32)
+        .max_response_body_size(MAX_MESSAGE_LEN as u32)
+        .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_LEN))
+        .max_subscriptions_per_connection(MAX_SUBSCRIPTIONS_PER_CONNECTION)
+        .set_message_buffer_capacity(MESSAGE_QUEUE_LEN)
+        .enable_ws_ping(Default::default())
+        .build()
+}
+
+#[derive(Clone, Copy)]
+struct MemoryLimit {
+    quantity: &'static str,
+    total: usize,
+    share: usize,
+}
+
+/// One of each budget: the totals, or a client's shares of them.
+struct Budgets {
+    max_calls_per_second: NonZeroU32,
+    calls: DefaultDirectRateLimiter,
+    requests: MemoryBudget,
+    submissions: MemoryBudget,
+    reads: MemoryBudget,
+}
+
+impl Budgets {
+    fn new(max_calls_per_second: NonZeroU32, get_capacity: fn(MemoryLimit) -> usize) -> Self {
+        let [requests, submissions, reads] = [REQUESTS, SUBMISSIONS, READS].map(|limit| {
+            let capacity = get_capacity(limit);
+            MemoryBudget { quantity: limit.quantity, capacity, bytes: ByteBudget::new(capacity) }
+        });
+        let calls = RateLimiter::direct(Quota::per_second(max_calls_per_second));
+        Self { max_calls_per_second, calls, requests, submissions, reads }
+    }
+
+    fn admit_call(&self) -> Result<(), Error> {
+        let limit = self.max_calls_per_second.get() as usize;
+        self.calls.check().map_err(|_| Error::Busy { quantity: "calls per second", limit })
+    }
+}
+
+struct MemoryBudget {
+    quantity: &'static str,
+    capacity: usize,
+    bytes: ByteBudget,
+}
+
+impl MemoryBudget {
+    fn try_acquire(&self, byte_count: usize) -> Result<BytePermit, Error> {
+        let error = Error::Busy { quantity: self.quantity, limit: self.capacity };
+        self.bytes.try_acquire(byte_count).ok_or(error)
+    }
+}
+
+/// Bytes taken from a client's share and from the total, and returned on drop.
+pub struct Reservation {
+    _permits: [BytePermit; 2],
+    /// Keeps the account, so that a host gets no new share by reconnecting.
+    _account: Arc<Account>,
+}
+
+/// The clients that have a connection or a reservation.
+pub struct Clients {
+    totals: Arc<Budgets>,
+    hosts: HashMap<IpAddr, Weak<Account>>,
+}
+
+impl Clients {
+    pub fn new(max_calls_per_second: NonZeroU32) -> Self {
+        let totals = Arc::new(Budgets::new(max_calls_per_second, |limit| limit.total));
+        Self { totals, hosts: HashMap::new() }
+    }
+
+    /// Returns the account of a connection from `address`, and a permit to hold while it is open.
+    /// Returns `None` if the host has too many connections.
+    pub fn admit_connection(
+        &mut self,
+        address: IpAddr,
+    ) -> Option<(Arc<Account>, OwnedSemaphorePermit)> {
+        self.hosts.retain(|_, account| account.strong_count() > 0);
+        let host = identify_remote_host(address);
+        let account = host.and_then(|host| self.hosts.get(&host)?.upgrade());
+        let account = account.unwrap_or_else(|| Arc::new(Account::new(self.totals.clone())));
+        self.hosts.extend(host.map(|host| (host, Arc::downgrade(&account))));
+        let permit = account.connections.clone().try_acquire_owned().ok()?;
+        Some((account, permit))
+    }
+}
+
+fn identify_remote_host(address: IpAddr) -> Option<IpAddr> {
+    Some(address.to_canonical()).filter(|address| !address.is_loopback())
+}
+
+/// What one client uses. Its share is charged first, so that its refusals cost the others nothing.
+pub struct Account {
+    shares: Budgets,
+    totals: Arc<Budgets>,
+    connections: Arc<Semaphore>,
+}
+
+impl Account {
+    fn new(totals: Arc<Budgets>) -> Self {
+        let call_rate = NonZeroU32::new(totals.max_calls_per_second.get() / 2);
+        let shares = Budgets::new(call_rate.unwrap_or(NonZeroU32::MIN), |limit| limit.share);
+        Self { shares, totals, connections: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_HOST)) }
+    }
+
+    fn admit_call(&self) -> Result<(), Error> {
+        self.shares.admit_call().and_then(|()| self.totals.admit_call())
+    }
+
+    fn try_reserve(
+        self: &Arc<Self>,
+        select: fn(&Budgets) -> &MemoryBudget,
+        byte_count: usize,
+    ) -> Result<Reservation, Error> {
+        let permits = [
+            select(&self.shares).try_acquire(byte_count)?,
+            select(&self.totals).try_acquire(byte_count)?,
+        ];
+        Ok(Reservation { _permits: permits, _account: self.clone() })
+    }
+
+    /// Waits for the client to receive its earlier reads, but never for another client.
+    async fn reserve_read(self: &Arc<Self>, byte_count: usize) -> Result<Reservation, Error> {
+        let permits = [
+            self.shares.reads.bytes.acquire(byte_count).await,
+            self.totals.reads.try_acquire(byte_count)?,
+        ];
+        Ok(Reservation { _permits: permits, _account: self.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_of_a_remote_host_share_one_account() {
+        let mut clients = Clients::new(NonZeroU32::MAX);
+        let mut admit = |address: &str| clients.admit_connection(address.parse().unwrap());
+        let reserve_share = |account: &Arc<Account>| {
+            account.try_reserve(|budgets| &budgets.submissions, SUBMISSIONS.share)
+        };
+        let mut connections: Vec<_> = (0..20).filter_map(|_| admit("192.0.2.1")).collect();
+        assert_eq!(connections.len(), MAX_CONNECTIONS_PER_HOST);
+        let _reservation = reserve_share(&connections[0].0).unwrap();
+        assert!(reserve_share(&connections[1].0).is_err());
+        assert!(reserve_share(&admit("192.0.2.2").unwrap().0).is_ok());
+
+        connections.clear();
+        assert!(reserve_share(&admit("::ffff:192.0.2.1").unwrap().0).is_err());
+    }
+}

@@ -1,0 +1,34 @@
+//! Keeps the count of connected validators current on an idle network, and follows the sync status.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_node::Node;
+use tokio::time::sleep;
+
+use super::Monitor;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A quorum is lost only with a third of the validators, so a few pings hit one at any size.
+const PINGS_PER_INTERVAL: usize = 2;
+/// Finds the rest of a large outage in two or three rounds, while one failure stays cheap.
+const PINGS_PER_LOST_VALIDATOR: usize = 32;
+
+impl Monitor {
+    pub async fn run_heartbeat(self, node: Arc<Node>) {
+        let mut previous_count = 0_usize;
+        loop {
+            let status = node.get_status();
+            let connected_count = status.network.connected_validators;
+            let lost_count = previous_count.saturating_sub(connected_count);
+            previous_count = connected_count;
+            // Under overload, late acknowledgements look like failures, and pings would add to it.
+            if !status.is_overloaded {
+                node.ping_silent_validators(
+                    PINGS_PER_INTERVAL + lost_count * PINGS_PER_LOST_VALIDATOR,
+                );
+            }
+            self.is_syncing.send_replace(status.is_syncing);
+            sleep(INTERVAL).await;
+        }
+    }
+}
