@@ -1,10 +1,11 @@
 //! Arguments and input files that several commands share.
 
 use std::{
-    fs::{self, File},
-    io::Read,
+    fs::File,
+    io::{self, Read},
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,10 @@ use coreguard_protocol::{
     Network, Parameters, PeerDetails, Seed, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
     hex::parse_hex, messages::GuaranteeKey,
 };
+use coreguard_runtime::{read_limited, read_limited_text};
+
+/// The path that means standard input or standard output.
+pub const STANDARD_STREAM: &str = "-";
 
 /// The network of an offline command.
 #[derive(clap::Args)]
@@ -154,19 +159,24 @@ pub fn load_seed(path: &Path) -> Result<Seed> {
 }
 
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    read_input(path, read_limited_text)
 }
 
 /// Reads a file of at most `max_len` bytes, without reading the rest of a longer one.
 pub fn read_bytes(path: &Path, max_len: usize) -> Result<Bytes> {
-    let mut contents = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(max_len as u64 + 1).read_to_end(&mut contents))
-        .with_context(|| format!("cannot read {}", path.display()))?;
+    read_input(path, |reader| read_limited(reader, max_len).map(Bytes::from))
+}
+
+/// Passes the file at `path` to `read`, or standard input if `path` is `-`.
+fn read_input<T>(path: &Path, read: impl FnOnce(Box<dyn Read>) -> io::Result<T>) -> Result<T> {
+    static IS_STDIN_CONSUMED: AtomicBool = AtomicBool::new(false);
+    if path != STANDARD_STREAM {
+        let result = File::open(path).and_then(|file| read(Box::new(file)));
+        return result.with_context(|| format!("cannot read {}", path.display()));
+    }
     ensure!(
-        contents.len() <= max_len,
-        "{} exceeds the limit of {max_len} bytes; use a smaller file",
-        path.display()
+        !IS_STDIN_CONSUMED.swap(true, Ordering::Relaxed),
+        "cannot read standard input twice: only one argument may be -"
     );
-    Ok(contents.into())
+    read(Box::new(io::stdin())).context("cannot read standard input")
 }

@@ -6,6 +6,7 @@
 mod commands;
 mod devnet;
 mod inputs;
+mod logger;
 mod output;
 mod process;
 
@@ -77,11 +78,11 @@ enum Command {
 fn main() -> ExitCode {
     configure_allocator();
     let Cli { command, json } = Cli::parse();
-    process::install_logger(json);
+    let logger = logger::Logger::install(json);
     match run_command(command).and_then(|report| report.print(json)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output::print_progress(format_args!("error: {}", output::format_error(&error)));
+            logger.print_line(format_args!("error: {}", output::format_error(&error)));
             ExitCode::FAILURE
         }
     }

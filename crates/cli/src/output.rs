@@ -2,8 +2,10 @@
 
 use std::{
     fmt::{self, Display},
+    fs::File,
     io::{self, Write},
     path::Path,
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
@@ -12,12 +14,13 @@ use coreguard_client::files;
 use coreguard_protocol::{
     Network, Parameters, Seed, VerifiedGuarantee, VerifiedReceipt, codec::Encode, hex::to_hex,
 };
+use rustix::fs::{Stat, fstat, stat};
 use serde_json::Value;
 
-use crate::inputs::read_bytes;
+use crate::inputs::{STANDARD_STREAM, read_text};
 
-/// The `network.json` of 1,023 validators has about 300 KB.
-const MAX_PROTECTED_FILE_LEN: usize = 4 << 20;
+/// Set once an output file was written to standard output. The report then goes to standard error.
+static IS_STDOUT_TAKEN: AtomicBool = AtomicBool::new(false);
 
 /// A command's result: named values, printed as aligned lines or as one JSON object.
 #[derive(Default)]
@@ -94,6 +97,10 @@ impl Display for Report {
 
 /// Writes to standard output. A reader that has closed its pipe is not an error.
 pub fn print_text(text: impl Display) -> Result<()> {
+    if IS_STDOUT_TAKEN.load(Ordering::Relaxed) {
+        print_progress(text.to_string().trim_end());
+        return Ok(());
+    }
     match write!(io::stdout(), "{text}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
@@ -121,6 +128,9 @@ pub fn format_time(time: Duration) -> String {
 /// Checks, before any work is done, that `path` can be written, and is not a key file, a network
 /// file or one of `inputs`.
 pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
+    if is_stream(path) {
+        return Ok(());
+    }
     if let Ok(target) = path.canonicalize()
         && inputs.iter().any(|input| input.canonicalize().is_ok_and(|input| input == target))
     {
@@ -137,22 +147,45 @@ pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
 }
 
 fn identify_protected_file(path: &Path) -> Option<&'static str> {
-    let contents = read_bytes(path, MAX_PROTECTED_FILE_LEN).ok()?;
-    let text = str::from_utf8(&contents).ok()?;
+    let text = read_text(path).ok()?;
     if text.parse::<Seed>().is_ok() {
         Some("key file")
     } else {
-        Network::from_json(text).is_ok().then_some("network file")
+        Network::from_json(&text).is_ok().then_some("network file")
     }
 }
 
-/// Replaces the file at `path` atomically.
-pub fn write_output(path: &Path, contents: &[u8]) -> Result<()> {
-    files::replace_file(path, contents).with_context(|| format!("cannot write {}", path.display()))
+/// Returns whether `path` names an open descriptor, whose file must be appended to and not replaced.
+pub fn is_stream(path: &Path) -> bool {
+    let prefixes = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd"];
+    is_stdout(path) || prefixes.iter().any(|prefix| path.starts_with(prefix))
 }
 
-/// Writes a file that must not exist yet.
+fn is_stdout(path: &Path) -> bool {
+    let identify = |stat: Stat| (stat.st_dev, stat.st_ino);
+    path == STANDARD_STREAM
+        || stat(path).is_ok_and(|file| fstat(io::stdout()).map(identify) == Ok(identify(file)))
+}
+
+fn write_stream(path: &Path, contents: &[u8]) -> io::Result<()> {
+    if !is_stdout(path) {
+        return File::options().append(true).open(path)?.write_all(contents);
+    }
+    IS_STDOUT_TAKEN.store(true, Ordering::Relaxed);
+    io::stdout().write_all(contents).and_then(|()| io::stdout().flush())
+}
+
+/// Replaces the file at `path` atomically, or writes to the stream that it names.
+pub fn write_output(path: &Path, contents: &[u8]) -> Result<()> {
+    let write = if is_stream(path) { write_stream } else { files::replace_file };
+    write(path, contents).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes a file that must not exist yet, or standard output.
 pub fn create_output(path: &Path, contents: &str, mode: u32) -> Result<()> {
+    if path == STANDARD_STREAM {
+        return write_output(path, contents.as_bytes());
+    }
     match files::create_file(path, contents.as_bytes(), mode) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
             bail!(

@@ -1,26 +1,20 @@
-//! The process's runtime, signals and logger.
+//! The process's runtime, signals and resource limits.
 
-use std::{
-    io::{self, IsTerminal},
-    num::NonZeroUsize,
-};
+use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, anyhow};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
 
-/// Logs to standard error, at the levels that `RUST_LOG` selects.
-pub fn install_logger(is_json: bool) {
-    let filter =
-        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    let logger = (tracing_subscriber::fmt().with_env_filter(filter))
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal());
-    if is_json { logger.json().init() } else { logger.init() }
+/// Raises the soft limit on open files, often 1,024, to the hard limit.
+pub fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the soft limit on open files");
+    }
 }
 
 /// Builds an executor. With one thread it has no scheduler threads and no cross-thread wake-ups.
@@ -46,14 +40,22 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
 }
 
 /// Runs `task`, or drops it on SIGINT or SIGTERM, so that its destructors run, and returns `None`.
+///
+/// Until `task` first waits, either signal still ends the process, since `task` may be blocked in
+/// reading standard input.
 pub fn run_until_shutdown<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     build_runtime(NonZeroUsize::MIN)?.block_on(async {
         tokio::select! {
             biased;
-            () = listen_for_shutdown()? => Ok(None),
             result = task => result.map(Some),
+            result = async { listen_for_shutdown()?.await; Ok(None) } => result,
         }
     })
+}
+
+/// Returns once [`run_until_shutdown`] handles signals, for a task that has to clean up after itself.
+pub async fn wait_for_signal_handlers() {
+    tokio::task::yield_now().await;
 }
 
 /// As [`run_until_shutdown`], for a task whose interruption is a failure.

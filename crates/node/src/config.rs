@@ -9,6 +9,7 @@ use std::{
 };
 
 use coreguard_protocol::{PeerDetails, Public, hex::Hex};
+use coreguard_runtime::read_limited_text;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -57,7 +58,8 @@ impl Config {
 
     /// Reads the file at `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path)
+        let text = fs::File::open(path)
+            .and_then(read_limited_text)
             .map_err(|source| ConfigError::Read { path: path.into(), source })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|source| ConfigError::Parse { path: path.into(), source })?;

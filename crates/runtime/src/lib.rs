@@ -4,10 +4,12 @@
 
 mod budget;
 mod clock;
+mod reading;
 mod workers;
 
 pub use budget::{ByteBudget, BytePermit};
 pub use clock::{Clock, SystemClock, TokioClock, get_thread_cpu_time};
+pub use reading::{read_limited, read_limited_text};
 pub use workers::{
     LatencyModel, Pool, enable_inline_execution, enable_inline_execution_with_latency, run_blocking,
 };

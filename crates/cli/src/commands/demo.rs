@@ -16,6 +16,7 @@ use crate::{
     devnet::{Devnet, DevnetOptions},
     inputs::{load_seed, parse_validator_count},
     output::{Report, print_progress},
+    process::wait_for_signal_handlers,
 };
 
 const FIRST_FILE_LEN: usize = 12_000_000;
@@ -30,6 +31,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { validators }: Args) -> Result<Report> {
+    wait_for_signal_handlers().await;
     let directory = tempfile::Builder::new().prefix("coreguard-demo-").tempdir()?;
     let options = DevnetOptions { validators: Some(validators), ..DevnetOptions::default() };
     let start_time = Instant::now();

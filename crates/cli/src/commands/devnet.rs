@@ -7,7 +7,7 @@ use anyhow::Result;
 use crate::{
     devnet::{Devnet, DevnetOptions},
     output::{Report, print_progress, print_text},
-    process::run_until_shutdown,
+    process::{run_until_shutdown, wait_for_signal_handlers},
 };
 
 #[derive(clap::Args)]
@@ -21,6 +21,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     run_until_shutdown(async {
+        wait_for_signal_handlers().await;
         let mut devnet = Devnet::start(&args.directory, &args.options).await?;
         let (layout, parameters) = (devnet.layout(), devnet.client().parameters());
         print_text(format_args!(

@@ -21,7 +21,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Workspace(TempDir);
 
 /// A background command, killed on drop.
-pub struct Process(Child);
+pub struct Process(pub Child);
 
 impl Workspace {
     pub fn new() -> Self {
@@ -51,7 +51,7 @@ impl Workspace {
         contents
     }
 
-    fn build_command(&self, line: &str) -> Command {
+    pub fn build_command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_coreguard"));
         command
             .args(line.split_whitespace())

@@ -6,4 +6,5 @@ mod devnet;
 mod harness;
 mod offline;
 mod operator;
+mod process;
 mod tickets;

@@ -1,0 +1,21 @@
+//! Reading with a limit on memory.
+
+use std::io::{self, Read};
+
+/// The `network.json` of 1,023 validators has about 300 KB.
+const MAX_TEXT_LEN: usize = 16 << 20;
+
+/// Reads all of `reader`, or fails as soon as it yields more than `max_len` bytes.
+pub fn read_limited(reader: impl Read, max_len: usize) -> io::Result<Vec<u8>> {
+    let mut contents = Vec::new();
+    if reader.take(max_len as u64 + 1).read_to_end(&mut contents)? > max_len {
+        let message = format!("it exceeds the limit of {max_len} bytes");
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(contents)
+}
+
+/// Reads a key, network or configuration file: at most 16 MiB of UTF-8.
+pub fn read_limited_text(reader: impl Read) -> io::Result<String> {
+    io::read_to_string(&read_limited(reader, MAX_TEXT_LEN)?[..])
+}
