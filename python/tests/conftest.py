@@ -1,11 +1,9 @@
 """One devnet for the whole run, and one package that it has certified."""
 
 import asyncio
-from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import pytest
-from harness import Deployment, generate_data, start_cli
+from harness import generate_data, start_devnet
 
 from coreguard import SEGMENT_SIZE, Client
 
@@ -13,19 +11,14 @@ from coreguard import SEGMENT_SIZE, Client
 @pytest.fixture(autouse=True)
 def _disable_random_order(monkeypatch):
     """Makes the client try validators in ascending index order."""
-    monkeypatch.setattr("coreguard.client.random.random", lambda: 0)
+    monkeypatch.setattr("random.random", lambda: 0)
 
 
 @pytest.fixture(scope="session")
 def devnet():
     # Nine validators give an unbalanced erasure tree. No rotation happens during the run.
-    options = {"validators": 9, "slot_ms": 1000, "rotation_slots": 600, "tickets_per_validator": 0}
-    with (
-        TemporaryDirectory() as directory,
-        start_cli("devnet", dir=directory, **options) as process,
-    ):
-        assert process.stdout.readline().startswith("ready")
-        yield Deployment(Path(directory))
+    with start_devnet(validators=9, slot_ms=1000, rotation_slots=600) as deployment:
+        yield deployment
 
 
 @pytest.fixture(scope="session")

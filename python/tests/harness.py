@@ -8,6 +8,7 @@ import subprocess
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from aioquic.asyncio.server import serve
 from aioquic.quic.configuration import QuicConfiguration
@@ -41,6 +42,16 @@ def start_cli(*arguments, **options):
             process.terminate()
 
 
+@contextmanager
+def start_devnet(**options):
+    with (
+        TemporaryDirectory() as directory,
+        start_cli("devnet", dir=directory, tickets_per_validator=0, **options) as process,
+    ):
+        assert process.stdout.readline().startswith("ready")
+        yield Deployment(Path(directory))
+
+
 def generate_data(size, seed=0):
     return random.Random(f"{size}/{seed}").randbytes(size)
 
@@ -61,6 +72,10 @@ class Deployment:
 
     def get_guarantor_indices(self, core):
         return list(self.network.get_guarantors(core, self.network.parameters.get_current_slot()))
+
+    async def wait_for_slot(self, slot):
+        while self.network.parameters.get_current_slot() < slot:
+            await asyncio.sleep(0.1)
 
     def submit_with_cli(self, core, data):
         """Returns the CLI's result and the contents of its receipt file."""

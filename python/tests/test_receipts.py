@@ -1,6 +1,5 @@
 """Receipt files: exchange with the CLI, forgeries, and a schedule with a change of authority."""
 
-import asyncio
 import socket
 from contextlib import ExitStack
 from dataclasses import replace
@@ -94,11 +93,10 @@ async def test_receipts_after_change_of_authority(tmp_path):
         run_cli("network", "authority", "--once", key=new_key, network=network_path, **options)
 
         async with Client(network) as client:
-            await client._fetch_schedule(50)
+            await client._peers.fetch_schedule(50)
             known_network = client.network
             [handover] = [record for record in known_network.records if record.next_authority]
-        while network.parameters.get_current_slot() < handover.epochs.stop * 2:
-            await asyncio.sleep(0.1)
+        await deployment.wait_for_slot(handover.epochs.stop * 2)
         async with Client(network) as client:
             receipt = await client.submit_package(deployment.build_package(0, data))
         _, cli_contents = deployment.submit_with_cli(1, data)

@@ -1,6 +1,7 @@
 """The Gray Paper's serialization codec."""
 
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 from typing import TypeVar
 
 from .errors import InvalidDataError
@@ -87,6 +88,13 @@ class Reader:
 
     def read_hashes(self) -> tuple[bytes, ...]:
         return self.read_list(Reader.read_hash)
+
+    def read_sorted_keys(self, value_size: int) -> tuple[bytes, ...]:
+        """Returns the keys of a map from hashes to values of `value_size` bytes."""
+        keys = self.read_list(lambda _: self.read_bytes(32 + value_size)[:32])
+        if any(left >= right for left, right in pairwise(keys)):
+            raise InvalidDataError(f"keys before offset {self.offset} are not strictly ascending")
+        return keys
 
     def read_option(self, read_item: Callable[["Reader"], T]) -> T | None:
         return read_item(self) if self.read_tag(2) else None

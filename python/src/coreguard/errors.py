@@ -40,6 +40,7 @@ class Reason(IntEnum):
     NOT_FOUND = 31
     NOT_SYNCED = 32
     TIMEOUT = 33
+    DISK_FULL = 39
 
 
 _PERMANENT_REASONS = frozenset({1, 2, 5, 6, 7, 9, 11, 12, 14, 15, 17, 19})
@@ -54,14 +55,14 @@ class InvalidDataError(CoreguardError):
 
 
 class UnavailableError(CoreguardError):
-    """No verified answer arrived. After a submission, the outcome is unknown."""
+    """No verified answer arrived."""
 
 
 class RefusedError(CoreguardError):
     """A validator refused a request. `reason` is a plain `int` if this version lacks it."""
 
     def __init__(self, reason: int, retry_ms: int) -> None:
-        self.reason = Reason(reason) if reason <= max(Reason) else reason
+        self.reason = Reason(reason) if reason in list(Reason) else reason
         self.retry_ms = retry_ms
         super().__init__(f"refused with {self.reason!r}, retry_ms={retry_ms}")
 
@@ -69,3 +70,39 @@ class RefusedError(CoreguardError):
     def is_permanent(self) -> bool:
         """Whether every honest validator would repeat the refusal."""
         return self.reason in _PERMANENT_REASONS
+
+
+class ClockError(CoreguardError):
+    """The local clock is `offset_ms` ahead of two validators' clocks; negative if it is behind."""
+
+    def __init__(self, offset_ms: int) -> None:
+        self.offset_ms = offset_ms
+        direction = "ahead of" if offset_ms > 0 else "behind"
+        super().__init__(f"the local clock is {abs(offset_ms)} ms {direction} the validators'")
+
+
+class RejectedError(RefusedError):
+    """The client has verified that a package is not guaranteed and cannot be."""
+
+    def __init__(self, reason: Reason, detail: str) -> None:
+        super().__init__(reason, 0)
+        self.args = (f"the package is rejected with {reason!r}: {detail}",)
+
+
+class ExpiredError(CoreguardError):
+    """A package has no receipt and never gets one, so its data may be anchored again."""
+
+    def __init__(self, package_hash: bytes, cause: CoreguardError | None) -> None:
+        self.cause = cause
+        """The most specific obstacle, or `None` if this call sent nothing."""
+        suffix = f": {cause}" if cause else ""
+        super().__init__(f"package 0x{package_hash.hex()} expired without a receipt{suffix}")
+
+
+class OutcomeUnknownError(UnavailableError):
+    """A package may be certified, now or later. Submit the same bytes again."""
+
+    def __init__(self, package_hash: bytes, cause: CoreguardError) -> None:
+        self.cause = cause
+        """The most specific obstacle, such as a `RefusedError` or a `ClockError`."""
+        super().__init__(f"the outcome of package 0x{package_hash.hex()} is unknown: {cause}")

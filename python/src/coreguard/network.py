@@ -14,6 +14,13 @@ from .codec import Reader, encode_int, encode_list, encode_option
 from .crypto import compute_hash, is_valid_signature, parse_hash
 from .errors import InvalidDataError
 
+MAX_CLOCK_SKEW_MS = 500
+
+
+def get_time_ms() -> int:
+    """Returns the local clock's time since the Unix epoch."""
+    return time.time_ns() // 1_000_000
+
 
 @dataclass(frozen=True)
 class Parameters:
@@ -48,8 +55,15 @@ class Parameters:
     def recovery_threshold(self) -> int:
         return max(count for count in range(1, self.core_count + 2) if 2052 % count == 0)
 
+    def check_core(self, core: int) -> None:
+        if core not in range(self.core_count):
+            raise ValueError(f"core is {core}, expected 0 to {self.core_count - 1}")
+
+    def get_slot(self, time_ms: int) -> int:
+        return max(0, time_ms - self.genesis_time_ms) // self.slot_ms
+
     def get_current_slot(self) -> int:
-        return max(0, time.time_ns() // 1_000_000 - self.genesis_time_ms) // self.slot_ms
+        return self.get_slot(get_time_ms())
 
     def get_epoch(self, slot: int) -> int:
         return slot // self.epoch_slots

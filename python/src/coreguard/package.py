@@ -1,21 +1,24 @@
-"""Work packages for the `publish` program."""
+"""Builds work packages for the `publish` program, and checks any package before it is sent."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .codec import encode_blob, encode_int, encode_list, split_chunks
-from .crypto import compute_hash
+from . import limits
+from .codec import Reader, decode_exact, encode_blob, encode_int, encode_list, split_chunks
+from .crypto import compute_hash, is_valid_signature
+from .errors import InvalidDataError, Reason, RejectedError
 from .merkle import SEGMENT_SIZE
 from .network import Network
 
-MAX_FILE_SIZE = 3072 * SEGMENT_SIZE
+MAX_FILE_SIZE = limits.MAX_EXPORTS * SEGMENT_SIZE
 PUBLISH_CODE_HASH = compute_hash(b"coreguard/program/publish/1")
 _AUTH_CODE_HASH = compute_hash(b"coreguard/authorizer/builder-key/1")
-_MAX_REFINE_GAS = 5_000_000_000
+_REFINE_GAS = limits.MAX_REFINE_GAS
 # Guarantors hash extrinsics in parallel, so the largest file uses all 128.
-_EXTRINSIC_SIZE = MAX_FILE_SIZE // 128
+_EXTRINSIC_SIZE = MAX_FILE_SIZE // limits.MAX_EXTRINSICS
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,49 @@ class Package:
     @property
     def hash(self) -> bytes:
         return compute_hash(self.encoding)
+
+
+@dataclass(frozen=True)
+class Context:
+    """The refinement context, which a report copies from its package."""
+
+    anchor: bytes
+    anchor_slot: int
+    prerequisites: tuple[bytes, ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        anchor, anchor_slot = reader.read_hash(), reader.read_int(4)
+        reader.read_bytes(4 * 32 + 4)  # State roots, lookup anchor
+        return cls(anchor, anchor_slot, reader.read_sorted_keys(value_size=0))
+
+
+@dataclass(frozen=True)
+class PackageHeader:
+    """The fields of a package that decide where and when it can be guaranteed."""
+
+    core: int
+    anchor_slot: int
+    authorizer_hash: bytes
+    code_hashes: frozenset[bytes]
+
+
+@dataclass(frozen=True)
+class _Item:
+    code_hash: bytes
+    import_count: int
+    input_size: int
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        reader.read_int(4)  # Service
+        code_hash = reader.read_hash()
+        reader.read_bytes(8 + 8 + 2)  # Gas limits, export count
+        payload = reader.read_blob()
+        import_count = len(reader.read_list(lambda _: reader.read_bytes(32 + 2)))
+        extrinsics = reader.read_list(lambda _: (reader.read_hash(), reader.read_int(4)))
+        data_size = len(payload) + sum(size for _, size in extrinsics)
+        return cls(code_hash, import_count, data_size + import_count * limits.IMPORT_SIZE)
 
 
 def build_package(
@@ -47,8 +93,7 @@ def build_package(
     """
     if len(data) > MAX_FILE_SIZE:
         raise ValueError(f"data has {len(data)} bytes, the maximum is {MAX_FILE_SIZE}")
-    if core not in range(network.parameters.core_count):
-        raise ValueError(f"core is {core}, expected 0 to {network.parameters.core_count - 1}")
+    network.parameters.check_core(core)
     if anchor_slot is None:
         anchor_slot = network.parameters.get_current_slot()
 
@@ -56,7 +101,7 @@ def build_package(
         [
             encode_int(0, 4),  # Service
             PUBLISH_CODE_HASH,
-            encode_int(_MAX_REFINE_GAS, 8),
+            encode_int(_REFINE_GAS, 8),
             encode_int(0, 8),  # Accumulate gas
             encode_int(-(-len(data) // SEGMENT_SIZE), 2),
             encode_blob(b""),  # Payload
@@ -72,6 +117,50 @@ def build_package(
     configuration = encode_int(core, 2) + key.public_key().public_bytes_raw()
     prefix = encode_int(0, 4) + _AUTH_CODE_HASH + context
     suffix = encode_blob(configuration) + encode_list([item])
-    unsigned_hash = compute_hash(prefix + encode_blob(b"") + suffix)
-    token = key.sign(b"coreguard_authorization" + network.id + unsigned_hash)
+    token = key.sign(_get_token_message(network, prefix, suffix))
     return Package(core, prefix + encode_blob(token) + suffix, data)
+
+
+def verify_package(network: Network, package: Package) -> PackageHeader:
+    """Raises `RejectedError` for a defect that `package.encoding` alone proves."""
+
+    def read_header(reader: Reader) -> PackageHeader:
+        reader.read_int(4)  # Auth code host
+        auth_code_hash, context = reader.read_hash(), Context.read(reader)
+        prefix = reader.data[: reader.offset]
+        token = reader.read_blob()
+        message = _get_token_message(network, prefix, reader.data[reader.offset :])
+        configuration, items = reader.read_blob(), reader.read_list(_Item.read)
+        core, key = int.from_bytes(configuration[:2], "little"), configuration[2:]
+        _check_size(package, items)
+        if context.anchor != network.id:
+            raise RejectedError(Reason.WRONG_NETWORK, f"its anchor is 0x{context.anchor.hex()}")
+        has_token = (auth_code_hash, len(key), len(token)) == (_AUTH_CODE_HASH, 32, 64)
+        if not (has_token and is_valid_signature(key, message, token)):
+            raise RejectedError(Reason.UNAUTHORIZED, "its token does not verify")
+        if core >= network.parameters.core_count:
+            raise RejectedError(Reason.WRONG_CORE, f"core {core} does not exist")
+        authorizer_hash = compute_hash(auth_code_hash + configuration)
+        code_hashes = frozenset(item.code_hash for item in items)
+        return PackageHeader(core, context.anchor_slot, authorizer_hash, code_hashes)
+
+    try:
+        return decode_exact(package.encoding, read_header)
+    except InvalidDataError as error:
+        raise RejectedError(Reason.MALFORMED, str(error)) from error
+
+
+def _check_size(package: Package, items: Sequence[_Item]) -> None:
+    for name, value, maximum in [
+        ("encoded size", len(package.encoding), limits.MAX_PACKAGE_SIZE),
+        ("import count", sum(item.import_count for item in items), limits.MAX_IMPORTS),
+        ("input size", sum(item.input_size for item in items), limits.MAX_INPUT_SIZE),
+    ]:
+        if value > maximum:
+            raise RejectedError(Reason.OVERSIZE, f"its {name} is {value}, the maximum is {maximum}")
+
+
+def _get_token_message(network: Network, prefix: bytes, suffix: bytes) -> bytes:
+    """`prefix` and `suffix` are the package's encoding before and after its token."""
+    unsigned_hash = compute_hash(prefix + encode_blob(b"") + suffix)
+    return b"coreguard_authorization" + network.id + unsigned_hash

@@ -1,95 +1,20 @@
-"""Work reports, guarantees, availability certificates and receipt files."""
+"""Guarantees, availability certificates and receipt files."""
 
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Self
 
-from .codec import Reader, decode_exact, encode_int, encode_list, split_chunks
+from .codec import Reader, decode_exact, encode_int, encode_list
 from .crypto import compute_hash, is_valid_signature
 from .errors import InvalidDataError
-from .merkle import SEGMENT_SIZE, compute_segments_root
+from .limits import check_limit
 from .network import Network, Record, encode_records, read_records
-from .package import PUBLISH_CODE_HASH
+from .report import Report
 
 _FILE_PREFIX = b"coreguard-receipt\1"
 
 Signatures = tuple[tuple[int, bytes], ...]
 """Pairs of a validator index and its signature."""
-
-
-@dataclass(frozen=True)
-class Digest:
-    """The result of one work item: its output, or the number of a refine error."""
-
-    code_hash: bytes
-    result: bytes | int
-
-    @classmethod
-    def read(cls, reader: Reader) -> Self:
-        reader.read_int(4)  # Service
-        code_hash = reader.read_hash()
-        reader.read_bytes(32 + 8)  # Payload hash, accumulate gas
-        result = reader.read_tag(7) or reader.read_blob()
-        for _ in range(5):  # Refine load
-            reader.read_compact()
-        return cls(code_hash, result)
-
-
-@dataclass(frozen=True)
-class Report:
-    """The fields of a work report that a builder uses, and its whole `encoding`."""
-
-    package_hash: bytes
-    bundle_length: int
-    erasure_root: bytes
-    shard_count: int
-    segments_root: bytes
-    export_count: int
-    anchor: bytes
-    anchor_slot: int
-    core: int
-    digests: tuple[Digest, ...]
-    encoding: bytes = field(repr=False)
-
-    @classmethod
-    def read(cls, reader: Reader) -> Self:
-        start = reader.offset
-        package_hash, bundle_length = reader.read_hash(), reader.read_int(4)
-        erasure_root, shard_count = reader.read_hash(), reader.read_int(2)
-        segments_root, export_count = reader.read_hash(), reader.read_int(2)
-        anchor, anchor_slot = reader.read_hash(), reader.read_int(4)
-        reader.read_bytes(4 * 32 + 4)  # State roots, lookup anchor
-        reader.read_hashes()  # Prerequisites
-        core = reader.read_compact()
-        reader.read_hash()  # Authorizer hash
-        reader.read_compact()  # Auth gas
-        reader.read_blob()  # Auth output
-        reader.read_bytes(64 * reader.read_compact())  # Mappings
-        digests = reader.read_list(Digest.read)
-        return cls(
-            *(package_hash, bundle_length, erasure_root, shard_count, segments_root, export_count),
-            *(anchor, anchor_slot, core, digests, reader.data[start : reader.offset]),
-        )
-
-    @property
-    def hash(self) -> bytes:
-        return compute_hash(self.encoding)
-
-    def get_file_size(self) -> int:
-        """Returns the size of the published file, if this reports one successful `publish`."""
-        match self.digests:
-            case [Digest(code_hash, bytes(output))] if code_hash == PUBLISH_CODE_HASH:
-                return decode_exact(output, lambda reader: reader.read_int(4))
-        raise InvalidDataError(f"package 0x{self.package_hash.hex()} did not publish a file")
-
-    def verify_file(self, data: bytes) -> None:
-        """Raises `InvalidDataError` unless the package published exactly `data`."""
-        segments = [chunk.ljust(SEGMENT_SIZE, b"\0") for chunk in split_chunks(data, SEGMENT_SIZE)]
-        if (
-            len(data) != self.get_file_size()
-            or compute_segments_root(segments) != self.segments_root
-        ):
-            raise InvalidDataError(f"package 0x{self.package_hash.hex()} published other data")
 
 
 @dataclass(frozen=True)
@@ -102,7 +27,7 @@ class Guarantee:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(Report.read(reader), reader.read_int(4), _read_signatures(reader))
+        return cls(Report.read(reader), reader.read_int(4), reader.read_list(read_signature))
 
     def encode(self) -> bytes:
         return self.report.encoding + encode_int(self.slot, 4) + _encode_signatures(self.signatures)
@@ -139,7 +64,7 @@ class Certificate:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.read_int(4), _read_signatures(reader))
+        return cls(reader.read_int(4), reader.read_list(read_signature))
 
     def encode(self) -> bytes:
         return encode_int(self.epoch, 4) + _encode_signatures(self.assurances)
@@ -154,14 +79,8 @@ class Certificate:
                 f"certificate epoch is {self.epoch}, expected {first_epoch} to {last_epoch}"
             )
         _check_signer_indices(self.assurances, parameters.quorum, parameters.validator_count)
-        record = network.get_record(self.epoch)
-        next_record = network.find_record(self.epoch + 1) or record
-        prefix = b"coreguard_assurance" + network.id + report.hash
         for index, signature in self.assurances:
-            message = prefix + encode_int(parameters.get_shard_index(report.core, index), 2)
-            keys = (each.roster.validators[index].ed25519 for each in (record, next_record))
-            if not any(is_valid_signature(key, message, signature) for key in keys):
-                raise InvalidDataError(f"assurance of validator {index} has a bad signature")
+            verify_assurance(network, self.epoch, report, index, signature)
 
 
 @dataclass(frozen=True)
@@ -181,6 +100,20 @@ class Receipt:
         body = _FILE_PREFIX + self.report.anchor + self.guarantee.encode()
         body += self.certificate.encode() + encode_records(self.records)
         return body + compute_hash(body)
+
+
+def verify_assurance(
+    network: Network, epoch: int, report: Report, index: int, signature: bytes
+) -> None:
+    """Raises `InvalidDataError` unless the key at `index` in `epoch` or the next signed."""
+    parameters, record = network.parameters, network.get_record(epoch)
+    check_limit("assurer index", index, parameters.validator_count - 1)
+    shard_index = parameters.get_shard_index(report.core, index)
+    message = b"coreguard_assurance" + network.id + report.hash + encode_int(shard_index, 2)
+    records = (record, network.find_record(epoch + 1) or record)
+    keys = (each.roster.validators[index].ed25519 for each in records)
+    if not any(is_valid_signature(key, message, signature) for key in keys):
+        raise InvalidDataError(f"assurance of validator {index} has a bad signature")
 
 
 def build_receipt(network: Network, guarantee: Guarantee, certificate: Certificate) -> Receipt:
@@ -219,8 +152,9 @@ def verify_receipt(network: Network, contents: bytes) -> Receipt:
     return receipt
 
 
-def _read_signatures(reader: Reader) -> Signatures:
-    return reader.read_list(lambda _: (reader.read_int(2), reader.read_bytes(64)))
+def read_signature(reader: Reader) -> tuple[int, bytes]:
+    """Decodes a validator index and its signature."""
+    return reader.read_int(2), reader.read_bytes(64)
 
 
 def _encode_signatures(signatures: Signatures) -> bytes:

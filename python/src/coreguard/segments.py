@@ -12,7 +12,7 @@ from .merkle import (
     compute_root_from_segment_shard,
     decode_proof_page,
 )
-from .receipt import Report
+from .report import Report
 from .transport import Connection
 
 # A tree has at most 12 levels, and a path in an unbalanced one has up to two unhashed leaves.

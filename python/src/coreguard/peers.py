@@ -1,0 +1,189 @@
+"""Requests to validators, and the schedule that says who they are."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Iterable, Sequence
+from contextlib import suppress
+from itertools import islice
+from typing import TypeVar
+
+from .codec import decode_exact, encode_int
+from .errors import CoreguardError, InvalidDataError, UnavailableError
+from .network import Network, Validator, read_records
+from .receipt import Certificate, Guarantee, Receipt, build_receipt
+from .transport import Connection, ConnectionPool
+
+T = TypeVar("T")
+Request = Callable[[Connection, Validator], Awaitable[T]]
+
+_logger = logging.getLogger(__name__)
+
+_MAX_RECORD_LIST_SIZE = 16 << 20
+_READ_TIMEOUT_SECS = 30.0
+_HEDGE_DELAY_SECS = 0.5
+_POLL_TIMEOUT_SECS = 5.0
+_MAX_POLL_CONNECTIONS = 32
+
+
+class Peers:
+    """The validators of a network, as one client knows them."""
+
+    def __init__(self, network: Network) -> None:
+        self.network = network
+        self._pool = ConnectionPool(network.id)
+        self._failure_times: dict[Validator, float] = {}
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def verify_guarantee(self, guarantee: Guarantee, package_hash: bytes) -> None:
+        if guarantee.report.package_hash != package_hash:
+            raise InvalidDataError(f"guarantee is not for package 0x{package_hash.hex()}")
+        await self.fetch_schedule(self.network.parameters.get_epoch(guarantee.slot))
+        guarantee.verify(self.network)
+
+    async def verify_certificate(self, certificate: Certificate, guarantee: Guarantee) -> Receipt:
+        # Assurers may use the next epoch's keys, unless the schedule ends first.
+        with suppress(UnavailableError):
+            await self.fetch_schedule(certificate.epoch + 1)
+        certificate.verify(self.network, guarantee)
+        return build_receipt(self.network, guarantee, certificate)
+
+    async def fetch_guarantors(self, core: int) -> list[Validator]:
+        """Returns the current guarantors of `core`, or none while the schedule is unavailable."""
+        slot = self.network.parameters.get_current_slot()
+        try:
+            await self.fetch_schedule(self.network.parameters.get_epoch(slot))
+        except UnavailableError:
+            return []
+        return list(self.network.get_guarantors(core, slot).values())
+
+    async def fetch_current_epoch(self) -> int:
+        """Returns the current epoch, or the last one if the schedule has ended."""
+        parameters = self.network.parameters
+        epoch = parameters.get_epoch(parameters.get_current_slot())
+        with suppress(UnavailableError):
+            await self.fetch_schedule(epoch)
+        return min(epoch, self.network.end_epoch - 1)
+
+    async def fetch_current_validators(self) -> Sequence[Validator]:
+        """Returns the validators of `fetch_current_epoch`."""
+        epoch = await self.fetch_current_epoch()
+        return self.network.get_record(epoch).roster.validators
+
+    async def fetch_schedule(self, epoch: int) -> None:
+        """Fetches records (CE 210) until they cover `epoch`."""
+
+        async def request_records(connection: Connection, _: Validator) -> Network:
+            network = self.network
+            request = encode_int(network.end_epoch, 4)
+            [reply] = await connection.send_request(210, [request], 1, _MAX_RECORD_LIST_SIZE)
+            records = decode_exact(reply, read_records)
+            if not records:
+                raise UnavailableError(f"the schedule ends at epoch {network.end_epoch}")
+            extended = network.append_records(records)
+            # A gap could hide a change of authority.
+            if network.end_epoch + sum(each.epoch_count for each in records) != extended.end_epoch:
+                raise InvalidDataError(f"records after epoch {network.end_epoch} have a gap")
+            return extended
+
+        while self.network.end_epoch <= epoch:
+            validators = self.sort_validators(self.network.records[-1].roster.validators)
+            [network] = await self.query_validators(validators, request_records)
+            self.network = max(self.network, network, key=lambda each: each.end_epoch)
+
+    def sort_validators(self, validators: Iterable[Validator]) -> list[Validator]:
+        """Orders `validators` randomly, with those that failed most recently last."""
+        return sorted(validators, key=lambda v: (self._failure_times.get(v, 0), random.random()))
+
+    async def query_validator(
+        self,
+        validator: Validator,
+        request: Request[T],
+        timeout_secs: float = _READ_TIMEOUT_SECS,
+    ) -> T:
+        try:
+            try:
+                async with asyncio.timeout(timeout_secs):
+                    return await request(await self._pool.get_connection(validator), validator)
+            except TimeoutError:
+                raise UnavailableError(f"no result within {timeout_secs:.1f} s") from None
+        except CoreguardError as error:
+            _logger.info("validator %s: %s", validator, error)
+            self._failure_times[validator] = time.monotonic()
+            raise
+
+    async def query_validators(
+        self,
+        validators: Sequence[Validator],
+        request: Request[T],
+        result_count: int = 1,
+    ) -> list[T]:
+        """Returns `result_count` results. Each failure or delay starts the next validator."""
+        candidates = iter(validators)
+        tasks: dict[asyncio.Task[T], Validator] = {}
+        errors: dict[Validator, CoreguardError] = {}
+        results: list[T] = []
+        start_count = result_count
+        try:
+            while len(results) < result_count:
+                for validator in islice(candidates, start_count):
+                    task = asyncio.create_task(self.query_validator(validator, request))
+                    tasks[task] = validator
+                if not tasks:
+                    raise UnavailableError(
+                        f"{len(results)} of {len(validators)} validators answered, expected "
+                        f"{result_count}: {_format_errors(errors)}"
+                    )
+                done, _ = await asyncio.wait(
+                    tasks, timeout=_HEDGE_DELAY_SECS, return_when=asyncio.FIRST_COMPLETED
+                )
+                start_count = 0 if done else 1
+                for task in done:
+                    validator = tasks.pop(task)
+                    try:
+                        results.append(task.result())
+                    except CoreguardError as error:
+                        errors[validator] = error
+                        start_count += 1
+            return results[:result_count]
+        finally:
+            await _cancel_tasks(tasks)
+
+    async def poll_validators(
+        self, validators: Iterable[Validator], request: Request[T]
+    ) -> AsyncGenerator[T, None]:
+        """Yields the result of each of `validators` that answers.
+
+        Each connection is closed after its request: at one socket per validator, pooled
+        connections would exceed the usual limit of 1,024 open files.
+        """
+        semaphore = asyncio.Semaphore(_MAX_POLL_CONNECTIONS)
+
+        async def poll_validator(validator: Validator) -> T:
+            async with semaphore, asyncio.timeout(_POLL_TIMEOUT_SECS):
+                connection = await Connection.dial(self.network.id, validator)
+                try:
+                    return await request(connection, validator)
+                finally:
+                    connection.disconnect()
+
+        tasks = [asyncio.create_task(poll_validator(validator)) for validator in validators]
+        try:
+            for task in asyncio.as_completed(tasks):
+                with suppress(CoreguardError, TimeoutError):
+                    yield await task
+        finally:
+            await _cancel_tasks(tasks)
+
+
+async def _cancel_tasks(tasks: Collection[asyncio.Task[T]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def _format_errors(errors: dict[Validator, CoreguardError]) -> str:
+    return "; ".join(f"{validator}: {error}" for validator, error in list(errors.items())[-3:])
