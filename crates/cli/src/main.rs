@@ -22,7 +22,7 @@ use crate::{
         verify,
     },
     output::Report,
-    process::{run_interruptible, run_until_shutdown},
+    process::run_interruptible,
 };
 
 #[global_allocator]
@@ -79,7 +79,7 @@ fn main() -> ExitCode {
     configure_allocator();
     let Cli { command, json } = Cli::parse();
     let logger = logger::Logger::install(json);
-    match run_command(command).and_then(|report| report.print(json)) {
+    match run_command(command, json).and_then(|report| report.print(json)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logger.print_line(format_args!("error: {}", output::format_error(&error)));
@@ -88,14 +88,12 @@ fn main() -> ExitCode {
     }
 }
 
-fn run_command(command: Command) -> Result<Report> {
+fn run_command(command: Command, is_json: bool) -> Result<Report> {
     match command {
         Command::Demo(args) => run_interruptible(demo::run(args)),
         Command::Devnet(args) => commands::devnet::run(args),
         Command::Node(args) => node::run(args),
-        Command::Submit(args) => {
-            run_until_shutdown(submit::run(args))?.context(submit::INTERRUPTION_MESSAGE)
-        }
+        Command::Submit(args) => submit::run(args, is_json),
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
         Command::Verify(args) => run_interruptible(verify::run(args)),
         Command::List(args) => run_interruptible(list::run(args)),

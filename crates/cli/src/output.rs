@@ -44,6 +44,8 @@ impl Report {
             .with("core", guarantee.core())
             .with("anchor_slot", guarantee.anchor_slot())
             .with("signers", guarantee.signers().collect::<Vec<_>>())
+            .with("is_successful", guarantee.is_successful())
+            .with("results", guarantee.format_results())
             .with("retention_end_slot", expiry_slot)
             .with("retention_end_time", format_time(parameters.get_slot_start(expiry_slot)))
     }

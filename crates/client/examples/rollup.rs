@@ -8,32 +8,24 @@
 //!     --network devnet/network.json --key devnet/builder.key --core 0 --dir rollup --blocks 20
 //! ```
 //!
-//! Two rules prevent a lost or forked block:
-//!
-//! 1. The anchor slot is on disk before the package is sent. After a crash the same bytes are built
-//!    again, and the same bytes can only have one report.
-//! 2. A block is anchored again only after its signing window has ended without a certificate. Its
-//!    exports do not depend on the anchor, so even a late certificate is for the same state.
+//! Each block has a [`Journal`], which is removed only after the checkpoint has passed the block.
+//! A restart therefore resumes the same package, and no block is lost or published twice.
 
 use std::{fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use coreguard_client::{
-    Client, ClientConfig, Error, PackageBuilder, SignedPackage, SubmitError, SubmitOptions, files,
+    Client, ClientConfig, Error, Journal, PackageBuilder, SubmitError, SubmitOptions, Work, files,
 };
 use coreguard_protocol::{
-    CoreIndex, Network, NetworkId, PeerDetails, Reason, Seed, SegmentTreeRoot, Slot,
-    VerifiedReceipt,
+    CoreIndex, Network, NetworkId, PeerDetails, Seed, SegmentTreeRoot,
     hex::{Hex, to_hex},
-    messages::GuaranteeKey,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::serde_as;
 
 const ROUNDS_PER_BLOCK: u64 = 1_000_000;
-/// Guarantors may release a signature one slot after the window, and then scatter its shards.
-const SETTLE_SLOTS: Slot = 3;
 
 /// A rollup whose state passes from block to block through exports and imports.
 #[derive(Clone, Parser)]
@@ -58,7 +50,7 @@ pub struct Args {
     pub block_count: u64,
 }
 
-/// Everything that determines the bytes of the next package, apart from the key.
+/// Everything that determines the work of the next block.
 #[serde_as]
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
@@ -68,8 +60,6 @@ struct Checkpoint {
     height: u64,
     #[serde_as(as = "Option<Hex>")]
     parent_root: Option<SegmentTreeRoot>,
-    /// Set once a package of this height may have been sent.
-    anchor_slot: Option<Slot>,
 }
 
 #[tokio::main]
@@ -92,7 +82,7 @@ pub async fn run_rollup(args: Args) -> Result<()> {
     let checkpoint_path = args.directory.join("checkpoint.json");
     let mut checkpoint = match fs::read(&checkpoint_path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            Checkpoint { network_id, core, height: 0, parent_root: None, anchor_slot: None }
+            Checkpoint { network_id, core, height: 0, parent_root: None }
         }
         result => serde_json::from_slice(&result?).context("checkpoint.json is invalid")?,
     };
@@ -101,86 +91,48 @@ pub async fn run_rollup(args: Args) -> Result<()> {
         "--dir belongs to another network or core"
     );
 
-    let save_checkpoint = |checkpoint: &Checkpoint| {
-        files::replace_file(&checkpoint_path, &serde_json::to_vec_pretty(checkpoint)?)
-    };
-
     while checkpoint.height < args.block_count {
-        let Checkpoint { height, parent_root, anchor_slot, .. } = checkpoint;
-        let anchor_slot = match anchor_slot {
-            Some(slot) => slot,
-            None => client.wait_for_signable_slot(core).await?,
+        let height = checkpoint.height;
+        let work = build_block(height, checkpoint.parent_root)?;
+        let journal = Journal::open(args.directory.join(format!("block-{height}.journal")))?;
+        let receipt = loop {
+            let options = SubmitOptions::default();
+            match client.submit_resumable(&work, &key, core, &[], &journal, options).await {
+                Ok(receipt) => break receipt,
+                Err(
+                    error @ (SubmitError::Rejected(_)
+                    | SubmitError::Journal(_)
+                    | SubmitError::Client(Error::UnknownCore { .. })),
+                ) => return Err(error.into()),
+                Err(error) => eprintln!("retrying: {error}"),
+            }
+            client.wait_for_slot(client.get_current_slot() + 1).await;
         };
-        checkpoint.anchor_slot = Some(anchor_slot);
-        save_checkpoint(&checkpoint)?;
+        let receipt_path = args.directory.join(format!("block-{height}.receipt"));
+        files::replace_file(&receipt_path, &receipt.to_receipt().to_bytes())?;
+        let guarantee = receipt.guarantee();
+        let (package_hash, state_root) = (guarantee.package_hash(), guarantee.segments_root());
+        println!(
+            "block {height}: package {}, state {}",
+            to_hex(&package_hash),
+            to_hex(&state_root)
+        );
 
-        let mut builder = PackageBuilder::compute(ROUNDS_PER_BLOCK)
-            .payload(&height.to_le_bytes())
-            .export_count(1);
-        if let Some(root) = parent_root {
-            builder = builder.import(root, 0);
-        }
-        let package = builder.build()?.sign(client.network(), core, anchor_slot, &key);
-
-        if let Some(receipt) = settle_package(&client, &package).await? {
-            let receipt_path = args.directory.join(format!("block-{height}.receipt"));
-            files::replace_file(&receipt_path, &receipt.to_receipt().to_bytes())?;
-            let state_root = receipt.guarantee().segments_root();
-            println!(
-                "block {height}: package {}, state {}",
-                to_hex(&package.hash()),
-                to_hex(&state_root)
-            );
-            (checkpoint.height, checkpoint.parent_root) = (height + 1, Some(state_root));
-        }
-        checkpoint.anchor_slot = None;
-        save_checkpoint(&checkpoint)?;
-        client.wait_for_slot(anchor_slot + 1).await;
+        (checkpoint.height, checkpoint.parent_root) = (height + 1, Some(state_root));
+        files::replace_file(&checkpoint_path, &serde_json::to_vec_pretty(&checkpoint)?)?;
+        journal.remove()?;
+        client.wait_for_slot(guarantee.anchor_slot() + 1).await;
     }
     client.close().await;
     Ok(())
 }
 
-/// Returns the receipt of `package`, or `None` once its window has ended without a certificate.
-async fn settle_package(
-    client: &Client,
-    package: &SignedPackage,
-) -> Result<Option<VerifiedReceipt>> {
-    let parameters = client.parameters();
-    let window = parameters.get_signing_window(package.anchor_slot);
-    let options = SubmitOptions {
-        timeout: parameters.slot_duration() * parameters.window_slots(),
-        on_event: None,
-    };
-    loop {
-        match client.submit(package, options.clone()).await {
-            Ok(receipt) => return Ok(Some(receipt)),
-            Err(SubmitError::Rejected(refusal)) if refusal.reason == Reason::StaleAnchor => {}
-            Err(
-                error @ (SubmitError::Rejected(_) | SubmitError::Client(Error::UnknownCore { .. })),
-            ) => {
-                return Err(error.into());
-            }
-            Err(error) => eprintln!("retrying: {error}"),
-        }
-        // The package may have been certified while this process was down or cut off.
-        let slot = client.get_current_slot();
-        let collect_receipt = async {
-            client
-                .collect_receipt(
-                    &client.find_guarantee(GuaranteeKey::Package(package.hash())).await?,
-                )
-                .await
-        };
-        match collect_receipt.await {
-            Ok(receipt) => return Ok(Some(receipt)),
-            Err(
-                Error::NotFound(_) | Error::Recovery(coreguard_recovery::Error::NoQuorum { .. }),
-            ) if slot >= window.end + SETTLE_SLOTS => {
-                return Ok(None);
-            }
-            Err(error) => eprintln!("retrying: {error}"),
-        }
-        client.wait_for_slot(slot + 1).await;
+/// Returns the work of block `height`.
+pub fn build_block(height: u64, parent_root: Option<SegmentTreeRoot>) -> Result<Work> {
+    let mut builder =
+        PackageBuilder::compute(ROUNDS_PER_BLOCK).payload(&height.to_le_bytes()).export_count(1);
+    if let Some(root) = parent_root {
+        builder = builder.import(root, 0);
     }
+    Ok(builder.build()?)
 }

@@ -7,6 +7,8 @@ use coreguard_protocol::{
 use coreguard_recovery::find_refusal;
 use coreguard_refine::ReportError;
 
+use crate::ClockOffset;
+
 /// Why a call of the client failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -25,6 +27,8 @@ pub enum Error {
          check the local clock and that the network's authority is running"
     )]
     UnknownEpoch { epoch: EpochIndex, end_epoch: EpochIndex },
+    #[error(transparent)]
+    Clock(ClockOffset),
     #[error("core is {core}, but must be below the network's core count, {core_count}")]
     UnknownCore { core: CoreIndex, core_count: CoreIndex },
     #[error("validator is {validator}, but must be below the validator count, {validator_count}")]

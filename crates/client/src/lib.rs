@@ -45,6 +45,7 @@ pub use error::{Error, RequestError};
 pub use read::is_published_file;
 pub use status::{NetworkStatus, ValidatorStatus};
 pub use submit::{
-    AttemptError, EventHandler, EventKind, Lateness, SubmitError, SubmitEvent, SubmitOptions,
+    AttemptError, Cause, ClockOffset, EventHandler, EventKind, Journal, JournalEntry, JournalError,
+    Lateness, SubmitError, SubmitEvent, SubmitOptions,
 };
 pub use work::{PackageBuilder, SignedPackage, Work};

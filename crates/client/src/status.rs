@@ -118,7 +118,7 @@ impl Client {
         .await
     }
 
-    async fn time_node_status(
+    pub(crate) async fn time_node_status(
         &self,
         validator: &Validator,
     ) -> Result<ValidatorStatus, RequestError> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coreguard_coding::hash_many;
 use coreguard_protocol::{
     CodeHash, CoreIndex, ImportSpec, Network, NetworkId, Package, PackageError, RootIdentifier,
-    SEGMENT_LEN, SigningKey, Slot, WorkPackage, WorkPackageHash,
+    SEGMENT_LEN, SigningKey, Slot, WorkPackage, WorkPackageHash, WorkReport,
 };
 use coreguard_refine::{BuilderAuthorizer, Program};
 use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, WorkItem};
@@ -235,6 +235,12 @@ impl SignedPackage {
     /// Returns the package hash.
     pub fn hash(&self) -> WorkPackageHash {
         hash_many(&[&self.encoded])[0].into()
+    }
+
+    /// The guarantors of another core or slot could sign any package hash, so those are compared too.
+    pub(crate) fn matches_report(&self, report: &WorkReport) -> bool {
+        (report.package_spec.hash, report.core_index, report.context.anchor_slot)
+            == (self.hash(), self.core, self.anchor_slot)
     }
 
     /// Returns the number of bytes to upload.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coreguard_coding::Commitment;
 use jam_std_common::{GUARANTEE_MIN_SIGNATURES, ed25519::Message, max_bundle_size};
+use jam_types::RefineLoad;
 
 use crate::{
     ChainView, CoreIndex, EpochIndex, ErasureRoot, Parameters, Reason, Refusal, ReportGuarantee,
@@ -21,7 +22,7 @@ pub enum GuaranteeError {
     Decode(#[from] DecodeError),
     #[error("the report is anchored to another network")]
     WrongNetwork,
-    #[error("the report's shard count, export count or size is out of range")]
+    #[error("a count, size or gas value of the report is out of range or contradicts its digests")]
     Limits,
     #[error("slot {slot} is outside the signing window that starts at slot {anchor_slot}")]
     OutsideWindow { slot: Slot, anchor_slot: Slot },
@@ -52,7 +53,19 @@ pub fn get_guarantee_message(report_hash: WorkReportHash) -> Vec<u8> {
 /// Returns whether `report` and the data that it commits to are within the Gray Paper's limits.
 pub fn is_within_limits(report: &WorkReport) -> bool {
     let spec = &report.package_spec;
-    u32::from(spec.exports_count) <= jam_types::max_exports()
+    let sum_loads = |get_value: fn(&RefineLoad) -> u32| {
+        let values = report.results.iter().map(|digest| get_value(&digest.refine_load));
+        values.fold(0, u32::saturating_add)
+    };
+    // `gas_used` is not bounded here: it is whatever a `Refiner` returned.
+    !report.results.is_empty()
+        && report.gas() <= jam_types::max_accumulate_gas()
+        && report.auth_gas_used <= jam_types::max_is_authorized_gas()
+        && sum_loads(|load| load.imports.into()) <= jam_types::max_imports()
+        && sum_loads(|load| load.extrinsic_count.into()) <= jam_types::max_extrinsics()
+        && sum_loads(|load| load.extrinsic_size) <= jam_types::max_input()
+        && sum_loads(|load| load.exports.into()) == u32::from(spec.exports_count)
+        && u32::from(spec.exports_count) <= jam_types::max_exports()
         && (1..=max_bundle_size()).contains(&(spec.len as usize))
         && report.dep_count() <= jam_types::max_dependencies()
         && report.check_size()
@@ -185,6 +198,20 @@ impl VerifiedGuarantee {
     /// Returns the number of exported segments.
     pub fn export_count(&self) -> u16 {
         self.report().package_spec.exports_count
+    }
+
+    /// Returns whether every work item's program succeeded. A failed item exports zeros.
+    pub fn is_successful(&self) -> bool {
+        self.report().results.iter().all(|digest| digest.result.is_ok())
+    }
+
+    /// Returns, for each work item, `Ok` or the name of its error, such as `OutOfGas`.
+    pub fn format_results(&self) -> Vec<String> {
+        let results = self.report().results.iter().map(|digest| match &digest.result {
+            Ok(_) => "Ok".into(),
+            Err(error) => format!("{error:?}"),
+        });
+        results.collect()
     }
 
     /// Returns the package's core.

@@ -24,7 +24,7 @@ pub enum Reason {
     WrongCore = 7,
     #[error("the validator is not a current guarantor of this core")]
     NotAssigned = 8,
-    #[error("the package's signing window has ended; anchor it at the current slot")]
+    #[error("the package's signing window has ended")]
     StaleAnchor = 9,
     #[error("the package's anchor slot is in the future; check the builder's clock")]
     FutureAnchor = 10,
@@ -74,6 +74,8 @@ pub enum Reason {
     NotSynced = 32,
     #[error("the peer did not complete the request in time")]
     Timeout = 33,
+    #[error("a validator's disk is full")]
+    DiskFull = 39,
     #[error("the ticket's attempt is out of range, or its proof does not verify")]
     BadTicket = 40,
     #[error("the validator already has this ticket")]
@@ -91,7 +93,8 @@ pub enum Reason {
 }
 
 impl Reason {
-    /// Returns whether every honest validator would refuse the same bytes again.
+    /// Returns whether every honest validator would refuse the same bytes again. They may still
+    /// have been guaranteed earlier.
     pub fn is_permanent(self) -> bool {
         use Reason::*;
         matches!(

@@ -3,7 +3,8 @@
 //! Naming the core makes a package valid on that core only, so it has only one possible report.
 
 use coreguard_protocol::{
-    AuthorizerHash, CodeHash, CoreIndex, Public, Reason, SignedMessage, SigningKey, WorkPackage,
+    AuthorizerHash, CodeHash, CoreIndex, Public, Reason, Roster, SignedMessage, SigningKey,
+    WorkPackage,
     codec::{self, Decode, Encode},
 };
 use jam_std_common::{hash_encoded, hash_raw};
@@ -41,6 +42,17 @@ impl BuilderAuthorizer {
             return Err(Reason::Unauthorized);
         }
         codec::decode(&package.authorizer.config).map_err(|_| Reason::Unauthorized)
+    }
+
+    /// Checks that `roster` lists this authorizer and every program of `package`.
+    pub fn check_roster(self, roster: &Roster, package: &WorkPackage) -> Result<(), Reason> {
+        let authorizers = roster.authorizers.get(usize::from(self.core));
+        if !authorizers.is_some_and(|authorizers| authorizers.contains(&self.hash())) {
+            return Err(Reason::Unauthorized);
+        }
+        let is_active =
+            package.items.iter().all(|item| roster.code_hashes.contains(&item.code_hash));
+        if is_active { Ok(()) } else { Err(Reason::UnknownCode) }
     }
 
     /// Checks that the token of `package` is this authorizer's signature.

@@ -54,21 +54,39 @@ pub struct Failure {
     pub message: String,
     /// The code of the guarantors' refusal, if they gave one.
     pub reason_code: Option<u8>,
+    /// What became of the package. One validator's refusal does not determine that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Outcome>,
+}
+
+/// The outcomes of [`SubmitError`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Rejected,
+    Expired,
+    Unknown,
 }
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        Self { message: refusal.to_string(), reason_code: Some(refusal.reason as u8) }
+        Self {
+            message: refusal.to_string(),
+            reason_code: Some(refusal.reason as u8),
+            outcome: None,
+        }
     }
 }
 
 impl From<SubmitError> for Failure {
     fn from(error: SubmitError) -> Self {
-        let reason_code = match &error {
-            SubmitError::Rejected(refusal) => Some(refusal.reason as u8),
-            _ => None,
-        };
-        Self { message: error.to_string(), reason_code }
+        let outcome = Some(match error {
+            SubmitError::Rejected(_) => Outcome::Rejected,
+            SubmitError::Expired(_) => Outcome::Expired,
+            _ => Outcome::Unknown,
+        });
+        let reason_code = error.get_refusal().map(|refusal| refusal.reason as u8);
+        Self { message: error.to_string(), reason_code, outcome }
     }
 }
 

@@ -41,6 +41,8 @@ pub struct GuaranteeView {
     core: CoreIndex,
     anchor_slot: Slot,
     signers: Vec<ValIndex>,
+    is_successful: bool,
+    results: Vec<String>,
 }
 
 impl From<&VerifiedGuarantee> for GuaranteeView {
@@ -55,6 +57,8 @@ impl From<&VerifiedGuarantee> for GuaranteeView {
             core: guarantee.core(),
             anchor_slot: guarantee.anchor_slot(),
             signers: guarantee.signers().collect(),
+            is_successful: guarantee.is_successful(),
+            results: guarantee.format_results(),
         }
     }
 }

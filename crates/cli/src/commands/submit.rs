@@ -2,28 +2,32 @@
 
 use std::{
     ops::RangeInclusive,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
 use coreguard_client::{
-    AttemptError, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions,
+    Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, SubmitError, SubmitEvent,
+    SubmitOptions, Work,
 };
 use coreguard_protocol::{
-    CoreIndex, Hash, Reason, RootIdentifier,
+    CoreIndex, Hash, Reason, RootIdentifier, SigningKey, VerifiedReceipt,
     hex::{parse_hex, to_hex},
 };
-use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use crate::{
     inputs::{NetworkArg, load_seed, parse_index_range, read_bytes},
-    output::{Report, check_output, print_progress, write_output},
+    output::{Report, check_output, is_stream, print_progress, write_output},
+    process::run_until_shutdown,
 };
 
-pub const INTERRUPTION_MESSAGE: &str = "interrupted; a package that was sent may still be certified, \
-    which `coreguard receipt --package HASH` finds out";
+const INTERRUPTION_MESSAGE: &str =
+    "interrupted; the package's outcome is unknown: run the same command again to resume";
+/// Failover outlasts a dead group, but a dead network is reported soon after this delay.
+const REACHABILITY_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,6 +51,9 @@ pub struct Args {
     /// Where to write the receipt
     #[arg(long, value_name = "FILE")]
     receipt: PathBuf,
+    /// The file that lets an interrupted run resume [default: RECEIPT.ID.journal]
+    #[arg(long, value_name = "FILE")]
+    journal: Option<PathBuf>,
     /// A core to use if the guarantors of --core are down or refuse; both packages may be certified
     #[arg(long = "fallback-core", value_name = "CORE", value_delimiter = ',')]
     fallback_cores: Vec<CoreIndex>,
@@ -65,7 +72,18 @@ struct Import {
     indices: RangeInclusive<u16>,
 }
 
-pub async fn run(args: Args) -> Result<Report> {
+pub fn run(args: Args, is_json: bool) -> Result<Report> {
+    let (report, journal) =
+        run_until_shutdown(publish_file(args))?.context(INTERRUPTION_MESSAGE)?;
+    report.print(is_json)?;
+    // Last, so that a run that is killed before it has printed its result is resumed.
+    if let Err(error) = journal.remove() {
+        print_progress(format_args!("warning: {error}"));
+    }
+    Ok(Report::default())
+}
+
+async fn publish_file(args: Args) -> Result<(Report, Journal)> {
     let start_time = Instant::now();
     check_output(&args.receipt, &[&args.network.network_file.path, &args.key, &args.file])?;
     let key = load_seed(&args.key)?.derive_signing_key();
@@ -74,51 +92,80 @@ pub async fn run(args: Args) -> Result<Report> {
     let builder =
         add_imports(builder, &args.package_imports, |hash| RootIdentifier::Indirect(hash.into()));
     let work = builder.build()?;
-    let timeout = Duration::from_secs(args.timeout_secs);
-    let transport_failure = Arc::new(Notify::new());
-    let notifier = transport_failure.clone();
-    let on_event = move |event: SubmitEvent<'_>| {
-        if matches!(event.kind, EventKind::Failed(AttemptError::Transport(_))) {
-            notifier.notify_one();
-        }
-        print_event(event);
+    let task = async |client: &Client| {
+        let journal = open_journal(&args, client, &work, &key)?;
+        let receipt = match submit_work(&args, client, &work, &key, &journal).await {
+            Ok(receipt) => receipt,
+            Err(error) => return Err(handle_failure(error, journal)),
+        };
+        let elapsed_ms = start_time.elapsed().as_millis() as u64;
+        write_output(&args.receipt, &receipt.to_receipt().to_bytes())
+            .context("the package is certified; run the same command again to get its receipt")?;
+        let report = Report::from_receipt(client.parameters(), &receipt);
+        Ok((report.with("elapsed_ms", elapsed_ms), journal))
     };
-    let options = SubmitOptions { timeout, on_event: Some(Arc::new(on_event)) };
-    (args.network)
-        .run_with_link_rate(args.link_mbit, async |client| {
-            let submission = client.submit_work(&work, &key, args.core, &args.fallback_cores, options);
-            let receipt = tokio::select! {
-                biased;
-                result = submission => result.map_err(add_advice)?,
-                Err(error) = async {
-                    // Failover outlasts a dead group, but a dead network is reported at once.
-                    transport_failure.notified().await;
-                    client.check_reachable().await
-                } => return Err(error.into()),
-            };
-            let elapsed_ms = start_time.elapsed().as_millis() as u64;
-            write_output(&args.receipt, &receipt.to_receipt().to_bytes()).with_context(|| {
-                let hash = to_hex(&receipt.guarantee().package_hash());
-                format!("the package is certified; get its receipt with `coreguard receipt --package {hash}`")
-            })?;
-            Ok(Report::from_receipt(client.parameters(), &receipt).with("elapsed_ms", elapsed_ms))
-        })
-        .await
+    args.network.run_with_link_rate(args.link_mbit, task).await
 }
 
-fn add_advice(error: SubmitError) -> anyhow::Error {
-    let advice = match &error {
-        SubmitError::Rejected(refusal) if refusal.reason == Reason::Unauthorized => {
+/// The default name depends on the work, so that other work may use the same `--receipt`.
+fn open_journal(args: &Args, client: &Client, work: &Work, key: &SigningKey) -> Result<Journal> {
+    let path = args.journal.clone().unwrap_or_else(|| {
+        let id = to_hex(&work.sign(client.network(), args.core, 0, key).hash());
+        let prefix = if is_stream(&args.receipt) { Path::new("coreguard") } else { &args.receipt };
+        prefix.with_added_extension(format!("{}.journal", &id[2..18]))
+    });
+    let journal =
+        Journal::open(path).context("cannot use the journal, whose path --journal sets")?;
+    if let Some(JournalEntry { package_hash, .. }) = journal.list_entries().last() {
+        print_progress(format_args!("resuming package {}", to_hex(package_hash)));
+    }
+    Ok(journal)
+}
+
+async fn submit_work(
+    args: &Args,
+    client: &Client,
+    work: &Work,
+    key: &SigningKey,
+    journal: &Journal,
+) -> Result<VerifiedReceipt, SubmitError> {
+    let timeout = Duration::from_secs(args.timeout_secs);
+    let options = SubmitOptions { timeout, on_event: Some(Arc::new(print_event)) };
+    let submission =
+        client.submit_resumable(work, key, args.core, &args.fallback_cores, journal, options);
+    let check_reachable = async {
+        sleep(REACHABILITY_CHECK_DELAY).await;
+        client.check_reachable().await
+    };
+    tokio::select! {
+        biased;
+        result = submission => result,
+        Err(error) = check_reachable => Err(error.into()),
+    }
+}
+
+/// Removes `journal` if nothing is left to resume, and adds advice to `error`.
+fn handle_failure(error: SubmitError, journal: Journal) -> anyhow::Error {
+    let mut lines = vec![error.to_string()];
+    if error.get_refusal().is_some_and(|refusal| refusal.reason == Reason::Unauthorized) {
+        lines.push(
             "check --key and --core against [[rollups]] in the authority's desired-state file; \
              a new entry takes effect only after the epochs that were already signed"
-        }
-        SubmitError::Timeout { .. } => {
-            "check the network with `coreguard status`; the package may still be certified, which \
-             `coreguard receipt --package HASH` finds out"
-        }
-        _ => return error.into(),
-    };
-    anyhow!("{error}\n{advice}")
+                .into(),
+        );
+    } else if matches!(error, SubmitError::Timeout { cause: Cause::NoAnswer, .. }) {
+        lines.push("check the network with `coreguard status`".into());
+    }
+    if error.is_final() || journal.list_entries().is_empty() {
+        lines.extend(journal.remove().err().map(|error| error.to_string()));
+    } else {
+        lines.push(format!(
+            "run the same command again to resume; to publish a new package, although this one \
+             may be certified, first delete {}",
+            journal.path().display()
+        ));
+    }
+    anyhow!(lines.join("\n"))
 }
 
 fn add_imports(

@@ -6,5 +6,6 @@ mod devnet;
 mod harness;
 mod offline;
 mod operator;
+mod outcomes;
 mod process;
 mod tickets;

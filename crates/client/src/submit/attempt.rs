@@ -90,16 +90,12 @@ impl Client {
         }
     }
 
-    async fn verify_guarantee(
+    pub(super) async fn verify_guarantee(
         &self,
         package: &SignedPackage,
         guarantee: ReportGuarantee,
     ) -> Result<VerifiedGuarantee, AttemptError> {
-        // The guarantors of another core could sign any package hash, so the core is compared too.
-        let report = &guarantee.report;
-        if (report.package_spec.hash, report.core_index, report.context.anchor_slot)
-            != (package.hash(), package.core, package.anchor_slot)
-        {
+        if !package.matches_report(&guarantee.report) {
             return Err(AttemptError::from_invalid_status(
                 "the guarantee is for another package hash, core or anchor slot",
             ));

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, future::ready, time::Duration};
 
-use coreguard_protocol::{CoreIndex, Public, Slot, ValIndex, Validator};
+use coreguard_protocol::{CoreIndex, MAX_CLOCK_SKEW, Public, Slot, ValIndex, Validator};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::failover::SILENCE_TIMEOUT;
-use crate::{Client, Error};
+use super::{ClockOffset, failover::SILENCE_TIMEOUT};
+use crate::{Client, Error, ValidatorStatus};
 
 /// How long a guarantor that was late is tried after the others.
 const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
@@ -62,12 +62,34 @@ impl Client {
     ///
     /// A builder that commits to its bytes before it sends them should anchor at this slot: a
     /// package that is anchored before its guarantors started occupies a whole signing window.
+    /// It fails if the local clock is wrong by more than a signing window.
     pub async fn wait_for_signable_slot(&self, core: CoreIndex) -> Result<Slot, Error> {
         self.check_core(core)?;
-        while !self.probe_group(core).await {
-            sleep(PROBE_INTERVAL).await;
+        let window_ms =
+            u64::from(self.parameters().slot_ms) * u64::from(self.parameters().window_slots());
+        loop {
+            match tokio::join!(biased; self.probe_group(core), self.measure_clock_offset(core)) {
+                (_, Some(offset)) if offset.validators_ahead_ms.unsigned_abs() > window_ms => {
+                    return Err(Error::Clock(offset));
+                }
+                (true, _) => return Ok(self.get_current_slot()),
+                (false, _) => sleep(PROBE_INTERVAL).await,
+            }
         }
-        Ok(self.get_current_slot())
+    }
+
+    /// Returns the smaller offset of the first two guarantors of `core` that answer, if it exceeds
+    /// [`MAX_CLOCK_SKEW`].
+    pub(super) async fn measure_clock_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
+        let guarantors = self.fetch_guarantors(core, self.get_current_slot()).await.ok()?;
+        let probes: FuturesUnordered<_> =
+            guarantors.iter().map(|guarantor| self.probe_guarantor(guarantor)).collect();
+        let mut statuses = probes.filter_map(ready);
+        let [first, second] =
+            [statuses.next().await?, statuses.next().await?].map(|status| status.clock_offset_ms);
+        let validators_ahead_ms = 0.clamp(first.min(second), first.max(second));
+        (Duration::from_millis(validators_ahead_ms.unsigned_abs()) > MAX_CLOCK_SKEW)
+            .then_some(ClockOffset { validators_ahead_ms })
     }
 
     /// Returns the guarantors of `core` in `slot`: in random order, but the reachable ones first,
@@ -111,15 +133,17 @@ impl Client {
         };
         let probes: FuturesUnordered<_> =
             guarantors.iter().map(|guarantor| self.probe_guarantor(guarantor)).collect();
-        probes.filter(|&is_up| ready(is_up)).take(SIGNER_COUNT).count().await == SIGNER_COUNT
+        let is_signing = |status: &ValidatorStatus| {
+            let anchor = status.node.first_signable_anchor;
+            ready(anchor.is_some_and(|anchor| anchor <= self.get_current_slot()))
+        };
+        probes.filter_map(ready).filter(is_signing).take(SIGNER_COUNT).count().await == SIGNER_COUNT
     }
 
-    async fn probe_guarantor(&self, guarantor: &Guarantor) -> bool {
+    async fn probe_guarantor(&self, guarantor: &Guarantor) -> Option<ValidatorStatus> {
         let state = self.endpoint.get_peer_state(&guarantor.validator.to_peer().id);
-        let request = self.fetch_node_status(&guarantor.validator);
-        let result = timeout(SILENCE_TIMEOUT + state.rtt.unwrap_or_default(), request).await;
-        let Ok(Ok(status)) = result else { return false };
-        status.first_signable_anchor.is_some_and(|anchor| anchor <= self.get_current_slot())
+        let request = self.time_node_status(&guarantor.validator);
+        timeout(SILENCE_TIMEOUT + state.rtt.unwrap_or_default(), request).await.ok()?.ok()
     }
 
     fn is_unreachable(&self, guarantor: &Guarantor) -> bool {

@@ -1,24 +1,32 @@
 //! Submitting packages over CE 200.
 //!
 //! `attempt` talks to one guarantor, `failover` decides which ones to try, `submission` connects
-//! the two for one package, and `fallback` issues the same work as further packages.
+//! the two for one package, and `outcome` decides what became of a package that they refuse.
+//! `fallback` issues the same work as further packages, and `resume` continues those in a `journal`.
 
 mod attempt;
+mod error;
 mod failover;
 mod fallback;
 mod guarantors;
+mod journal;
+mod observer;
+mod outcome;
+mod resume;
 mod submission;
 
-use std::{fmt::Write, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     Refusal, ValIndex, VerifiedGuarantee,
     messages::{Progress, Stage},
 };
 use coreguard_recovery::find_refusal;
+pub use error::{Cause, ClockOffset, SubmitError};
 pub(crate) use guarantors::SlowGuarantors;
+pub use journal::{Journal, JournalEntry, JournalError};
 
-use crate::{Error, SignedPackage};
+use crate::SignedPackage;
 
 /// A callback for the events of a submission. It runs on the executor, so it must not block.
 pub type EventHandler = Arc<dyn Fn(SubmitEvent<'_>) + Send + Sync>;
@@ -104,35 +112,6 @@ impl From<coreguard_network::Error> for AttemptError {
     }
 }
 
-/// Why a submission gave no receipt. None of these proves that the package was not guaranteed.
-#[derive(Debug, thiserror::Error)]
-pub enum SubmitError {
-    /// Two guarantors gave a reason that a retry of the same bytes would not change.
-    #[error("the guarantors rejected the package: {0}")]
-    Rejected(Refusal),
-    /// [`SubmitOptions::timeout`] passed.
-    #[error(
-        "no receipt within {timeout:?}{}{}",
-        if guarantee.is_some() { ", although the package is guaranteed" } else { "" },
-        format_last_events(last_events)
-    )]
-    Timeout {
-        /// The timeout that passed.
-        timeout: Duration,
-        /// The package's guarantee, if one was seen. Validators may still complete its certificate,
-        /// which [`collect_receipt`](crate::Client::collect_receipt) would then return.
-        guarantee: Option<VerifiedGuarantee>,
-        /// The last event at each guarantor that was tried.
-        last_events: Vec<(ValIndex, EventKind)>,
-    },
-    /// The only attempt of [`submit_to`](crate::Client::submit_to) failed without a refusal.
-    #[error(transparent)]
-    Attempt(AttemptError),
-    /// The core's guarantors could not be determined.
-    #[error(transparent)]
-    Client(#[from] Error),
-}
-
 impl std::fmt::Display for EventKind {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
@@ -144,11 +123,4 @@ impl std::fmt::Display for EventKind {
             Self::Failed(error) => write!(formatter, "{error}"),
         }
     }
-}
-
-fn format_last_events(last_events: &[(ValIndex, EventKind)]) -> String {
-    last_events.iter().fold(String::new(), |mut text, (validator, kind)| {
-        write!(text, "\n  validator {validator}: {kind}").expect("a String accepts any text");
-        text
-    })
 }

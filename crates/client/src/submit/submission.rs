@@ -2,23 +2,23 @@
 
 use std::{collections::BTreeMap, future::ready, pin::pin, time::Duration};
 
-use coreguard_protocol::{CoreIndex, Public, Slot, ValIndex, VerifiedGuarantee, VerifiedReceipt};
+use coreguard_protocol::{CoreIndex, Public, Refusal, Slot, ValIndex, VerifiedReceipt};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, Aborted, BoxFuture, abortable},
     stream::FuturesUnordered,
 };
-use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
-    AttemptError, EventKind, SubmitError, SubmitEvent, SubmitOptions,
+    AttemptError, EventKind, SubmitError, SubmitOptions,
     attempt::Update,
     failover::{Action, Failover},
     guarantors::Guarantor,
+    observer::Observer,
 };
 use crate::{Client, SignedPackage};
 
@@ -27,61 +27,12 @@ const SCHEDULE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type AttemptOutcome = Result<(Public, Result<VerifiedReceipt, AttemptError>), Aborted>;
 
-/// Passes events to the caller's handler, and keeps what outlives the submissions of one call.
-pub(super) struct Observer<'a> {
-    options: &'a SubmitOptions,
-    state: Mutex<ObserverState>,
-    verification_lock: tokio::sync::Mutex<()>,
-}
-
-#[derive(Default)]
-struct ObserverState {
-    guarantee: Option<VerifiedGuarantee>,
-    last_events: BTreeMap<ValIndex, EventKind>,
-    is_refused_by_core: BTreeMap<CoreIndex, bool>,
-}
-
-impl<'a> Observer<'a> {
-    pub(super) fn new(options: &'a SubmitOptions) -> Self {
-        Self { options, state: Mutex::default(), verification_lock: tokio::sync::Mutex::default() }
-    }
-
-    /// Runs `submissions` until the caller's timeout.
-    pub(super) async fn apply_timeout(
-        &self,
-        submissions: impl Future<Output = Result<VerifiedReceipt, SubmitError>>,
-    ) -> Result<VerifiedReceipt, SubmitError> {
-        timeout(self.options.timeout, submissions).await.unwrap_or_else(|_| {
-            let ObserverState { guarantee, last_events, .. } =
-                std::mem::take(&mut *self.state.lock());
-            let last_events = last_events.into_iter().collect();
-            Err(SubmitError::Timeout { timeout: self.options.timeout, guarantee, last_events })
-        })
-    }
-
-    pub(super) fn has_guarantee(&self) -> bool {
-        self.state.lock().guarantee.is_some()
-    }
-
-    /// Returns whether the group of `core` has refused and none of it is making progress.
-    pub(super) fn is_refused(&self, core: CoreIndex) -> bool {
-        self.state.lock().is_refused_by_core.get(&core) == Some(&true)
-    }
-
-    fn report_event(&self, package: &SignedPackage, validator: ValIndex, kind: EventKind) {
-        let mut state = self.state.lock();
-        if let EventKind::Guaranteed(guarantee) = &kind {
-            state.guarantee = Some(guarantee.clone());
-        }
-        // A retry that has just started says less than the failure before it.
-        if !matches!(kind, EventKind::Started) || !state.last_events.contains_key(&validator) {
-            state.last_events.insert(validator, kind.clone());
-        }
-        drop(state);
-        if let Some(on_event) = &self.options.on_event {
-            on_event(SubmitEvent { package, validator, kind });
-        }
-    }
+/// Why the attempts of a package ended.
+enum Ending {
+    Certified(VerifiedReceipt),
+    Refused(Refusal),
+    WindowClosed,
+    Stopped,
 }
 
 /// The running attempts of one package.
@@ -118,29 +69,61 @@ impl<'a> Submission<'a> {
         }
     }
 
-    /// Runs until there is a receipt or a rejection, or until `should_stop`, which gives `None`.
-    pub(super) async fn run(
-        mut self,
+    /// Runs until the package has an outcome.
+    pub(super) async fn run(self) -> Result<VerifiedReceipt, SubmitError> {
+        Ok(self.run_until(|_| false).await?.expect("should_stop is never true"))
+    }
+
+    /// Runs until the package has an outcome, or until `should_stop`, which gives `None`.
+    pub(super) async fn run_until(
+        self,
         should_stop: fn(&Failover) -> bool,
     ) -> Result<Option<VerifiedReceipt>, SubmitError> {
+        let Self { client, package, observer, .. } = self;
+        // The rare paths are boxed, so that they do not enlarge the future of every submission.
+        let resolution = match self.run_attempts(should_stop).await? {
+            Ending::Certified(receipt) => return Ok(Some(receipt)),
+            Ending::Stopped => return Ok(None),
+            Ending::Refused(refusal) => client.resolve_refusal(package, refusal).boxed(),
+            Ending::WindowClosed => client.resolve_after_window(package, observer).boxed(),
+        };
+        resolution.await.map(Some).inspect_err(|_| observer.set_refused(package.core, true))
+    }
+
+    async fn run_attempts(
+        mut self,
+        should_stop: fn(&Failover) -> bool,
+    ) -> Result<Ending, SubmitError> {
         let (client, core) = (self.client, self.package.core);
+        client.check_core(core)?;
         let slot = client.get_current_slot();
+        let window = client.parameters().get_signing_window(self.package.anchor_slot);
+        if slot >= window.end {
+            return Ok(Ending::WindowClosed);
+        }
         self.set_group(client.fetch_guarantors(core, slot).await?);
         let mut next_group = pin!(client.wait_for_next_group(core, slot));
+        let mut window_end = pin!(client.wait_for_slot(window.end).fuse());
+        let mut settlement = pin!(client.wait_for_slot(client.get_settled_slot(self.package)));
         while !should_stop(&self.failover) {
-            let outcome = self.perform_actions();
-            let is_refused = outcome.is_err() || self.failover.is_refused();
-            self.observer.state.lock().is_refused_by_core.insert(core, is_refused);
-            outcome?;
+            if let Err(refusal) = self.perform_actions() {
+                return Ok(Ending::Refused(refusal));
+            }
+            if self.failover.is_exhausted() {
+                return Ok(Ending::WindowClosed);
+            }
+            self.observer.set_refused(core, self.failover.is_refused());
             let deadline = self.failover.get_deadline();
             tokio::select! {
                 biased;
                 Some(outcome) = self.attempts.next() => {
                     if let Some(receipt) = self.handle_outcome(outcome) {
-                        return Ok(Some(receipt));
+                        return Ok(Ending::Certified(receipt));
                     }
                 }
                 Some((key, update)) = self.update_receiver.recv() => self.handle_update(key, update),
+                () = &mut window_end => self.failover.close_window(),
+                () = &mut settlement => return Ok(Ending::WindowClosed),
                 (slot, group) = &mut next_group => {
                     self.set_group(group);
                     next_group.set(client.wait_for_next_group(core, slot));
@@ -149,7 +132,7 @@ impl<'a> Submission<'a> {
             }
             self.handle_queued_updates();
         }
-        Ok(None)
+        Ok(Ending::Stopped)
     }
 
     fn set_group(&mut self, group: Vec<Guarantor>) {
@@ -158,7 +141,7 @@ impl<'a> Submission<'a> {
         self.failover.set_group(keys);
     }
 
-    fn perform_actions(&mut self) -> Result<(), SubmitError> {
+    fn perform_actions(&mut self) -> Result<(), Refusal> {
         while let Some(action) = self.failover.poll_action(Instant::now()) {
             match action {
                 Action::Start(key) => self.start_attempt(key),
@@ -171,7 +154,7 @@ impl<'a> Submission<'a> {
                     self.client.slow_guarantors.insert(key);
                     self.report_event(key, EventKind::Failed(AttemptError::SlowUpload));
                 }
-                Action::Reject(refusal) => return Err(SubmitError::Rejected(refusal)),
+                Action::Stop(refusal) => return Err(refusal),
             }
         }
         Ok(())
@@ -248,19 +231,18 @@ impl Client {
     /// Sends `package` to its core's guarantors, with failover, and waits for the receipt.
     ///
     /// Submitting the same bytes again, even from another process, is safe: they have one report.
+    /// If they were certified, that returns their receipt at any time during retention.
     pub async fn submit(
         &self,
         package: &SignedPackage,
         options: SubmitOptions,
     ) -> Result<VerifiedReceipt, SubmitError> {
         let observer = Observer::new(&options);
-        let submission = Submission::new(self, package, &observer).run(|_| false);
-        let to_receipt = |receipt: Option<_>| receipt.expect("should_stop is never true");
-        observer.apply_timeout(submission.map(|result| result.map(to_receipt))).await
+        observer.run(self, package.core, Submission::new(self, package, &observer).run()).await
     }
 
     /// Sends `package` to the holder of index `validator` only, whether or not it is a guarantor.
-    /// Its refusal is [`SubmitError::Rejected`].
+    /// Its refusal is [`SubmitError::Attempt`].
     pub async fn submit_to(
         &self,
         validator: ValIndex,
@@ -283,7 +265,7 @@ impl Client {
                 .await
                 .map_err(|error| {
                     report_event(EventKind::Failed(error.clone()));
-                    error.get_refusal().map_or(SubmitError::Attempt(error), SubmitError::Rejected)
+                    SubmitError::Attempt(error)
                 })
         };
         observer.apply_timeout(submission).await

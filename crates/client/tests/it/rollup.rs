@@ -7,11 +7,10 @@ mod example;
 use std::fs;
 
 use coreguard_client::Source;
-use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot};
-use example::{Args, run_rollup};
-use serde_json::Value;
+use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot, hex::to_hex};
+use example::{Args, build_block, run_rollup};
 
-use crate::cluster::{Cluster, get_builder_seed, get_parameters};
+use crate::cluster::{Cluster, get_builder_key, get_builder_seed, get_parameters};
 
 #[tokio::test]
 async fn rollup_resumes_without_losing_or_repeating_a_block() {
@@ -29,38 +28,32 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
         directory: directory.clone(),
         block_count: 0,
     };
-    let run_until =
-        async |block_count| run_rollup(Args { block_count, ..args.clone() }).await.unwrap();
-    let checkpoint_path = directory.join("checkpoint.json");
+    let run_until = async |block_count| run_rollup(Args { block_count, ..args.clone() }).await;
     let get_receipt_path = |height| directory.join(format!("block-{height}.receipt"));
     let wait_for_window_end =
         || client.wait_for_slot(client.get_current_slot() + client.parameters().window_slots() + 1);
-
-    let read_checkpoint =
-        || serde_json::from_slice::<Value>(&fs::read(&checkpoint_path).unwrap()).unwrap();
-    let write_checkpoint = |mut checkpoint: Value, anchor_slot: Slot| {
-        checkpoint["anchor_slot"] = anchor_slot.into();
-        fs::write(&checkpoint_path, checkpoint.to_string()).unwrap();
-    };
     let read_receipt =
         |height| Receipt::from_bytes(&fs::read(get_receipt_path(height)).unwrap()).unwrap();
 
     // Crashes after a block was certified but before that was recorded: a short and a long one.
-    run_until(1).await;
+    run_until(1).await.unwrap();
     for height in [1, 2] {
-        let checkpoint = read_checkpoint();
-        run_until(height + 1).await;
-        write_checkpoint(checkpoint, read_receipt(height).guarantee.report.context.anchor_slot);
-        fs::remove_file(get_receipt_path(height)).unwrap();
+        fs::create_dir(get_receipt_path(height)).unwrap();
+        run_until(height + 1).await.expect_err("the receipt's path is a directory");
+        fs::remove_dir(get_receipt_path(height)).unwrap();
         if height == 2 {
             wait_for_window_end().await;
         }
-        run_until(height + 1).await;
+        run_until(height + 1).await.unwrap();
     }
     // A long crash after a block was anchored but before it was sent.
-    write_checkpoint(read_checkpoint(), client.get_current_slot());
-    wait_for_window_end().await;
-    run_until(4).await;
+    let parent = read_receipt(2).guarantee.report;
+    let work = build_block(3, Some(parent.package_spec.exports_root)).unwrap();
+    let unsent = work.sign(client.network(), 1, parent.context.anchor_slot, &get_builder_key());
+    let journal =
+        format!("coreguard-journal 1\n1 {} {}\n", unsent.anchor_slot, to_hex(&unsent.hash()));
+    fs::write(directory.join("block-3.journal"), journal).unwrap();
+    run_until(4).await.unwrap();
 
     let guarantees = client.list_guarantees(1, 0..Slot::MAX).await.unwrap();
     assert_eq!(guarantees.len(), 4);

@@ -119,15 +119,12 @@ async fn restarted_guarantors_refuse_a_conflicting_report_for_resubmitted_bytes(
     let client = cluster.genesis.create_client(1);
     for signer in receipt.guarantee().signers() {
         let error = client.submit_to(signer, &package, SubmitOptions::default()).await.unwrap_err();
-        assert!(
-            matches!(error, SubmitError::Rejected(refusal) if refusal.reason == Reason::ConflictingReport),
-            "{error}"
-        );
+        assert_eq!(error.get_refusal(), Some(Reason::ConflictingReport.into()), "{error}");
     }
 }
 
 #[tokio::test]
-async fn invalid_packages_are_rejected_with_their_reasons() {
+async fn invalid_packages_fail_with_their_reasons() {
     let cluster = Cluster::start(get_parameters(6)).await;
     let (client, key) = (&cluster.client, get_builder_key());
     let sign = |builder: PackageBuilder, key| {
@@ -136,20 +133,21 @@ async fn invalid_packages_are_rejected_with_their_reasons() {
     let other_key = development::get_seed(999).derive_signing_key();
     let mut bad_extrinsic = sign(PackageBuilder::publish("abc".into()), &key);
     bad_extrinsic.extrinsics = vec!["abd".into()];
-    for (package, expected) in [
-        (sign(PackageBuilder::compute(0), &other_key), Reason::Unauthorized),
-        (sign(PackageBuilder::new([9; 32].into()), &key), Reason::UnknownCode),
-        (bad_extrinsic, Reason::BadExtrinsic),
+    for (package, expected, is_rejected) in [
+        (sign(PackageBuilder::compute(0), &other_key), Reason::Unauthorized, true),
+        (sign(PackageBuilder::new([9; 32].into()), &key), Reason::UnknownCode, true),
+        // These hashes can be guaranteed: with the right extrinsic, or after the exporter is.
+        (bad_extrinsic, Reason::BadExtrinsic, false),
         (
             sign(PackageBuilder::compute(0).import(SegmentTreeRoot([9; 32]), 0), &key),
             Reason::UnknownRoot,
+            false,
         ),
     ] {
-        let result = client.submit(&package, SubmitOptions::default()).await;
-        assert!(
-            matches!(&result, Err(SubmitError::Rejected(refusal)) if refusal.reason == expected),
-            "{result:?}"
-        );
+        let error = client.submit(&package, SubmitOptions::default()).await.unwrap_err();
+        assert_eq!(error.get_refusal(), Some(expected.into()), "{error}");
+        assert_eq!(matches!(error, SubmitError::Rejected(_)), is_rejected, "{error}");
+        assert_eq!(matches!(error, SubmitError::Unknown { .. }), !is_rejected, "{error}");
     }
     let work = PackageBuilder::compute(0).build().unwrap();
     let result = client.submit_work(&work, &key, 0, &[2], SubmitOptions::default()).await;

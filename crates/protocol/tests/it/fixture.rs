@@ -9,7 +9,7 @@ use coreguard_protocol::{
     get_guarantee_message,
 };
 use jam_std_common::WorkPackageSpec;
-use jam_types::RefineContext;
+use jam_types::{RefineContext, RefineLoad, WorkDigest};
 
 pub const VALIDATOR_COUNT: ValIndex = 12;
 pub const EPOCH_SLOTS: Slot = 20;
@@ -58,6 +58,14 @@ pub fn sign_record(schedule: &Schedule, record: Record, authority: &SigningKey) 
 }
 
 pub fn build_report(schedule: &Schedule, anchor_slot: Slot) -> WorkReport {
+    let digest = WorkDigest {
+        service: 0,
+        code_hash: Default::default(),
+        payload_hash: Default::default(),
+        accumulate_gas: 0,
+        result: Ok(Default::default()),
+        refine_load: RefineLoad { exports: 1, ..Default::default() },
+    };
     WorkReport {
         package_spec: WorkPackageSpec {
             hash: [1; 32].into(),
@@ -77,7 +85,7 @@ pub fn build_report(schedule: &Schedule, anchor_slot: Slot) -> WorkReport {
         auth_gas_used: 0,
         auth_output: Default::default(),
         sr_lookup: Default::default(),
-        results: Default::default(),
+        results: vec![digest].try_into().unwrap(),
     }
 }
 

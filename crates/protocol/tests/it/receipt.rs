@@ -2,7 +2,7 @@
 
 use coreguard_protocol::{
     Assurance, Certificate, CertificateError, ChainView, GuaranteeError, Receipt, ReceiptError,
-    Record, Schedule, VerifiedGuarantee, VerifiedReceipt,
+    Record, Schedule, VerifiedGuarantee, VerifiedReceipt, WorkReport,
 };
 
 use crate::fixture::*;
@@ -25,6 +25,45 @@ fn guarantee_needs_two_distinct_current_guarantors() {
     assert!(matches!(verify(2, &two_rotations), Err(GuaranteeError::NotAssigned { .. })));
     assert!(matches!(verify(1, &[first, second]), Err(GuaranteeError::OutsideWindow { .. })));
     assert!(matches!(verify(10, &get_group(10)), Err(GuaranteeError::OutsideWindow { .. })));
+}
+
+#[test]
+fn report_is_valid_up_to_each_limit_of_the_gray_paper() {
+    let schedule = build_schedule();
+    let group = schedule.get_epoch(0).unwrap().get_guarantors(1, 2).unwrap();
+    // Each edit reaches a limit and adds `excess` to it.
+    let edits: [fn(&mut WorkReport, u16); 9] = [
+        |report, excess| {
+            report.package_spec.exports_count = 1 - excess;
+            report.results.truncate((1 - excess).into());
+        },
+        |report, excess| {
+            report.results[0].accumulate_gas = 10_000_000;
+            report.results[1].accumulate_gas = excess.into();
+        },
+        |report, excess| report.package_spec.exports_count += excess,
+        |report, excess| report.results[1].refine_load.exports += excess,
+        |report, excess| {
+            report.package_spec.exports_count = 3_072 + excess;
+            report.results[0].refine_load.exports = 3_071 + excess;
+        },
+        |report, excess| report.results[1].refine_load.imports = 3_072 + excess,
+        |report, excess| report.results[1].refine_load.extrinsic_count = 128 + excess,
+        |report, excess| {
+            report.results[1].refine_load.extrinsic_size = 13_791_360 + u32::from(excess);
+        },
+        |report, excess| report.auth_gas_used = 50_000_000 + u64::from(excess),
+    ];
+    let validity = edits.map(|edit| {
+        [0, 1].map(|excess| {
+            let mut report = build_report(&schedule, 2);
+            report.results.try_push(report.results[0].clone()).unwrap();
+            report.package_spec.exports_count = 2;
+            edit(&mut report, excess);
+            VerifiedGuarantee::verify(&schedule, sign_report(report, 2, &group)).is_ok()
+        })
+    });
+    assert_eq!(validity, [[true, false]; 9]);
 }
 
 #[test]

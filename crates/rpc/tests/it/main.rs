@@ -6,4 +6,5 @@ mod http;
 mod jip2;
 mod limits;
 mod methods;
+mod outcomes;
 mod readiness;

@@ -111,6 +111,7 @@ async fn rejected_package_has_failed_status() {
     );
     let status = call_method(&client, "packageStatus", rpc_params![package.hash()]).await;
     assert_eq!((&status["status"], &status["reason_code"]), (&json!("failed"), &json!(6)));
+    assert_eq!(status["outcome"], "rejected");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,6 +5,7 @@ mod bad_input;
 mod guarantors;
 mod imports;
 mod late_guarantees;
+mod outcomes;
 mod peer_budgets;
 mod random;
 mod rebinding;

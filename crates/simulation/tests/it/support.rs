@@ -5,7 +5,7 @@
 use std::{fmt::Debug, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitError, SubmitOptions};
+use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitOptions};
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     Assurance, CoreIndex, Reason, Refusal, VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
@@ -76,8 +76,7 @@ pub async fn submit_to(
     package: &SignedPackage,
 ) -> Result<VerifiedReceipt, Refusal> {
     client.submit_to(validator, package, SubmitOptions::default()).await.map_err(|error| {
-        let SubmitError::Rejected(refusal) = error else { panic!("expected a refusal: {error}") };
-        refusal
+        error.get_refusal().unwrap_or_else(|| panic!("expected a refusal: {error}"))
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{SignedPackage, SubmitError, SubmitOptions};
+use coreguard_client::{AttemptError, SignedPackage, SubmitError, SubmitOptions};
 use coreguard_protocol::{Reason, Slot, ValIndex, VerifiedReceipt};
 use futures::future::join_all;
 
@@ -104,7 +104,9 @@ impl Builder {
                 self.client.submit_to(restart.index, package, self.get_options(trace)).await;
             let counter = match &result {
                 Ok(_) => "resends.after_restart.available".into(),
-                Err(SubmitError::Rejected(refusal)) if !is_transient(refusal.reason) => {
+                Err(SubmitError::Attempt(AttemptError::Refused(refusal)))
+                    if !is_transient(refusal.reason) =>
+                {
                     format!("resends.after_restart.{:?}", refusal.reason)
                 }
                 Err(_) => {

@@ -36,8 +36,8 @@ pub(super) enum Action {
     ReportLate(Public, Lateness),
     /// End the attempt, whose upload is too slow to be worth its bandwidth.
     Cancel(Public),
-    /// End the submission: no group will sign these bytes.
-    Reject(Refusal),
+    /// End all attempts: the guarantors would refuse these bytes again.
+    Stop(Refusal),
 }
 
 /// The failover state of one package. A guarantor has at most one attempt at a time.
@@ -53,6 +53,8 @@ pub(super) struct Failover {
     /// Bytes per second of the last upload that was cancelled as too slow.
     cancelled_upload_rate: Option<f64>,
     is_guaranteed: bool,
+    /// Whether the signing window has ended, by the local clock or by two guarantors' clocks.
+    is_window_closed: bool,
 }
 
 #[derive(Debug)]
@@ -86,6 +88,7 @@ impl Failover {
             pending_actions: VecDeque::new(),
             cancelled_upload_rate: None,
             is_guaranteed: false,
+            is_window_closed: false,
         }
     }
 
@@ -93,6 +96,16 @@ impl Failover {
     /// outgoing group may sign for one more slot.
     pub(super) fn set_group(&mut self, group: Vec<Public>) {
         self.group = group;
+    }
+
+    /// Starts no further attempt. Running attempts continue, because scatter outlasts the window.
+    pub(super) fn close_window(&mut self) {
+        self.is_window_closed = true;
+    }
+
+    /// Returns whether no attempt is running and none will be started.
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.is_window_closed && self.attempts.is_empty()
     }
 
     pub(super) fn handle_connected(
@@ -160,7 +173,9 @@ impl Failover {
         };
         let history = History { failure_count: failure_count + 1, last_error: error, retry_time };
         self.histories.insert(key, history);
-        self.pending_actions.extend(self.find_rejection().map(Action::Reject));
+        self.is_window_closed |=
+            self.find_repeated_refusal(|reason| reason == Reason::StaleAnchor).is_some();
+        self.pending_actions.extend(self.find_decisive_refusal().map(Action::Stop));
     }
 
     /// Returns the next action. Call it until it returns `None`, after each input and at
@@ -217,7 +232,7 @@ impl Failover {
 
     /// Returns the guarantors that may be started, now or at their retry time.
     fn get_candidates(&self) -> impl Iterator<Item = (Public, Option<&History>)> {
-        let needs_attempt = self.needs_attempt();
+        let needs_attempt = self.needs_attempt() && !self.is_window_closed;
         (self.group.iter())
             .filter(move |key| needs_attempt && !self.attempts.contains_key(key))
             .map(|key| (*key, self.histories.get(key)))
@@ -236,12 +251,18 @@ impl Failover {
     }
 
     /// A verified guarantee outweighs any refusal.
-    fn find_rejection(&self) -> Option<Refusal> {
-        let permanent_refusal = (self.histories.values())
+    fn find_decisive_refusal(&self) -> Option<Refusal> {
+        self.find_repeated_refusal(|reason| reason.is_permanent() && reason != Reason::StaleAnchor)
+            .or_else(|| self.find_unknown_root())
+            .filter(|_| !self.is_guaranteed)
+    }
+
+    /// Returns a refusal if `is_match` accepts the last one of `DECISIVE_REFUSAL_COUNT` guarantors.
+    fn find_repeated_refusal(&self, is_match: fn(Reason) -> bool) -> Option<Refusal> {
+        (self.histories.values())
             .filter_map(|history| history.last_error.get_refusal())
-            .filter(|refusal| refusal.reason.is_permanent())
-            .nth(DECISIVE_REFUSAL_COUNT - 1);
-        permanent_refusal.or_else(|| self.find_unknown_root()).filter(|_| !self.is_guaranteed)
+            .filter(|refusal| is_match(refusal.reason))
+            .nth(DECISIVE_REFUSAL_COUNT - 1)
     }
 
     /// One guarantor may be behind, so every guarantor that answers must agree.

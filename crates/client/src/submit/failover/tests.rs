@@ -167,27 +167,39 @@ fn retry_delay_doubles_up_to_its_limit() {
 }
 
 #[test]
-fn two_permanent_refusals_reject_the_package() {
+fn two_permanent_refusals_stop_the_submission() {
     let mut harness = Harness::new();
     assert_eq!(harness.refuse(0, Reason::Unauthorized), [start(1)]);
     assert_eq!(
         harness.refuse(1, Reason::Unauthorized)[0],
-        Action::Reject(Reason::Unauthorized.into())
+        Action::Stop(Reason::Unauthorized.into())
     );
 }
 
 #[test]
-fn guaranteed_package_is_not_rejected() {
+fn refusals_do_not_stop_a_guaranteed_package() {
     let mut harness = Harness::new();
     harness.failover.handle_guarantee(harness.now, get_key(0));
-    harness.refuse(0, Reason::StaleAnchor);
-    assert_eq!(harness.refuse(1, Reason::StaleAnchor), [start(2)]);
+    harness.refuse(0, Reason::Expired);
+    assert_eq!(harness.refuse(1, Reason::Expired), [start(2)]);
 }
 
 #[test]
-fn unknown_root_rejects_only_if_every_guarantor_that_answers_agrees() {
+fn running_attempt_outlasts_the_signing_window() {
+    let mut harness = Harness::new();
+    harness.set_group([3, 4, 5]);
+    harness.advance_to(750);
+    assert_eq!(harness.refuse(3, Reason::StaleAnchor), [start(4)]);
+    assert_eq!(harness.refuse(4, Reason::StaleAnchor), NO_ACTIONS);
+    assert!(!harness.failover.is_exhausted());
+    assert_eq!(harness.refuse(0, Reason::NoQuorum), NO_ACTIONS);
+    assert!(harness.failover.is_exhausted());
+}
+
+#[test]
+fn unknown_root_stops_only_if_every_guarantor_that_answers_agrees() {
     let unreachable = AttemptError::Transport(coreguard_network::Error::UnexpectedEnd);
-    for (third_error, is_rejected) in [
+    for (third_error, is_stopped) in [
         (AttemptError::Refused(Reason::UnknownRoot.into()), true),
         (unreachable, true),
         (AttemptError::Refused(Reason::Overloaded.into()), false),
@@ -196,7 +208,7 @@ fn unknown_root_rejects_only_if_every_guarantor_that_answers_agrees() {
         harness.refuse(0, Reason::UnknownRoot);
         assert_eq!(harness.refuse(1, Reason::UnknownRoot), [start(2)]);
         let actions = harness.fail(2, third_error);
-        assert_eq!(actions.contains(&Action::Reject(Reason::UnknownRoot.into())), is_rejected);
+        assert_eq!(actions.contains(&Action::Stop(Reason::UnknownRoot.into())), is_stopped);
     }
 }
 

@@ -1,0 +1,76 @@
+//! What `submit`, `verify` and `audit` say about an interrupted or failed package.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
+
+use coreguard_client::{Client, PackageBuilder};
+use coreguard_protocol::{ChainView, Network, Schedule, Seed};
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::{Workspace, get_text};
+
+const NETWORK: &str = "--network net/network.json";
+
+#[test]
+fn submit_that_is_killed_after_the_guarantee_resumes() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000 --rotation-slots 300");
+    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
+    let other_group = Schedule::new(network).get_epoch(0).unwrap().get_guarantors(1, 0).unwrap();
+    let signal_other_group = |signal| {
+        other_group.map(|index| kill_process(workspace.get_validator_pid(index), signal).unwrap())
+    };
+    workspace.generate_file("file", 10_000);
+    let submit =
+        format!("submit {NETWORK} --key net/builder.key --core 0 --file file --receipt receipt");
+
+    // Without the other group there is no quorum, so the run cannot end before it is killed.
+    signal_other_group(Signal::STOP);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_coreguard"));
+    command.args(submit.split(' ')).current_dir(workspace.get_path(".")).stderr(Stdio::piped());
+    let mut process = command.spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    let is_guaranteed = lines.any(|line| line.unwrap().ends_with(": guaranteed"));
+    let concurrent_run = workspace.run_command(&format!("{submit} --timeout-secs 1"));
+    process.kill().and_then(|()| process.wait()).unwrap();
+    signal_other_group(Signal::CONT);
+    assert!(is_guaranteed);
+
+    // Other work may use the same receipt path meanwhile. It also waits for a later anchor slot.
+    let list_packages =
+        || workspace.run_json(&format!("list {NETWORK} --core 0"))["packages"].take();
+    workspace.generate_file("other", 100);
+    let submit_other = submit.replace("--core 0 --file file", "--core 1 --file other");
+    let first = list_packages()[0].take();
+    while workspace.run_json(&submit_other)["anchor_slot"] == first["anchor_slot"] {}
+
+    assert_eq!(workspace.run_json(&submit)["package_hash"], first["package_hash"]);
+    assert_eq!(list_packages().as_array().unwrap().len(), 1);
+    assert!(String::from_utf8_lossy(&concurrent_run.stderr).contains("is locked"));
+    workspace.run_json(&format!("verify {NETWORK} receipt --file file"));
+    let mut entries = fs::read_dir(workspace.get_path(".")).unwrap();
+    assert!(entries.all(|entry| entry.unwrap().path().extension().is_none()));
+}
+
+#[tokio::test]
+async fn verify_and_audit_show_that_the_program_failed() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
+    let key = workspace.read_text("net/builder.key").parse::<Seed>().unwrap().derive_signing_key();
+    let work = PackageBuilder::compute(1_000).refine_gas_limit(1).build().unwrap();
+    let client = Client::connect(network).unwrap();
+    let receipt = client.submit_work(&work, &key, 0, &[], Default::default()).await.unwrap();
+    workspace.write_file("receipt", receipt.to_receipt().to_bytes());
+
+    let verified = workspace.run_json(&format!("verify {NETWORK} receipt"));
+    let hash = get_text(&verified, "package_hash");
+    for report in [&workspace.run_json(&format!("audit {NETWORK} --package {hash}")), &verified] {
+        assert_eq!(report["is_successful"], false);
+        assert_eq!(report["results"], json!(["OutOfGas"]));
+    }
+}

@@ -1,0 +1,184 @@
+//! The file that lets a submission resume after a crash.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use coreguard_protocol::{
+    CoreIndex, Slot, WorkPackageHash,
+    hex::{parse_hex, to_hex},
+};
+use parking_lot::Mutex;
+
+const HEADER: &str = "coreguard-journal 1\n";
+/// About 12,000 entries.
+const MAX_FILE_LEN: usize = 1 << 20;
+
+/// Why a [`Journal`] is unusable.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum JournalError {
+    #[error("cannot access journal {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("journal {0} is locked: another process is submitting the same work")]
+    Locked(PathBuf),
+    #[error("{0} is damaged or is not a submission journal")]
+    Invalid(PathBuf),
+    #[error("journal {0} belongs to other work, another builder key or another network")]
+    OtherWork(PathBuf),
+}
+
+/// The packages that were issued for one [`Work`](crate::Work), each durable before it is sent.
+///
+/// Pass it to [`submit_resumable`](crate::Client::submit_resumable), save the receipt, and then
+/// [`remove`](Self::remove) it. The file is locked while a clone exists.
+#[derive(Clone, Debug)]
+pub struct Journal {
+    path: PathBuf,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug)]
+struct State {
+    file: File,
+    /// The length without a torn last line, whose package was never sent.
+    valid_len: usize,
+    entries: Vec<JournalEntry>,
+}
+
+/// One package that may have been sent. Signing the work again with these values gives its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct JournalEntry {
+    pub core: CoreIndex,
+    pub anchor_slot: Slot,
+    pub package_hash: WorkPackageHash,
+}
+
+impl Journal {
+    /// Opens the journal at `path`, or creates an empty one. It blocks.
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self, JournalError> {
+        let path = path.into();
+        let (file, contents) = match read_locked(&path) {
+            Ok(opened) => opened,
+            Err(TryLockError::WouldBlock) => return Err(JournalError::Locked(path)),
+            Err(TryLockError::Error(source)) => return Err(JournalError::Io { path, source }),
+        };
+        let Some((entries, valid_len)) = parse_contents(&contents) else {
+            return Err(JournalError::Invalid(path));
+        };
+        Ok(Self { path, state: Arc::new(Mutex::new(State { file, valid_len, entries })) })
+    }
+
+    /// Returns the file's path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the packages that may have been sent, oldest first.
+    pub fn list_entries(&self) -> Vec<JournalEntry> {
+        self.state.lock().entries.clone()
+    }
+
+    /// Deletes the file, after which the same work would be published again. It blocks.
+    pub fn remove(self) -> Result<(), JournalError> {
+        (fs::remove_file(&self.path).and_then(|()| sync_directory(&self.path)))
+            .map_err(|source| JournalError::Io { path: self.path, source })
+    }
+
+    /// Blocks until `entry` is durable.
+    pub(super) fn append(&self, entry: JournalEntry) -> Result<(), JournalError> {
+        let State { file, valid_len, entries } = &mut *self.state.lock();
+        let JournalEntry { core, anchor_slot, package_hash } = entry;
+        let header = if *valid_len == 0 { HEADER } else { "" };
+        let text = format!("{header}{core} {anchor_slot} {}\n", to_hex(&package_hash));
+        (file.write_all_at(text.as_bytes(), *valid_len as u64))
+            .and_then(|()| file.sync_data())
+            .and_then(|()| sync_directory(&self.path))
+            .map_err(|source| JournalError::Io { path: self.path.clone(), source })?;
+        *valid_len += text.len();
+        entries.push(entry);
+        Ok(())
+    }
+}
+
+fn read_locked(path: &Path) -> Result<(File, Vec<u8>), TryLockError> {
+    use TryLockError::{Error, WouldBlock};
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).open(path).map_err(Error)?;
+    file.try_lock()?;
+    // The previous holder of the lock removed the file after it was opened here.
+    if file.metadata().map_err(Error)?.nlink() == 0 {
+        return Err(WouldBlock);
+    }
+    let mut contents = Vec::new();
+    (&file).take(MAX_FILE_LEN as u64 + 1).read_to_end(&mut contents).map_err(Error)?;
+    Ok((file, contents))
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+/// Returns the entries and `valid_len`.
+fn parse_contents(contents: &[u8]) -> Option<(Vec<JournalEntry>, usize)> {
+    // After a power loss, the unwritten part of a file reads as zeros.
+    let text = str::from_utf8(contents).ok().filter(|text| text.len() <= MAX_FILE_LEN)?;
+    if HEADER.starts_with(text.trim_end_matches('\0')) {
+        return Some((Vec::new(), 0));
+    }
+    let complete_lines = &text[..=text.rfind('\n')?];
+    let entries = complete_lines.strip_prefix(HEADER)?.lines().map(|line| {
+        let mut fields = line.splitn(3, ' ');
+        Some(JournalEntry {
+            core: fields.next()?.parse().ok()?,
+            anchor_slot: fields.next()?.parse().ok()?,
+            package_hash: parse_hex(fields.next()?).ok()?,
+        })
+    });
+    Some((entries.collect::<Option<_>>()?, complete_lines.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_entry(anchor_slot: Slot) -> JournalEntry {
+        JournalEntry { core: 3, anchor_slot, package_hash: [7; 32].into() }
+    }
+
+    #[test]
+    fn complete_entries_survive_truncation_at_any_length() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let entries = [1_000_000, 2_000_000].map(build_entry);
+        for entry in entries {
+            Journal::open(&path).unwrap().append(entry).unwrap();
+        }
+        let contents = fs::read_to_string(&path).unwrap();
+        for len in 0..=contents.len() {
+            fs::write(&path, &contents[..len]).unwrap();
+            Journal::open(&path).unwrap().append(build_entry(3)).unwrap();
+            let complete_count = contents[..len].matches('\n').count().saturating_sub(1);
+            let expected = [&entries[..complete_count], &[build_entry(3)]].concat();
+            assert_eq!(Journal::open(&path).unwrap().list_entries(), expected);
+        }
+    }
+
+    #[test]
+    fn locked_journal_and_other_file_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let journal = Journal::open(&path).unwrap();
+        assert!(matches!(Journal::open(&path), Err(JournalError::Locked(_))));
+        journal.remove().unwrap();
+        for contents in ["other data", "other data\n", &format!("{HEADER}3 x 0x07\n")] {
+            fs::write(&path, contents).unwrap();
+            assert!(matches!(Journal::open(&path), Err(JournalError::Invalid(_))));
+        }
+    }
+}

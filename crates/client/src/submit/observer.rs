@@ -1,0 +1,134 @@
+//! What one call learns about its packages, across attempts, rotations and cores.
+
+use std::collections::BTreeMap;
+
+use coreguard_protocol::{CoreIndex, Reason, ValIndex, VerifiedGuarantee, VerifiedReceipt};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::timeout};
+
+use super::{Cause, EventKind, SubmitError, SubmitEvent, SubmitOptions};
+use crate::{Client, SignedPackage};
+
+/// Passes events to the caller's handler, and keeps what outlives the submissions of one call.
+pub(super) struct Observer<'a> {
+    options: &'a SubmitOptions,
+    state: Mutex<State>,
+    /// Notified by each refusal that a wrong local clock would explain.
+    clock_refusal: Notify,
+    pub verification_lock: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    guarantee: Option<VerifiedGuarantee>,
+    cause: Option<Cause>,
+    last_events: BTreeMap<ValIndex, EventKind>,
+    is_refused_by_core: BTreeMap<CoreIndex, bool>,
+}
+
+impl<'a> Observer<'a> {
+    pub fn new(options: &'a SubmitOptions) -> Self {
+        let (state, clock_refusal, verification_lock) = Default::default();
+        Self { options, state, clock_refusal, verification_lock }
+    }
+
+    /// Runs `submissions` until the caller's timeout. Meanwhile, after a `clock_refusal`, it
+    /// compares the clock with the guarantors of `core`.
+    pub async fn run(
+        &self,
+        client: &Client,
+        core: CoreIndex,
+        submissions: impl Future<Output = Result<VerifiedReceipt, SubmitError>>,
+    ) -> Result<VerifiedReceipt, SubmitError> {
+        let check_clock = async {
+            loop {
+                self.clock_refusal.notified().await;
+                if let Some(offset) = client.measure_clock_offset(core).await {
+                    self.record_cause(Cause::Clock(offset));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.apply_timeout(submissions) => result,
+            never = check_clock => never,
+        }
+    }
+
+    /// Runs `submissions` until the caller's timeout.
+    pub async fn apply_timeout(
+        &self,
+        submissions: impl Future<Output = Result<VerifiedReceipt, SubmitError>>,
+    ) -> Result<VerifiedReceipt, SubmitError> {
+        timeout(self.options.timeout, submissions).await.unwrap_or_else(|_| {
+            let State { guarantee, cause, last_events, .. } =
+                std::mem::take(&mut *self.state.lock());
+            Err(SubmitError::Timeout {
+                timeout: self.options.timeout,
+                cause: cause.unwrap_or_default(),
+                guarantee,
+                last_events: last_events.into_iter().collect(),
+            })
+        })
+    }
+
+    /// Returns the latest guarantee of any package of the call.
+    pub fn get_guarantee(&self) -> Option<VerifiedGuarantee> {
+        self.state.lock().guarantee.clone()
+    }
+
+    /// The first guarantee replaces `cause`, since whatever delayed signing has ended.
+    pub fn record_guarantee(&self, guarantee: VerifiedGuarantee) {
+        let mut state = self.state.lock();
+        if state.guarantee.replace(guarantee).is_none() {
+            state.cause = Some(Cause::Refused(Reason::NoQuorum.into()));
+        }
+    }
+
+    /// Keeps `cause` unless an earlier one is more specific, and returns the one that is kept.
+    pub fn record_cause(&self, cause: Cause) -> Cause {
+        let kept = &mut self.state.lock().cause;
+        kept.take_if(|kept| kept.get_specificity() <= cause.get_specificity());
+        kept.get_or_insert(cause).clone()
+    }
+
+    /// Forgets all packages so far, whose outcomes must be final.
+    pub fn reset(&self) {
+        *self.state.lock() = State::default();
+    }
+
+    /// Returns whether the group of `core` has refused and none of it is making progress.
+    pub fn is_refused(&self, core: CoreIndex) -> bool {
+        self.state.lock().is_refused_by_core.get(&core) == Some(&true)
+    }
+
+    pub fn set_refused(&self, core: CoreIndex, is_refused: bool) {
+        self.state.lock().is_refused_by_core.insert(core, is_refused);
+    }
+
+    pub fn report_event(&self, package: &SignedPackage, validator: ValIndex, kind: EventKind) {
+        match &kind {
+            EventKind::Guaranteed(guarantee) => self.record_guarantee(guarantee.clone()),
+            EventKind::Failed(error) => {
+                use Reason::{FutureAnchor, NotAssigned, StaleAnchor};
+                let refusal = error.get_refusal();
+                self.record_cause(refusal.map_or(Cause::NoAnswer, Cause::Refused));
+                if let Some(FutureAnchor | NotAssigned | StaleAnchor) =
+                    refusal.map(|refusal| refusal.reason)
+                {
+                    self.clock_refusal.notify_one();
+                }
+            }
+            _ => {}
+        }
+        let mut state = self.state.lock();
+        // A retry that has just started says less than the failure before it.
+        if !matches!(kind, EventKind::Started) || !state.last_events.contains_key(&validator) {
+            state.last_events.insert(validator, kind.clone());
+        }
+        drop(state);
+        if let Some(on_event) = &self.options.on_event {
+            on_event(SubmitEvent { package, validator, kind });
+        }
+    }
+}

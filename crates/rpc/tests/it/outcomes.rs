@@ -1,0 +1,36 @@
+//! What a caller is told about a failed, refused or resubmitted package.
+
+use coreguard_client::{Client, PackageBuilder};
+use coreguard_protocol::{Parameters, SegmentTreeRoot};
+use jsonrpsee::core::client::ClientT;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submission_reports_a_failed_program_an_unknown_outcome_and_a_late_receipt() {
+    let parameters = Parameters { slot_ms: 500, rotation_slots: 6, ..build_parameters() };
+    let test = TestNetwork::start(parameters.clone()).await;
+    let (http, client) = (connect_http(&test.servers[0]), Client::connect(test.network.clone()));
+    let client = client.unwrap();
+    let anchor_slot = client.wait_for_signable_slot(0).await.unwrap();
+    let submit = async |builder: PackageBuilder| {
+        let package =
+            builder.build().unwrap().sign(&test.network, 0, anchor_slot, &get_builder_key());
+        http.request::<Value, _>("coreguard_submitAndWait", build_submit_params(&package)).await
+    };
+
+    let out_of_gas = PackageBuilder::compute(1_000).refine_gas_limit(1).export_count(1);
+    let guarantee = submit(out_of_gas.clone()).await.unwrap()["guarantee"].take();
+    assert_eq!(guarantee["is_successful"], false);
+    assert_eq!(guarantee["results"], json!(["OutOfGas"]));
+
+    let root: SegmentTreeRoot = serde_json::from_value(guarantee["segments_root"].clone()).unwrap();
+    let error = expect_call_error(submit(PackageBuilder::compute(1).import(root, 1)).await);
+    let failure: Value = serde_json::from_str(error.data().unwrap().get()).unwrap();
+    assert_eq!((&failure["outcome"], &failure["reason_code"]), (&json!("unknown"), &json!(14)));
+
+    client.wait_for_slot(parameters.get_signing_window(anchor_slot).end).await;
+    let resubmitted = submit(out_of_gas).await.unwrap();
+    assert_eq!(resubmitted["guarantee"]["report_hash"], guarantee["report_hash"]);
+}

@@ -1,0 +1,233 @@
+//! A builder is told the true outcome of its package, and the cause of a failure.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::{
+    Client, ClientConfig, PackageBuilder, SignedPackage, SubmitError, SubmitOptions,
+};
+use coreguard_protocol::{SigningKey, VerifiedReceipt, messages::GuaranteeKey};
+use coreguard_runtime::TokioClock;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
+use coreguard_store::{Fault, FaultKind};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+const EXPIRED: &str = "expired without a receipt";
+const UNKNOWN: &str = "outcome is unknown";
+
+/// Submits `package` from a new client, as after a restart of the builder.
+async fn submit(
+    cluster: &mut Cluster,
+    package: &SignedPackage,
+) -> Result<VerifiedReceipt, SubmitError> {
+    let options = SubmitOptions { timeout: Duration::from_secs(150), on_event: None };
+    cluster.create_client().submit(package, options).await
+}
+
+#[track_caller]
+fn assert_failure(result: Result<VerifiedReceipt, SubmitError>, outcome: &str, cause: &str) {
+    let message = result.unwrap_err().to_string();
+    let summary = message.lines().next().unwrap();
+    assert!(summary.contains(outcome) && summary.contains(cause), "{message}");
+}
+
+fn fill_disks(cluster: &Cluster, hosts: impl IntoIterator<Item = HostIndex>) {
+    let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
+    hosts.into_iter().for_each(|host| cluster.get_host(host).disk.set_fault(Some(fault)));
+}
+
+#[test]
+fn resubmission_after_the_signing_window_returns_the_receipt() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        for delay_secs in [80, 200] {
+            sleep(Duration::from_secs(delay_secs)).await;
+            certify(cluster, &package).await;
+        }
+    });
+}
+
+#[test]
+fn resubmission_after_its_import_expired_returns_the_receipt() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 4;
+    run_with(config, async |cluster| {
+        let exporter = certify_small(cluster, 1).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(exporter.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot - 1).await;
+        let importer = cluster.prepare(0, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        certify(cluster, &importer).await;
+        cluster.wait_for_rotation().await;
+        certify(cluster, &importer).await;
+    });
+}
+
+#[test]
+fn resubmission_after_retention_has_an_unknown_outcome() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 12;
+    run_with(config, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(40).await;
+        assert_failure(submit(cluster, &package.signed).await, UNKNOWN, "retention");
+    });
+}
+
+#[test]
+fn package_with_an_unknown_import_is_not_rejected() {
+    run(async |cluster| {
+        let exporter = prepare_small(cluster, 1);
+        let importer = cluster.prepare(0, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        assert_failure(submit(cluster, &importer.signed).await, UNKNOWN, "reason code 13");
+        certify(cluster, &exporter).await;
+        certify(cluster, &importer).await;
+    });
+}
+
+#[test]
+fn only_the_schedule_proves_that_a_builder_is_unauthorized() {
+    run(async |cluster| {
+        let [first, second, _] = cluster.get_guarantors(0);
+        for host in [first, second] {
+            cluster.hosts[usize::from(host)].settings.denied_builders =
+                vec![get_builder_key().public()];
+        }
+        cluster.restart([first, second]).await;
+        assert!(cluster.wait_until_signing(2).await);
+        let package = prepare_small(cluster, 0);
+        assert_failure(submit(cluster, &package.signed).await, UNKNOWN, "reason code 6");
+        cluster.wait_for_rotation().await;
+        certify(cluster, &package).await;
+
+        let (work, key) = (PackageBuilder::compute(1).build().unwrap(), SigningKey::new([9; 32]));
+        let package = work.sign(cluster.create_client().network(), 0, cluster.get_slot(), &key);
+        assert_failure(submit(cluster, &package).await, "rejected", "reason code 6");
+    });
+}
+
+#[test]
+fn package_expires_only_once_all_its_guarantors_deny_it() {
+    run(async |cluster| {
+        let (package, [guarantor, ..]) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        cluster.wait_slots(cluster.parameters().window_slots()).await;
+        cluster.kill([guarantor]);
+        let cause = format!("guarantors [{guarantor}]");
+        assert_failure(submit(cluster, &package.signed).await, UNKNOWN, &cause);
+        cluster.restart([guarantor]).await;
+        assert_failure(submit(cluster, &package.signed).await, EXPIRED, "signing window");
+    });
+}
+
+#[test]
+fn guarantee_behind_a_partition_does_not_expire() {
+    run(async |cluster| {
+        let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let majority_client = cluster.create_client();
+        cluster.isolate(&group[..2]);
+        submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap_err();
+        cluster.wait_slots(cluster.parameters().window_slots()).await;
+        let result = majority_client.submit(&package.signed, SubmitOptions::default()).await;
+        assert_failure(result, UNKNOWN, &format!("guarantors {:?}", &group[..2]));
+    });
+}
+
+#[test]
+fn every_certified_package_above_the_rate_limit_gets_its_receipt() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.slot_ms = 100;
+    run_with(config, async |cluster| {
+        let (client, mut submissions) = (cluster.create_client(), Vec::new());
+        for _ in 0..150 {
+            let (client, package) = (client.clone(), prepare_small(cluster, 0));
+            submissions.push(tokio::spawn(async move {
+                (package.hash(), client.submit(&package.signed, Default::default()).await)
+            }));
+            sleep(Duration::from_millis(10)).await;
+        }
+        let results = join_all(submissions).await.into_iter().map(Result::unwrap);
+        let failures: Vec<_> = results.filter(|(_, result)| result.is_err()).collect();
+        let lookups =
+            failures.iter().map(|&(hash, _)| client.find_guarantee(GuaranteeKey::Package(hash)));
+        assert_eq!(join_all(lookups).await.iter().flatten().count(), 0);
+        assert!(!failures.is_empty());
+        failures.into_iter().for_each(|(_, result)| assert_failure(result, EXPIRED, "rate"));
+    });
+}
+
+#[test]
+fn full_disks_are_named_as_the_cause() {
+    run(async |cluster| {
+        fill_disks(cluster, cluster.list_hosts());
+        let package = prepare_small(cluster, 0);
+        assert_failure(submit(cluster, &package.signed).await, EXPIRED, "disk is full");
+    });
+}
+
+#[test]
+fn full_disks_of_assurers_are_named_as_the_cause() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.rotation_slots = 12;
+    run_with(config, async |cluster| {
+        fill_disks(cluster, list_non_guarantors(cluster, 0));
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        let options = SubmitOptions { timeout: Duration::from_secs(60), on_event: None };
+        assert_failure(client.submit(&package.signed, options).await, UNKNOWN, "disk is full");
+    });
+}
+
+#[test]
+fn unavailable_import_is_named_as_the_cause() {
+    run(async |cluster| {
+        let exporter = certify_small(cluster, 1).await;
+        for host in cluster.list_hosts() {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (!matches!(context.kind, 137..=140 | 147 | 148)).then_some(message)
+            }));
+        }
+        // A restart empties the signers' caches.
+        cluster.restart(cluster.get_guarantors(1)).await;
+        assert!(cluster.wait_until_signing(2).await);
+        let importer = cluster.prepare(0, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        assert_failure(submit(cluster, &importer.signed).await, EXPIRED, "imported segments");
+    });
+}
+
+#[test]
+fn clock_of_the_builder_is_named_as_the_cause() {
+    run(async |cluster| {
+        cluster.wait_slots(20).await;
+        for (host, slot_offset, cause) in [(1_000, -20, "s behind"), (1_001, 600, "s ahead")] {
+            let slot = cluster.get_slot().checked_add_signed(slot_offset).unwrap();
+            let socket = cluster.network.bind(host, cluster.link);
+            let config = ClientConfig {
+                clock: Arc::new(TokioClock::new(cluster.parameters().get_slot_start(slot))),
+                seed: [host as u8; 32].into(),
+                ..ClientConfig::new(cluster.schedule.clone(), socket)
+            };
+            let (client, key) = (Client::new(config).unwrap(), get_builder_key());
+            let work = PackageBuilder::compute(1).build().unwrap();
+            let result = client.submit_work(&work, &key, 0, &[], SubmitOptions::default()).await;
+            assert_failure(result, "local clock", cause);
+        }
+    });
+}
+
+#[test]
+fn no_package_of_a_sequence_waits_longer_than_a_slot() {
+    let mut config = ClusterConfig::new(1, 9);
+    (config.parameters.rotation_slots, config.parameters.epoch_slots) = (10, 600);
+    run_with(config, async |cluster| {
+        let mut latencies = Vec::new();
+        for _ in 0..60 {
+            let start = Instant::now();
+            certify_small(cluster, 0).await;
+            latencies.push(start.elapsed());
+        }
+        latencies.retain(|&latency| latency > cluster.parameters().slot_duration());
+        assert!(latencies.is_empty(), "{latencies:?}");
+    });
+}
