@@ -12,7 +12,7 @@ mod process;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Parser, Subcommand};
 use coreguard_coding::{Allocator, configure_allocator};
 

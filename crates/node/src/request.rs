@@ -159,11 +159,17 @@ impl From<coreguard_network::Error> for RequestError {
 
 impl From<coreguard_store::Error> for RequestError {
     fn from(error: coreguard_store::Error) -> Self {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+
         use coreguard_store::Error::*;
         match error {
             Damaged { .. } | NoShard { .. } => Reason::NotFound.into(),
             Expired { .. } => Reason::Expired.into(),
             SegmentOutOfRange { .. } => Reason::IndexOutOfRange.into(),
+            Io { ref source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded) => {
+                tracing::error!(%error, "the disk is full");
+                Reason::DiskFull.into()
+            }
             error => Self::from_local(error),
         }
     }

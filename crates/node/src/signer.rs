@@ -87,7 +87,7 @@ impl Signer {
                 Reason::ConflictingReport.into()
             }
             SigningError::Unrecorded => Reason::AnchoredBeforeStart.into(),
-            SigningError::Store(error) => RequestError::from_local(error),
+            SigningError::Store(error) => RequestError::from(error),
         })?;
         let signature = self.key.sign(&get_guarantee_message(report_hash));
         Ok(ReportSignature { report_hash, signature })

@@ -101,8 +101,12 @@ impl Cause {
             Self::NoAnswer => 1,
             Self::RetentionEnded | Self::UnconfirmedGuarantors(_) | Self::TooFewDenials => 2,
             Self::Refused(Refusal { reason: NoCosigner | NoQuorum | Timeout, .. }) => 3,
+            // The retries after these reasons can themselves exceed the admission rate.
+            Self::Refused(Refusal {
+                reason: DiskFull | ImportsUnavailable | LocalFailure, ..
+            }) => 5,
             Self::Refused(_) => 4,
-            Self::Clock(_) => 5,
+            Self::Clock(_) => 6,
         }
     }
 }

@@ -111,11 +111,11 @@ impl<'a> Observer<'a> {
             EventKind::Guaranteed(guarantee) => self.record_guarantee(guarantee.clone()),
             EventKind::Failed(error) => {
                 use Reason::{FutureAnchor, NotAssigned, StaleAnchor};
-                let refusal = error.get_refusal();
-                self.record_cause(refusal.map_or(Cause::NoAnswer, Cause::Refused));
-                if let Some(FutureAnchor | NotAssigned | StaleAnchor) =
-                    refusal.map(|refusal| refusal.reason)
-                {
+                let reason = error.get_refusal().map(|refusal| refusal.reason);
+                self.record_cause(
+                    reason.map_or(Cause::NoAnswer, |reason| Cause::Refused(reason.into())),
+                );
+                if let Some(FutureAnchor | NotAssigned | StaleAnchor) = reason {
                     self.clock_refusal.notify_one();
                 }
             }

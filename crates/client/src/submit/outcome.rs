@@ -6,7 +6,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{
-    Package, Reason, Refusal, Slot, ValIndex, Validator, VerifiedGuarantee, VerifiedReceipt, codec,
+    DISTRIBUTION_SLOTS, MAX_CLOCK_SKEW, Package, Reason, Refusal, Slot, ValIndex, Validator,
+    VerifiedGuarantee, VerifiedReceipt, codec,
     messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_LEN, MAX_GUARANTEES_PER_KEY, kind},
 };
 use coreguard_refine::BuilderAuthorizer;
@@ -16,9 +17,6 @@ use tokio::time::{Instant, sleep};
 use super::{Cause, SubmitError, observer::Observer};
 use crate::{Client, SignedPackage};
 
-/// Slots from the end of the signing window until no shard is pushed any more: one in which a
-/// signature may still be released, six of scatter, and one for pushes in flight.
-const SETTLE_SLOTS: Slot = 8;
 const LOOKUP_INTERVAL_SLOTS: Slot = 2;
 
 /// What one validator knows about a package.
@@ -29,9 +27,12 @@ enum Answer {
 }
 
 impl Client {
-    /// Returns the first slot in which no guarantor works on `package` any more.
+    /// Returns the first slot in which assurers refuse every push of a shard of `package`.
     pub(super) fn get_settled_slot(&self, package: &SignedPackage) -> Slot {
-        self.parameters().get_signing_window(package.anchor_slot).end.saturating_add(SETTLE_SLOTS)
+        let parameters = self.parameters();
+        let window = parameters.get_signing_window(package.anchor_slot);
+        let end_time = parameters.get_slot_start(window.end.saturating_add(DISTRIBUTION_SLOTS));
+        parameters.get_slot(end_time + 2 * MAX_CLOCK_SKEW).saturating_add(1)
     }
 
     /// Returns the outcome of a package whose guarantors gave `refusal` inside its signing window.

@@ -99,17 +99,13 @@ impl Guarantor {
         authorizer: BuilderAuthorizer,
         package: &Package,
     ) -> Result<(), Reason> {
-        let roster = term.epoch.roster();
-        if !roster.authorizers[usize::from(authorizer.core)].contains(&authorizer.hash())
-            || self.settings.denied_builders.contains(&authorizer.builder)
-        {
+        if self.settings.denied_builders.contains(&authorizer.builder) {
             return Err(Reason::Unauthorized);
         }
-        authorizer.verify_token(package.contents())?;
-        let is_runnable = |code_hash| {
-            roster.code_hashes.contains(code_hash) && self.refiner.has_program(code_hash)
-        };
-        if !package.contents().items.iter().all(|item| is_runnable(&item.code_hash)) {
+        let contents = package.contents();
+        authorizer.check_roster(term.epoch.roster(), contents)?;
+        authorizer.verify_token(contents)?;
+        if !contents.items.iter().all(|item| self.refiner.has_program(&item.code_hash)) {
             return Err(Reason::UnknownCode);
         }
         Ok(())

@@ -59,7 +59,7 @@ pub struct JobState {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShareState {
     Active,
-    Failed,
+    Failed(Refusal),
 }
 
 impl Job {

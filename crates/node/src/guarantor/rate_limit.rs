@@ -20,10 +20,18 @@ const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
 /// backlog or excess never delays its newest package.
 pub struct RateLimiter {
     interval: Duration,
-    /// When each core's packages admitted so far would end if they were evenly spaced.
-    backlog_ends: BTreeMap<CoreIndex, Instant>,
+    backlogs: BTreeMap<CoreIndex, Backlog>,
     /// The recent anchor slots whose exemption is used.
     exemptions: BTreeSet<(Slot, CoreIndex, Origin)>,
+}
+
+/// When one core's admitted packages would end if they were evenly spaced.
+struct Backlog {
+    /// Limits builders. It counts every package, but only up to `SUBMISSION_BURST`, so that a
+    /// refused package waits for one `interval` at most.
+    submission_end: Instant,
+    /// Limits shares. It omits exempt packages, or it would refuse what a lead has admitted.
+    share_end: Instant,
 }
 
 /// A package that asks for admission.
@@ -46,7 +54,7 @@ impl RateLimiter {
     pub fn new(slot_duration: Duration) -> Self {
         Self {
             interval: slot_duration / PACKAGES_PER_SLOT,
-            backlog_ends: BTreeMap::new(),
+            backlogs: BTreeMap::new(),
             exemptions: BTreeSet::new(),
         }
     }
@@ -57,14 +65,23 @@ impl RateLimiter {
         self.exemptions.retain(|&(anchor_slot, ..)| Arrival { anchor_slot, ..arrival }.is_recent());
         let is_exempt = arrival.is_recent() && self.exemptions.insert((anchor_slot, core, origin));
 
-        let burst = if origin == Origin::Builder { SUBMISSION_BURST } else { SHARE_BURST };
-        let backlog_end =
-            self.backlog_ends.get(&core).map_or(now, |&end| end.max(now)) + self.interval;
-        let excess = (backlog_end - now).saturating_sub(self.interval * burst);
-        if !excess.is_zero() && !is_exempt {
-            return Err(excess);
+        let backlog =
+            self.backlogs.entry(core).or_insert(Backlog { submission_end: now, share_end: now });
+        let add_package = |end: Instant, burst: u32| {
+            let (end, max_end) = (end.max(now) + self.interval, now + self.interval * burst);
+            (end.min(max_end), end.saturating_duration_since(max_end))
+        };
+        let (submission_end, submission_delay) =
+            add_package(backlog.submission_end, SUBMISSION_BURST);
+        let (share_end, share_delay) = add_package(backlog.share_end, SHARE_BURST);
+        if !is_exempt {
+            let delay = if origin == Origin::Builder { submission_delay } else { share_delay };
+            if !delay.is_zero() {
+                return Err(delay);
+            }
+            backlog.share_end = share_end;
         }
-        self.backlog_ends.insert(core, backlog_end.min(now + self.interval * SHARE_BURST));
+        backlog.submission_end = submission_end;
         Ok(())
     }
 }

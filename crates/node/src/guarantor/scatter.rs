@@ -1,6 +1,10 @@
 //! Runs a job's pushes, as its `ScatterPlan` directs.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_network::TrafficClass;
@@ -78,6 +82,7 @@ impl Guarantor {
         let pusher = &Pusher::new(self, job, guarantee, shards);
         let mut pushes = FuturesUnordered::new();
         let mut abort_handles: BTreeMap<Vec<ValIndex>, AbortHandle> = BTreeMap::new();
+        let mut full_disk_validators = BTreeSet::new();
         loop {
             let now = Instant::now();
             let (new_pushes, is_complete) = {
@@ -109,7 +114,12 @@ impl Guarantor {
                     return Ok(());
                 }
                 None if now >= job.deadline.min(start + slot_duration * SCATTER_SLOTS) => {
-                    return Err(Reason::NoQuorum.into());
+                    // A few full disks do not explain the lack of a quorum.
+                    let possible_count = job.assurances.borrow().len() + full_disk_validators.len();
+                    let is_explained = possible_count >= parameters.quorum();
+                    return Err(
+                        if is_explained { Reason::DiskFull } else { Reason::NoQuorum }.into()
+                    );
                 }
                 Some(_) => (TrafficClass::Reads, slot_duration / 24),
                 // Polls slow down while the quorum stays out of reach.
@@ -129,12 +139,15 @@ impl Guarantor {
                         None => pusher.push_directly(push.validators[0], class).right_future(),
                     };
                     // The plan sees the outcome in the job's assurances.
-                    let _ = Abortable::new(
+                    let result = Abortable::new(
                         timeout(load.scale_duration(slot_duration.max(MIN_PUSH_TIMEOUT)), delivery),
                         registration,
                     )
                     .await;
-                    push
+                    (
+                        push,
+                        matches!(result, Ok(Ok(Err(error))) if error.0.reason == Reason::DiskFull),
+                    )
                 });
             }
 
@@ -142,7 +155,8 @@ impl Guarantor {
             loop {
                 tokio::select! {
                     biased;
-                    Some(push) = pushes.next() => {
+                    Some((push, is_disk_full)) = pushes.next() => {
+                        full_disk_validators.extend(is_disk_full.then_some(push.validators[0]));
                         abort_handles.remove(&push.validators);
                         plan.handle_completion(Instant::now(), &push);
                     }

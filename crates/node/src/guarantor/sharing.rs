@@ -51,7 +51,7 @@ impl Guarantor {
         self.supervisor.spawn("bundle share", async move {
             let direct_share = async {
                 let relay_failure = job.wait_for(|state| {
-                    (state.shares.get(&relay) == Some(&ShareState::Failed)).then_some(())
+                    matches!(state.shares.get(&relay), Some(ShareState::Failed(_))).then_some(())
                 });
                 tokio::select! {
                     biased;
@@ -98,7 +98,9 @@ impl Guarantor {
         };
         if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             tracing::debug!(receiver, %error, "a share failed");
-            job.state.send_modify(|state| _ = state.shares.insert(receiver, ShareState::Failed));
+            job.state.send_modify(|state| {
+                _ = state.shares.insert(receiver, ShareState::Failed(error.0))
+            });
         }
     }
 

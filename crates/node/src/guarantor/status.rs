@@ -65,7 +65,9 @@ impl Guarantor {
         loop {
             // After any other failure, the co-guarantors' scatter may still reach a quorum.
             let scatter_failure = job.wait_for(|state| {
-                state.failure.filter(|failure| failure.reason == Reason::NoQuorum)
+                state
+                    .failure
+                    .filter(|failure| matches!(failure.reason, Reason::NoQuorum | Reason::DiskFull))
             });
             tokio::select! {
                 biased;
@@ -113,14 +115,29 @@ fn get_guarantee_outcome(
     if let Some(guarantee) = &state.guarantee {
         return Some(Ok(guarantee.clone()));
     }
-    let has_failed = |index| {
-        !state.signatures.contains_key(&index)
-            && state.shares.get(&index) == Some(&ShareState::Failed)
+    let get_refusal = |index| match state.shares.get(&index) {
+        Some(&ShareState::Failed(refusal)) if !state.signatures.contains_key(&index) => {
+            Some(refusal)
+        }
+        _ => None,
     };
     // A conflict with the signing log is the more useful answer, so a rerun reports its own outcome first.
     let is_rerunning = job.was_signed && !state.signatures.contains_key(&job.term.own_index);
-    let has_no_cosigner = !is_rerunning && job.term.get_co_guarantors().into_iter().all(has_failed);
-    state.failure.or(has_no_cosigner.then(|| Reason::NoCosigner.into())).map(Err)
+    match job.term.get_co_guarantors().map(get_refusal) {
+        [Some(first), Some(second)] if !is_rerunning && state.failure.is_none() => {
+            Some(Err(explain_missing_cosigner([first, second]).into()))
+        }
+        _ => state.failure.map(Err),
+    }
+}
+
+/// Only a transient reason is passed on, so that a co-guarantor cannot end a builder's retries.
+fn explain_missing_cosigner(refusals: [Refusal; 2]) -> Reason {
+    use Reason::{DiskFull, NoCosigner, Overloaded, RateLimited};
+    let mut reasons = refusals.into_iter().map(|refusal| refusal.reason);
+    reasons
+        .find(|reason| matches!(reason, DiskFull | Overloaded | RateLimited))
+        .unwrap_or(NoCosigner)
 }
 
 async fn report_progress_during<T>(

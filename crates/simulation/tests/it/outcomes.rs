@@ -7,7 +7,10 @@ use std::{sync::Arc, time::Duration};
 use coreguard_client::{
     Client, ClientConfig, PackageBuilder, SignedPackage, SubmitError, SubmitOptions,
 };
-use coreguard_protocol::{SigningKey, VerifiedReceipt, messages::GuaranteeKey};
+use coreguard_protocol::{
+    SigningKey, VerifiedReceipt,
+    messages::{GuaranteeKey, kind},
+};
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use coreguard_store::{Fault, FaultKind};
@@ -18,6 +21,12 @@ use crate::support::*;
 
 const EXPIRED: &str = "expired without a receipt";
 const UNKNOWN: &str = "outcome is unknown";
+const SEGMENT_KINDS: [u8; 4] = [
+    kind::GET_SEGMENTS,
+    kind::GET_SEGMENT_SHARDS,
+    kind::GET_JUSTIFIED_SEGMENT_SHARDS,
+    kind::GET_HELD_SEGMENT_SHARDS,
+];
 
 /// Submits `package` from a new client, as after a restart of the builder.
 async fn submit(
@@ -139,6 +148,7 @@ fn guarantee_behind_a_partition_does_not_expire() {
 fn every_certified_package_above_the_rate_limit_gets_its_receipt() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.slot_ms = 100;
+    config.link.delay = Duration::from_millis(25);
     run_with(config, async |cluster| {
         let (client, mut submissions) = (cluster.create_client(), Vec::new());
         for _ in 0..150 {
@@ -185,7 +195,7 @@ fn unavailable_import_is_named_as_the_cause() {
         let exporter = certify_small(cluster, 1).await;
         for host in cluster.list_hosts() {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (!matches!(context.kind, 137..=140 | 147 | 148)).then_some(message)
+                (!SEGMENT_KINDS.contains(&context.kind)).then_some(message)
             }));
         }
         // A restart empties the signers' caches.

@@ -24,6 +24,7 @@ async fn check_incomplete_pushes(cluster: &mut Cluster, sender: HostIndex, is_si
     report.package_spec.len = 13_000_000;
     report.package_spec.exports_count = 3_072;
     report.results[0].refine_load.exports = 3_072;
+    report.results[0].refine_load.exports = 3_072;
     let mut guarantee = sign_guarantee(cluster, report).guarantee().clone();
     guarantee.report.auth_gas_used += u64::from(!is_signed);
     let (peer, header) = (FaultyPeer::start(cluster, sender), codec::encode(&guarantee));

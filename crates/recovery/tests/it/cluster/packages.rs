@@ -11,7 +11,7 @@ use coreguard_protocol::{
 use coreguard_recovery::{ProvenSegment, SegmentSelection};
 use coreguard_runtime::Clock;
 use jam_std_common::WorkPackageSpec;
-use jam_types::{RefineContext, WorkDigest};
+use jam_types::{RefineContext, RefineLoad, WorkDigest};
 use rand::{Rng, RngCore};
 
 use super::Cluster;
@@ -80,7 +80,7 @@ impl Cluster {
             payload_hash: Default::default(),
             accumulate_gas: 0,
             result: Ok(Vec::new().into()),
-            refine_load: Default::default(),
+            refine_load: RefineLoad { exports: exports.count() as u16, ..Default::default() },
         };
         let report = WorkReport {
             package_spec: WorkPackageSpec {
