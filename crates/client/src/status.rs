@@ -1,9 +1,9 @@
-//! One view of the whole network, from what each validator says about itself (CE 209).
+//! One view of the whole network, from what each validator says about itself (CE 209, 230).
 
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Epoch, EpochIndex, Group, Slot, ValIndex, Validator, codec,
+    CoreIndex, Epoch, EpochIndex, Group, Slot, Tenure, ValIndex, Validator, codec, list_tenures,
     messages::{
         CustodyStatus, LotteryStatus, MAX_LOTTERY_STATUS_LEN, MAX_SMALL_MESSAGE_LEN, NodeStatus,
         kind,
@@ -19,10 +19,23 @@ use crate::{Client, Error, RequestError};
 pub struct ValidatorStatus {
     /// What it says about itself, unverified.
     pub node: NodeStatus,
+    /// What it says about its shards and its disk, or `None` if it did not answer that request.
+    pub custody: Option<CustodyStatus>,
     /// The time that the request took, including any handshake.
     pub latency: Duration,
     /// How far its clock is provably ahead of the client's; negative if it is behind.
     pub clock_offset_ms: i64,
+}
+
+/// A replaced validator whose shards are still retained.
+#[derive(Clone, Debug)]
+pub struct ReplacedValidator {
+    /// The index that it held.
+    pub index: ValIndex,
+    /// Its key and address, and when it was replaced.
+    pub tenure: Tenure,
+    /// Whether the current holder of `index` says that it has all of those shards.
+    pub may_stop: bool,
 }
 
 /// The answers of all validators.
@@ -34,6 +47,8 @@ pub struct NetworkStatus {
     pub epoch: Arc<Epoch>,
     /// Each validator's answer, by index.
     pub validators: Vec<Result<ValidatorStatus, RequestError>>,
+    /// The earlier holders of each index, newest first.
+    pub replaced_validators: Vec<ReplacedValidator>,
 }
 
 impl NetworkStatus {
@@ -75,7 +90,17 @@ impl Client {
         let requests =
             epoch.roster().validators.iter().map(|validator| self.time_node_status(validator));
         let validators = join_all(requests).await;
-        Ok(NetworkStatus { slot, epoch, validators })
+        let replaced_validators = ((0..).zip(&validators))
+            .flat_map(|(index, status)| {
+                let custody = status.as_ref().ok().and_then(|status| status.custody);
+                list_tenures(&*self.schedule, index, slot).into_iter().skip(1).map(move |tenure| {
+                    let may_stop =
+                        custody.is_some_and(|custody| custody.is_complete_before(tenure.end_slot));
+                    ReplacedValidator { index, tenure, may_stop }
+                })
+            })
+            .collect();
+        Ok(NetworkStatus { slot, epoch, validators, replaced_validators })
     }
 
     /// Asks one validator for its status.
@@ -128,6 +153,7 @@ impl Client {
         // The validator read its clock at an unknown time during the request.
         let node_ms = i64::try_from(node.time_ms).unwrap_or(i64::MAX);
         let nearest_ms = node_ms.clamp(start_ms, start_ms + latency.as_millis() as i64);
-        Ok(ValidatorStatus { node, latency, clock_offset_ms: node_ms - nearest_ms })
+        let custody = self.fetch_custody_status(validator).await.ok();
+        Ok(ValidatorStatus { node, custody, latency, clock_offset_ms: node_ms - nearest_ms })
     }
 }

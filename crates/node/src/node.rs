@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
     EpochIndex, Network, PeerId, Refusal, Schedule, Seed, Slot, ValIndex, development,
-    messages::{LotteryStatus, NodeStatus, TicketMessage},
+    messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
 use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::{Pool, run_blocking};
@@ -64,8 +64,12 @@ pub struct Status {
     pub is_overloaded: bool,
     /// What it tells peers about itself.
     pub sync: NodeStatus,
-    /// Shards that are queued for repair.
+    /// How complete its shards are.
+    pub custody: CustodyStatus,
+    /// As in `custody`.
     pub missing_shard_count: usize,
+    /// The length of the shards and proofs that handover and repair have stored since the start.
+    pub restored_bytes: u64,
     /// Connections and traffic.
     pub network: EndpointStats,
     /// Records and bytes on disk.
@@ -156,7 +160,8 @@ impl Node {
             recovery: recovery.clone(),
             load: load.clone(),
             settings: settings.clone(),
-            repairs: Default::default(),
+            inventory: Default::default(),
+            transfers: Default::default(),
         };
 
         let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
@@ -230,14 +235,17 @@ impl Node {
     /// Returns a snapshot of the node's state.
     pub fn get_status(&self) -> Status {
         let Server { chain, custody, synchronizer, .. } = &*self.server;
-        let sync = self.server.get_node_status();
+        let (sync, custody_status) =
+            (self.server.get_node_status(), synchronizer.get_custody_status());
         Status {
             slot: chain.get_current_slot(),
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
             is_overloaded: self.load.is_overloaded(),
             sync,
-            missing_shard_count: synchronizer.get_missing_shard_count(),
+            custody: custody_status,
+            missing_shard_count: custody_status.missing_shard_count as usize,
+            restored_bytes: synchronizer.transfers.get_restored_bytes(),
             network: self.endpoint.get_stats(),
             store: custody.catalog.get_stats(),
         }

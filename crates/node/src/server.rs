@@ -113,6 +113,8 @@ impl Server {
             }
             kind::LIST_GUARANTEES => (Anyone, reads.serve_list(request).boxed()),
             kind::GET_SHARD => (Validators, reads.serve_shard(request).boxed()),
+            kind::COPY_SHARDS => (Validators, reads.serve_shard_copies(request).boxed()),
+            kind::CHECK_SHARDS => (Validators, reads.serve_shard_check(request).boxed()),
             kind::GET_BUNDLE_SHARD => (Anyone, reads.serve_bundle_shard(request).boxed()),
             kind::GET_SEGMENT_SHARDS
             | kind::GET_JUSTIFIED_SEGMENT_SHARDS
@@ -122,6 +124,7 @@ impl Server {
             kind::GET_BUNDLE => (Anyone, reads.serve_bundle(request).boxed()),
             kind::GET_SEGMENTS => (Anyone, reads.serve_segments(request).boxed()),
 
+            kind::GET_CUSTODY_STATUS => (Anyone, synchronizer.serve_status(request).boxed()),
             kind::GET_NODE_STATUS => (Anyone, self.serve_status(request).boxed()),
             kind::GET_SCHEDULE => (Anyone, schedule.serve_schedule(request).boxed()),
             kind::OFFER_SCHEDULE => (Anyone, schedule.handle_schedule_offer(request).boxed()),

@@ -25,6 +25,7 @@ mod receipt;
 mod record;
 mod refusal;
 mod schedule;
+mod tenure;
 
 pub use assignment::{Group, shuffle};
 pub use bundle::{Mappings, VerifiedBundle};
@@ -50,3 +51,4 @@ pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{Record, RecordList, Roster, RosterError, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};
 pub use schedule::{Schedule, ScheduleError};
+pub use tenure::{Tenure, list_tenures};

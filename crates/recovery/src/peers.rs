@@ -96,35 +96,29 @@ fn decay((delay, observed_at): (Duration, Instant), now: Instant) -> Duration {
 impl Recovery {
     /// Returns the current epoch or, if the schedule has ended, its last one: reads sign nothing.
     pub(crate) fn get_latest_epoch(&self) -> Result<Arc<Epoch>, Error> {
-        let chain = &self.inner.chain;
-        let current = self.parameters().get_epoch_index(self.get_slot());
-        if let Some(epoch) = chain.get_epoch(current) {
-            return Ok(epoch);
-        }
-        let (mut known, mut unknown) = (0, current);
-        while known + 1 < unknown {
-            let middle = known.midpoint(unknown);
-            *(if chain.get_epoch(middle).is_some() { &mut known } else { &mut unknown }) = middle;
-        }
-        chain.get_epoch(known).ok_or(Error::UnknownEpoch(current))
+        Ok(self.inner.chain.get_latest_epoch(self.parameters().get_epoch_index(self.get_slot())))
     }
 
     /// Returns the assurers of a package guaranteed in `guarantee_epoch`: the current holders
-    /// first, then the keys that they replaced, which serve until their successors have caught up.
+    /// first, then every key that has held an index since, which serves until the current holder
+    /// has caught up.
     pub(crate) fn rank_assurers(&self, guarantee_epoch: EpochIndex) -> Result<Vec<Holder>, Error> {
-        let latest = self.get_latest_epoch()?;
+        let latest = &*self.get_latest_epoch()?;
         let validators = 0..self.parameters().validator_count;
-        let mut holders = self.rank_validators(&latest, validators.clone());
         let mut former_keys = BTreeSet::new();
-        let previous_epoch = latest.index().saturating_sub(1).max(guarantee_epoch);
-        for index in [previous_epoch, guarantee_epoch] {
-            let Some(epoch) = self.inner.chain.get_epoch(index) else { continue };
-            let replaced = validators.clone().filter(|&validator| {
-                let key = epoch.get_validator(validator).ed25519;
-                key != latest.get_validator(validator).ed25519 && former_keys.insert(key)
+        let former_holders = (validators.clone())
+            .flat_map(|validator| {
+                let holders =
+                    self.inner.chain.get_holders(validator, guarantee_epoch..latest.index());
+                holders.into_iter().map(move |holder| (validator, holder.to_peer()))
+            })
+            // A key that has moved is asked at its newest address only.
+            .filter(|&(validator, PeerDetails { id: PeerId(key), .. })| {
+                key != latest.get_validator(validator).ed25519
+                    && former_keys.insert((validator, key))
             });
-            holders.extend(self.rank_validators(&epoch, replaced));
-        }
+        let mut holders = self.rank_validators(latest, validators);
+        holders.extend(self.rank_peers(former_holders));
         Ok(holders)
     }
 
@@ -144,17 +138,20 @@ impl Recovery {
         epoch: &Epoch,
         validators: impl Iterator<Item = ValIndex>,
     ) -> Vec<Holder> {
+        self.rank_peers(validators.map(|index| (index, epoch.get_validator(index).to_peer())))
+    }
+
+    fn rank_peers(&self, peers: impl Iterator<Item = (ValIndex, PeerDetails)>) -> Vec<Holder> {
         let now = Instant::now();
         let mut state = self.inner.state.lock();
-        let to_holder = |validator| {
-            let peer = epoch.get_validator(validator).to_peer();
+        let to_holder = |(validator, peer): (_, PeerDetails)| {
             let connection = self.inner.endpoint.get_peer_state(&peer.id);
             let round_trip = connection.rtt.unwrap_or(UNCONNECTED_LATENCY);
             let base = if connection.is_unreachable { UNREACHABLE_LATENCY } else { round_trip };
             let latency = base + state.history.get_penalty(now, peer.id);
             Holder { validator, id: peer.id, address: peer.addr, round_trip, latency }
         };
-        let mut holders: Vec<_> = validators.map(to_holder).collect();
+        let mut holders: Vec<_> = peers.map(to_holder).collect();
         holders.shuffle(&mut state.rng);
         holders.sort_by_key(|holder| holder.latency.as_millis() / LATENCY_RESOLUTION.as_millis());
         holders

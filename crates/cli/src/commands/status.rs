@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use coreguard_client::{NetworkStatus, ValidatorStatus};
-use coreguard_protocol::{Group, MAX_CLOCK_SKEW, ValIndex};
+use coreguard_protocol::{Group, MAX_CLOCK_SKEW, ValIndex, messages::CustodyStatus};
 
 use crate::{
     inputs::NetworkArg,
@@ -44,6 +44,14 @@ pub async fn run(args: Args) -> Result<Report> {
                 u128::from(status.clock_offset_ms.unsigned_abs()) > MAX_CLOCK_SKEW.as_millis()
             };
             let is_syncing = |status: &ValidatorStatus| status.node.first_signable_anchor.is_none();
+            let select_by_custody = |is_selected: fn(CustodyStatus) -> bool| {
+                select_validators(&status, |status| {
+                    status.and_then(|status| status.custody).is_some_and(is_selected)
+                })
+            };
+            let is_incomplete = |custody: CustodyStatus| {
+                custody.unsynced_slot_count > 0 || custody.missing_shard_count > 0
+            };
             let report = Report::default()
                 .with_hex("network_id", &client.network().id())
                 .with("slot", status.slot)
@@ -64,6 +72,13 @@ pub async fn run(args: Args) -> Result<Report> {
                     "skewed_validators",
                     select_validators(&status, |status| status.is_some_and(is_skewed)),
                 )
+                .with(
+                    "failing_disk_validators",
+                    select_by_custody(|custody| custody.is_disk_failing),
+                )
+                .with("incomplete_validators", select_by_custody(is_incomplete))
+                .with("replaced_still_needed", select_replaced(&status, false))
+                .with("replaced_may_stop", select_replaced(&status, true))
                 .with("cores_without_pair", status.get_cores_without_pair())
                 .with("next_rotation_slot", next_rotation_slot)
                 .with("next_rotation_time", format_slot(next_rotation_slot))
@@ -101,6 +116,14 @@ fn select_validators(
     (0..)
         .zip(&status.validators)
         .filter_map(|(index, result)| is_selected(result.as_ref().ok()).then_some(index))
+        .collect()
+}
+
+/// Returns peers in the form that `network peers` prints.
+fn select_replaced(status: &NetworkStatus, may_stop: bool) -> Vec<String> {
+    (status.replaced_validators.iter())
+        .filter(|replaced| replaced.may_stop == may_stop)
+        .map(|replaced| replaced.tenure.holder.to_peer().to_string())
         .collect()
 }
 

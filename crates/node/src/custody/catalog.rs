@@ -11,7 +11,7 @@ use coreguard_protocol::{
         MAX_LISTED_GUARANTEES, ShardRequest, SurveyRequest,
     },
 };
-use coreguard_store::{Key, ShardData, Store, StoredRecord, Summary};
+use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
 
 use super::record::{AssurableShard, HeldGuarantee, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
@@ -59,6 +59,19 @@ impl Catalog {
         Ok(self.store.find(Key::Report(report_hash.0))?.into_iter().next())
     }
 
+    pub fn find_at(&self, position: ListPosition) -> Result<Option<StoredRecord>, RequestError> {
+        Ok(self.store.find_at(to_store_position(position))?)
+    }
+
+    /// Returns what the index has at each of `positions`.
+    pub fn summarize_all(
+        &self,
+        positions: &[ListPosition],
+    ) -> Result<Vec<Option<Summary>>, RequestError> {
+        let positions: Vec<_> = positions.iter().copied().map(to_store_position).collect();
+        Ok(self.store.summarize_all(&positions)?)
+    }
+
     /// Returns the record that holds the requested shard.
     pub fn find_shard(&self, request: ShardRequest) -> Result<StoredRecord, RequestError> {
         for record in self.store.iterate_matches(Key::ErasureRoot(request.erasure_root.0), 0)? {
@@ -70,17 +83,15 @@ impl Catalog {
         Err(Reason::NotFound.into())
     }
 
-    /// Returns one page of the listing, and for each entry whether its shard is held.
-    pub fn list(&self, request: ListRequest) -> Result<Vec<(ListPosition, bool)>, RequestError> {
+    /// Returns one page of the listing.
+    pub fn list(&self, request: ListRequest) -> Result<Vec<ListPosition>, RequestError> {
         let ListRequest { first_slot, end_slot, core, after } = request;
-        let after = after.map(|position| (position.anchor_slot, position.report_hash.0));
-        let summaries =
-            self.store.list(first_slot..end_slot, core, after, MAX_LISTED_GUARANTEES)?;
-        let entries =
-            summaries.into_iter().map(|Summary { anchor_slot, report_hash, has_shard, .. }| {
-                (ListPosition { anchor_slot, report_hash: report_hash.into() }, has_shard)
-            });
-        Ok(entries.collect())
+        let after = after.map(to_store_position);
+        let page = self.store.list(first_slot..end_slot, core, after, MAX_LISTED_GUARANTEES)?;
+        Ok(page
+            .iter()
+            .map(|entry| to_list_position((entry.anchor_slot, entry.report_hash)))
+            .collect())
     }
 
     pub fn read_shard(&self, record: &StoredRecord) -> Result<VerifiedShard, RequestError> {
@@ -138,4 +149,12 @@ fn to_store_key(key: GuaranteeKey) -> Key {
         GuaranteeKey::Package(hash) => Key::Package(hash.0),
         GuaranteeKey::SegmentsRoot(root) => Key::SegmentsRoot(root.0),
     }
+}
+
+fn to_store_position(position: ListPosition) -> Position {
+    (position.anchor_slot, position.report_hash.0)
+}
+
+pub(super) fn to_list_position((anchor_slot, report_hash): Position) -> ListPosition {
+    ListPosition { anchor_slot, report_hash: report_hash.into() }
 }

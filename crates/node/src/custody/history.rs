@@ -3,22 +3,25 @@
 //! Each anchor slot is compared three times over. The *recent* pass sees it soon after it begins.
 //! The *settled* pass sees it once it can no longer change; after an outage or on an empty disk,
 //! that pass is the backfill. The *sweep* cycles slowly through the whole retention window and
-//! finds what both missed, including shards whose repair a restart interrupted.
+//! finds what both missed. The last two resume after a restart where they were.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    Reason, SCATTER_SLOTS, Slot, codec,
-    messages::{
-        ListPosition, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
-    },
+    PeerDetails, Public, Reason, SCATTER_SLOTS, Slot,
+    codec::{self, Encode},
+    messages::{ListPosition, ListRequest},
 };
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
-use tokio::time::sleep;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{sleep, timeout};
 
-use super::{Synchronizer, adoption::Listing, progress::SETTLED_END_STATE};
+use super::{
+    Synchronizer,
+    comparison::{Comparison, SYNCED_WEIGHT, continue_after},
+    progress::{SETTLED_END_STATE, SWEEP_STATE},
+};
 use crate::request::RequestError;
 
 /// The shards of younger anchor slots are normally still being pushed.
@@ -29,13 +32,13 @@ const SAVE_INTERVAL_SLOTS: Slot = 32;
 const SWEEP_INTERVAL_SLOTS: Slot = 8;
 const MAX_DEFERRAL_SLOTS: Slot = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A listing from a peer that has synced the range counts as this many from peers that have not.
-const SYNCED_WEIGHT: usize = 3;
+/// A page that takes longer starts again with a new sample of peers. What it copied stays stored.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a pass requires before it moves on from a page.
 #[derive(Clone, Copy)]
 struct PageRequirements {
-    /// The total weight of the listings.
+    /// The total weight of the listings. It exceeds that of any one listing.
     weight: usize,
     /// Peers on one side of a partition miss the same guarantees. So a pass whose result lets this
     /// node call a guarantee unknown repeats its page until two thirds of the validators are connected.
@@ -44,9 +47,16 @@ struct PageRequirements {
 
 impl PageRequirements {
     const STARTUP: Self = Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false };
-    const RECENT: Self = Self { weight: 1, needs_two_thirds: true };
+    const RECENT: Self = Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true };
     const SETTLED: Self = Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true };
-    const SWEEP: Self = Self { weight: 1, needs_two_thirds: false };
+    const SWEEP: Self = Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: false };
+}
+
+/// The order in which a pass asks peers.
+struct PeerOrder {
+    rng: ChaCha8Rng,
+    /// The peers that did not finish an earlier page of the current range. They are asked last.
+    slow_peers: BTreeSet<Public>,
 }
 
 impl Synchronizer {
@@ -55,32 +65,33 @@ impl Synchronizer {
     }
 
     async fn follow_recent(&self) {
-        let mut rng = self.chain.create_rng("recent");
+        let mut order = self.create_peer_order("recent");
         let slot = self.wait_for_agreed_slot().await;
         // Only packages in the signing window can still be signed. Older ones can wait for spare time.
         let window =
             slot.saturating_sub(self.chain.parameters().window_slots())..slot.saturating_add(1);
-        self.reconcile(window, PageRequirements::STARTUP, &mut rng).await;
+        self.reconcile(window, PageRequirements::STARTUP, &mut order).await;
         self.custody.progress.set_caught_up();
         tracing::info!(slot, "synced with peers");
         let start = self.get_settled_limit(slot);
         let mut end = start;
         loop {
             let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS);
-            // After an interruption, one peer may have been on the same side of a partition.
+            // After an interruption, two peers may have been on the same side of a partition.
             let is_resumed = new_end > end.saturating_add(2);
             let requirements =
                 if is_resumed { PageRequirements::SETTLED } else { PageRequirements::RECENT };
-            self.reconcile(end..new_end, requirements, &mut rng).await;
+            self.reconcile(end..new_end, requirements, &mut order).await;
             // If the network's time went back, `end` follows it.
             end = new_end;
+            self.wait_for_inventory().await;
             self.custody.progress.set_recent(start..end);
             sleep(self.chain.parameters().slot_duration()).await;
         }
     }
 
     async fn follow_settled(&self) {
-        let mut rng = self.chain.create_rng("settled");
+        let mut order = self.create_peer_order("settled");
         let mut saved_end = self.custody.progress.get_settled_end();
         loop {
             let slot = self.wait_for_agreed_slot().await;
@@ -91,16 +102,14 @@ impl Synchronizer {
             let start = self.custody.progress.get_settled_end().min(limit).max(oldest);
             let mut remaining = Some(build_request(start..limit.max(start)));
             while let Some(request) = remaining {
-                remaining = self.reconcile_page(request, PageRequirements::SETTLED, &mut rng).await;
+                remaining =
+                    self.reconcile_page(request, PageRequirements::SETTLED, &mut order).await;
                 let end = remaining.map_or(request.end_slot, |next| next.first_slot);
+                self.wait_for_inventory().await;
                 self.custody.progress.set_settled_end(end);
                 if end.abs_diff(saved_end) >= SAVE_INTERVAL_SLOTS {
-                    let store = self.custody.catalog.store.clone();
-                    let save =
-                        move || store.files().write_state(SETTLED_END_STATE, &codec::encode(&end));
-                    // A failure only makes the next start compare more slots.
-                    saved_end =
-                        run_blocking(Pool::Background, save).await.map_or(saved_end, |()| end);
+                    self.save_cursor(SETTLED_END_STATE, end).await;
+                    saved_end = end;
                 }
             }
             sleep(self.chain.parameters().slot_duration() * SETTLE_INTERVAL_SLOTS).await;
@@ -108,19 +117,39 @@ impl Synchronizer {
     }
 
     async fn sweep(&self) {
-        let mut rng = self.chain.create_rng("sweep");
-        let mut remaining = None;
+        let (parameters, progress) = (self.chain.parameters(), &self.custody.progress);
+        let (mut order, mut cursor) =
+            (self.create_peer_order("sweep"), progress.saved_sweep_cursor);
         loop {
-            let oldest = self
-                .chain
-                .parameters()
-                .get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
-            let request = remaining.unwrap_or(build_request(
-                oldest..self.custody.progress.get_settled_end().max(oldest),
-            ));
-            remaining = self.reconcile_page(request, PageRequirements::SWEEP, &mut rng).await;
-            let interval = self.chain.parameters().slot_duration() * SWEEP_INTERVAL_SLOTS;
-            sleep(interval.mul_f64(rng.random_range(0.5..1.5))).await;
+            let oldest = parameters.get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
+            let whole = build_request(oldest..progress.get_settled_end());
+            let request = (cursor.filter(|last| last.anchor_slot >= oldest))
+                .map_or(whole, |last| continue_after(whole, last));
+            let remaining = self.reconcile_page(request, PageRequirements::SWEEP, &mut order).await;
+            let next_cursor = remaining.and_then(|request| request.after);
+            if std::mem::replace(&mut cursor, next_cursor) != next_cursor {
+                self.save_cursor(SWEEP_STATE, cursor).await;
+            }
+            let interval = parameters.slot_duration() * SWEEP_INTERVAL_SLOTS;
+            sleep(interval.mul_f64(order.rng.random_range(0.5..1.5))).await;
+        }
+    }
+
+    fn create_peer_order(&self, pass: &str) -> PeerOrder {
+        PeerOrder { rng: self.chain.create_rng(pass), slow_peers: BTreeSet::new() }
+    }
+
+    async fn save_cursor(&self, name: &'static str, cursor: impl Encode) {
+        let (files, value) = (self.custody.catalog.store.files().clone(), codec::encode(&cursor));
+        // A failure only makes the next start compare more slots.
+        let _ = run_blocking(Pool::Background, move || files.write_state(name, &value)).await;
+    }
+
+    /// Precedes each advance of the progress, so that no slot is synced while a missing shard of it
+    /// is uncounted.
+    pub(super) async fn wait_for_inventory(&self) {
+        while self.refresh_inventory().await.is_err() {
+            sleep(self.chain.parameters().slot_duration()).await;
         }
     }
 
@@ -129,7 +158,7 @@ impl Synchronizer {
     }
 
     /// Returns the first anchor slot that can still gain guarantees or shards in `slot`.
-    fn get_settled_limit(&self, slot: Slot) -> Slot {
+    pub(super) fn get_settled_limit(&self, slot: Slot) -> Slot {
         slot.saturating_sub(self.chain.parameters().window_slots() + SCATTER_SLOTS + 1)
     }
 
@@ -137,11 +166,11 @@ impl Synchronizer {
         &self,
         anchors: Range<Slot>,
         requirements: PageRequirements,
-        rng: &mut impl Rng,
+        order: &mut PeerOrder,
     ) {
         let mut remaining = Some(build_request(anchors));
         while let Some(request) = remaining {
-            remaining = self.reconcile_page(request, requirements, rng).await;
+            remaining = self.reconcile_page(request, requirements, order).await;
         }
     }
 
@@ -150,10 +179,13 @@ impl Synchronizer {
         &self,
         request: ListRequest,
         requirements: PageRequirements,
-        rng: &mut impl Rng,
+        order: &mut PeerOrder,
     ) -> Option<ListRequest> {
         if request.first_slot >= request.end_slot {
             return None;
+        }
+        if request.after.is_none() {
+            order.slow_peers.clear();
         }
         // A node signs nothing until its first pass has ended, so that one is not deferred.
         if self.custody.progress.is_caught_up() {
@@ -161,14 +193,8 @@ impl Synchronizer {
         }
         let mut retry_delay = RETRY_DELAY;
         loop {
-            match self.try_reconcile_page(request, requirements, rng).await {
-                Ok(last) => {
-                    return last.map(|last| ListRequest {
-                        first_slot: last.anchor_slot,
-                        after: Some(last),
-                        ..request
-                    });
-                }
+            match self.try_reconcile_page(request, requirements, order).await {
+                Ok(last) => return last.map(|last| continue_after(request, last)),
                 Err(error) => tracing::debug!(%error, ?request, "cannot compare listings"),
             }
             sleep(retry_delay).await;
@@ -181,30 +207,13 @@ impl Synchronizer {
         &self,
         request: ListRequest,
         requirements: PageRequirements,
-        rng: &mut impl Rng,
+        order: &mut PeerOrder,
     ) -> Result<Option<ListPosition>, RequestError> {
         let was_connected = self.peers.is_connected_to_two_thirds();
-        let mut remote_pages = self.list_peers(request, requirements.weight, rng).await?;
-        let catalog = self.custody.catalog.clone();
-        let local_entries = run_blocking(Pool::Short, move || catalog.list(request)).await?;
-        let local_page: Vec<ListPosition> =
-            local_entries.iter().map(|&(position, _)| position).collect();
-        let last = (remote_pages.iter().map(|(_, page)| page).chain([&local_page]))
-            .filter_map(|page| page.get(MAX_LISTED_GUARANTEES - 1).copied())
-            .min();
-        for (_, page) in &mut remote_pages {
-            page.retain(|position| {
-                last.is_none_or(|last| *position <= last)
-                    && local_page.binary_search(position).is_err()
-            });
-        }
-        self.fetch_listed_guarantees(&remote_pages).await?;
-        self.repairs.extend(
-            local_entries
-                .into_iter()
-                .filter(|&(_, has_shard)| !has_shard)
-                .map(|(position, _)| position),
-        );
+        let peers = self.rank_peers(request, order.slow_peers.clone(), &mut order.rng);
+        let comparison = Comparison::new(self, request);
+        let run = comparison.run(peers, requirements.weight, &mut order.slow_peers);
+        let last = timeout(PAGE_TIMEOUT, run).await??;
         if requirements.needs_two_thirds
             && !(was_connected && self.peers.is_connected_to_two_thirds())
         {
@@ -213,52 +222,27 @@ impl Synchronizer {
         Ok(last)
     }
 
-    /// Returns pages from enough peers, or from all that answer if there are few.
-    async fn list_peers(
+    /// Yields each peer once. After `None`, it continues with peers that have connected since.
+    /// Predecessors go first, because they stop once this validator claims to have their shards.
+    fn rank_peers(
         &self,
         request: ListRequest,
-        mut missing_weight: usize,
-        rng: &mut impl Rng,
-    ) -> Result<Vec<Listing>, Reason> {
-        let query = |peer| async move {
-            let message = Some(codec::encode(&request));
-            let response: ListResponse = self
-                .peers
-                .query(&peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN)
-                .await
-                .ok()?;
-            is_valid_page(&request, &response.entries).then_some((peer, response))
-        };
-        let (mut peers, mut queries) = (self.peers.sample(rng), FuturesUnordered::new());
-        let mut pages = Vec::new();
-        while missing_weight > 0 {
-            let query_count = missing_weight.div_ceil(SYNCED_WEIGHT).saturating_sub(queries.len());
-            queries.extend(peers.by_ref().take(query_count).map(query));
-            match queries.next().await {
-                Some(Some((peer, ListResponse { is_synced, entries }))) => {
-                    missing_weight =
-                        missing_weight.saturating_sub(if is_synced { SYNCED_WEIGHT } else { 1 });
-                    pages.push((peer, entries));
-                }
-                Some(None) => {}
-                // After a restart of all nodes, none has synced.
-                None if pages.len() >= self.chain.parameters().recovery_threshold() => break,
-                None => return Err(Reason::NotSynced),
-            }
-        }
-        Ok(pages)
+        slow_peers: BTreeSet<Public>,
+        rng: &mut ChaCha8Rng,
+    ) -> impl Iterator<Item = PeerDetails> + Send {
+        let predecessors = (self.list_predecessors().into_iter())
+            .filter(move |tenure| request.first_slot < tenure.end_slot)
+            .map(|tenure| tenure.holder.to_peer());
+        let mut preferred = (predecessors.chain(self.peers.sample(rng)))
+            .filter(move |peer| !slow_peers.contains(&peer.id.0));
+        let mut yielded_keys = BTreeSet::new();
+        std::iter::from_fn(move || {
+            let mut is_new = |peer: &PeerDetails| yielded_keys.insert(peer.id.0);
+            preferred.find(&mut is_new).or_else(|| self.peers.sample(rng).find(is_new))
+        })
     }
 }
 
 fn build_request(anchors: Range<Slot>) -> ListRequest {
     ListRequest { first_slot: anchors.start, end_slot: anchors.end, core: None, after: None }
-}
-
-/// A page outside its request could move a pass backwards or past unchecked slots.
-fn is_valid_page(request: &ListRequest, entries: &[ListPosition]) -> bool {
-    let anchors = request.first_slot..request.end_slot;
-    entries.is_sorted_by(|left, right| left < right)
-        && entries
-            .iter()
-            .all(|entry| anchors.contains(&entry.anchor_slot) && Some(*entry) > request.after)
 }

@@ -11,15 +11,20 @@
 mod adoption;
 mod cache;
 mod catalog;
+mod comparison;
 mod confirmation;
+mod handover;
 mod history;
 mod ingest;
+mod inventory;
 mod maintenance;
 mod progress;
 mod quota;
 mod record;
+mod recoverability;
 mod repair;
 mod synchronizer;
+mod transfers;
 
 use std::sync::Arc;
 

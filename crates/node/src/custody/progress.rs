@@ -2,16 +2,23 @@
 
 use std::ops::Range;
 
-use coreguard_protocol::{Slot, codec};
+use coreguard_protocol::{
+    Slot,
+    codec::{self, Decode, Encode},
+    messages::ListPosition,
+};
 use coreguard_store::StateFiles;
 use tokio::sync::watch;
 
 pub const SETTLED_END_STATE: &str = "settled-end";
+pub const SWEEP_STATE: &str = "sweep";
 /// A node whose listings are further behind may have missed guarantees, as in a partition.
 const MAX_RECENT_LAG_SLOTS: Slot = 6;
 
 pub struct SyncProgress {
     progress: watch::Sender<Progress>,
+    /// The last position that the previous run's sweep compared.
+    pub(super) saved_sweep_cursor: Option<ListPosition>,
 }
 
 #[derive(Default)]
@@ -27,11 +34,12 @@ struct Progress {
 impl SyncProgress {
     /// Resumes from what an earlier run saved. Without that, the whole history is compared again.
     pub(super) fn load(files: &StateFiles) -> Self {
-        let saved = (files.read_state(SETTLED_END_STATE))
-            .inspect_err(|error| tracing::warn!(%error, "ignoring the stored sync progress"));
-        let settled_end = saved.ok().flatten().and_then(|bytes| codec::decode(&bytes).ok());
-        let progress = Progress { settled_end: settled_end.unwrap_or(0), ..Progress::default() };
-        Self { progress: watch::Sender::new(progress) }
+        let progress =
+            Progress { settled_end: load_cursor(files, SETTLED_END_STATE), ..Progress::default() };
+        Self {
+            progress: watch::Sender::new(progress),
+            saved_sweep_cursor: load_cursor(files, SWEEP_STATE),
+        }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -74,4 +82,10 @@ impl SyncProgress {
     pub(super) fn set_settled_end(&self, settled_end: Slot) {
         self.progress.send_modify(|progress| progress.settled_end = settled_end);
     }
+}
+
+fn load_cursor<T: Decode + Encode + Default>(files: &StateFiles, name: &str) -> T {
+    let saved = (files.read_state(name))
+        .inspect_err(|error| tracing::warn!(%error, name, "ignoring the stored sync progress"));
+    saved.ok().flatten().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
 }

@@ -3,15 +3,20 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `history` | Finds the guarantees that peers hold and this validator lacks |
-//! | `adoption` | Obtains and stores those guarantees |
-//! | `repair` | Regains missing and damaged shards under a bandwidth cap |
+//! | `comparison` | Copies those of one page from the peers that list them |
+//! | `adoption` | Obtains announced and damaged guarantees |
+//! | `inventory` | Counts the stored guarantees that lack their shard |
+//! | `handover` | Copies those shards in bulk from the index's earlier holders |
+//! | `repair` | Copies or reconstructs them one by one |
+//! | `transfers` | Limits the rate of both |
+//! | `recoverability` | Finds the shards that nobody can supply |
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
 use std::sync::Arc;
 
 use coreguard_recovery::Recovery;
 
-use super::{Custody, repair::RepairQueue};
+use super::{Custody, inventory::Inventory, transfers::Transfers};
 use crate::{
     Settings,
     chain::{Chain, Peers},
@@ -26,7 +31,8 @@ pub struct Synchronizer {
     pub recovery: Recovery,
     pub load: Arc<LoadMonitor>,
     pub settings: Arc<Settings>,
-    pub repairs: RepairQueue,
+    pub inventory: Inventory,
+    pub transfers: Transfers,
 }
 
 impl Synchronizer {
@@ -34,11 +40,9 @@ impl Synchronizer {
         let this = Arc::new(self);
         supervisor.spawn_service("history", this.clone().follow_history());
         supervisor.spawn_service("repair", this.clone().repair_shards());
+        supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
+        supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
         this
-    }
-
-    pub fn get_missing_shard_count(&self) -> usize {
-        self.repairs.len()
     }
 }

@@ -75,7 +75,6 @@ impl Reads {
         );
         let read = self.start_read(request);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
-        let entries = entries.into_iter().map(|(position, _)| position).collect();
         read.reply(vec![codec::encode(&ListResponse { is_synced, entries })]).await
     }
 }

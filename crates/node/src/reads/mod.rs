@@ -6,6 +6,7 @@
 mod assurances;
 mod cached;
 mod guarantees;
+mod handover;
 mod limits;
 mod shards;
 
@@ -67,7 +68,9 @@ impl Reads {
     /// Assigns `request` to its lane and traffic class.
     fn start_read<'a>(&'a self, request: &'a mut Request) -> Read<'a> {
         let (lane, class) = match request.kind {
-            kind::GET_SHARD => (&self.bulk_lane, TrafficClass::Background),
+            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS => {
+                (&self.bulk_lane, TrafficClass::Background)
+            }
             kind::FIND_GUARANTEES
             | kind::SURVEY_KEY
             | kind::GET_SEGMENTS

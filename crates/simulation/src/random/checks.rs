@@ -24,9 +24,11 @@ pub async fn check_gauges(cluster: &Cluster) {
     wait_until_satisfied(cluster, MAX_GAUGE_LAG_SLOTS, |host| {
         let Some(status) = cluster.get_host(host).get_status() else { return Vec::new() };
         let disk = cluster.measure_disk(host);
+        let absent_count =
+            status.custody.missing_shard_count + status.custody.unrecoverable_shard_count;
         let exactly = |value| value..=value;
         [
-            ("missing_shard_count", status.missing_shard_count as u64, disk.missing_shard_counts),
+            ("missing_shard_count", absent_count, disk.missing_shard_counts),
             ("record_count", status.store.record_count, exactly(disk.stats.record_count)),
             ("section_bytes", status.store.section_bytes, exactly(disk.stats.section_bytes)),
         ]

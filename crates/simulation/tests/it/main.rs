@@ -2,7 +2,9 @@
 
 mod audits;
 mod bad_input;
+mod false_listings;
 mod guarantors;
+mod handover;
 mod imports;
 mod late_guarantees;
 mod outcomes;

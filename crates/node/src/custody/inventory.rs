@@ -1,0 +1,219 @@
+//! Which shards this validator lacks, counted from the store's index.
+//!
+//! The counts are a cache of the index, one per anchor slot. A start counts every slot, and later
+//! only those that the store reports as changed. So they are right after any restart, and handover
+//! and repair need no cursor of their own.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use coreguard_protocol::{
+    Slot, ValIndex,
+    messages::{CustodyStatus, ListPosition},
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{Synchronizer, catalog::to_list_position, recoverability::Verdicts};
+use crate::request::{Request, RequestError};
+
+/// One job scans the index for about 10 ms at full load.
+const SLOTS_PER_SCAN: Slot = 256;
+
+/// A task that works through the missing shards.
+#[derive(Clone, Copy)]
+pub enum Queue {
+    Handover,
+    Repair,
+}
+
+#[derive(Default)]
+pub struct Inventory {
+    /// Held during a refresh.
+    scan: tokio::sync::Mutex<Option<Scan>>,
+    state: Mutex<State>,
+    pub(super) slot_queued: Notify,
+    pub(super) verdicts: Mutex<Verdicts>,
+}
+
+/// The counting for one validator index.
+struct Scan {
+    own_index: Option<ValIndex>,
+    stale_slots: BTreeSet<Slot>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Anchor slots without a missing shard have no entry.
+    missing_counts: BTreeMap<Slot, usize>,
+    total_count: usize,
+    /// The anchor slots that each [`Queue`] has yet to visit.
+    queues: [BTreeSet<Slot>; 2],
+    /// `None` until every slot has been counted.
+    summary: Option<Summary>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Summary {
+    missing_count: usize,
+    unrecoverable_count: usize,
+    first_missing_anchor: Slot,
+}
+
+impl State {
+    /// Replaces the counts of `anchors` with those of `missing`, and queues the slots that grew.
+    fn set_missing(&mut self, anchors: Range<Slot>, missing: &[ListPosition]) {
+        let old_counts = self.remove_counts(anchors);
+        for group in missing.chunk_by(|left, right| left.anchor_slot == right.anchor_slot) {
+            let slot = group[0].anchor_slot;
+            self.missing_counts.insert(slot, group.len());
+            if old_counts.get(&slot).is_none_or(|&old_count| old_count < group.len()) {
+                self.queues.iter_mut().for_each(|queue| _ = queue.insert(slot));
+            }
+        }
+        self.total_count += missing.len();
+    }
+
+    fn remove_counts(&mut self, anchors: Range<Slot>) -> BTreeMap<Slot, usize> {
+        let removed: BTreeMap<_, _> =
+            self.missing_counts.extract_if(anchors, |_, _| true).collect();
+        self.total_count -= removed.values().sum::<usize>();
+        removed
+    }
+
+    fn summarize(&self, oldest_anchor: Slot, verdicts: &Verdicts) -> Summary {
+        let expired_count: usize =
+            self.missing_counts.range(..oldest_anchor).map(|(_, count)| count).sum();
+        let unrecoverable_count = verdicts.count_unrecoverable(oldest_anchor..Slot::MAX);
+        let first_missing = (self.missing_counts.range(oldest_anchor..))
+            .find(|&(&slot, &count)| count > verdicts.count_unrecoverable(slot..slot + 1));
+        Summary {
+            missing_count: (self.total_count - expired_count).saturating_sub(unrecoverable_count),
+            unrecoverable_count,
+            first_missing_anchor: first_missing.map_or(Slot::MAX, |(&slot, _)| slot),
+        }
+    }
+}
+
+impl Inventory {
+    /// Queues every anchor slot that has a missing shard.
+    pub(super) fn refill(&self, queue: Queue) {
+        let mut state = self.state.lock();
+        state.queues[queue as usize] = state.missing_counts.keys().copied().collect();
+    }
+
+    /// Returns whether a shard anchored before `slot` is missing and not known to be unrecoverable.
+    pub(super) fn has_missing_before(&self, slot: Slot) -> bool {
+        self.state.lock().summary.is_some_and(|summary| summary.first_missing_anchor < slot)
+    }
+
+    /// Forgets the anchor slots before `anchor_end`, which the store has been told to expire.
+    pub(super) fn expire(&self, anchor_end: Slot) {
+        self.verdicts.lock().retain_missing(0..anchor_end, &[]);
+        let mut state = self.state.lock();
+        state.remove_counts(0..anchor_end);
+        state.queues.iter_mut().for_each(|queue| *queue = queue.split_off(&anchor_end));
+    }
+}
+
+impl Synchronizer {
+    /// Serves CE 230.
+    pub async fn serve_status(&self, request: &mut Request) -> Result<(), RequestError> {
+        request.receive_end().await?;
+        request.reply(&self.get_custody_status()).await
+    }
+
+    pub fn get_custody_status(&self) -> CustodyStatus {
+        let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
+        let oldest_anchor = self.chain.parameters().get_oldest_retained_anchor(slot);
+        // A pass refreshes the inventory before it publishes its progress, so that is read first.
+        let (settled_end, synced_start) =
+            (progress.get_settled_end(), progress.get_first_synced_anchor(slot));
+        let summary = self.inventory.state.lock().summary;
+        let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
+        let summary = summary.unwrap_or_default();
+        CustodyStatus {
+            complete_anchor_end: settled_end.min(summary.first_missing_anchor).max(oldest_anchor),
+            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor),
+            missing_shard_count: summary.missing_count as u64,
+            unrecoverable_shard_count: summary.unrecoverable_count as u64,
+            is_disk_failing: self.custody.catalog.get_stats().is_failing,
+        }
+    }
+
+    /// Brings the counts up to date with everything that was stored before the call.
+    pub(super) async fn refresh_inventory(&self) -> Result<(), RequestError> {
+        let (inventory, store) = (&self.inventory, &self.custody.catalog.store);
+        let mut scan = inventory.scan.lock().await;
+        // A key that returns at another index holds the wrong shards.
+        let own_index = self.chain.get_own_index();
+        scan.take_if(|scan| own_index.is_some() && own_index != scan.own_index);
+        let Scan { stale_slots, .. } = scan.get_or_insert_with(|| {
+            inventory.state.lock().summary = None;
+            let Range { start, end } = store.get_anchor_slots();
+            let oldest = self.chain.parameters().get_oldest_retained_anchor(end.saturating_sub(1));
+            Scan { own_index, stale_slots: (start.max(oldest)..end).collect() }
+        });
+        stale_slots.extend(store.take_changed_slots());
+        stale_slots.append(&mut inventory.verdicts.lock().new_slots);
+        while let Some(&last) = stale_slots.last() {
+            let limit = last.saturating_sub(SLOTS_PER_SCAN - 1);
+            let first = *stale_slots.range(limit..).next().unwrap_or(&last);
+            let missing = self.list_missing(first..last + 1).await?;
+            inventory.verdicts.lock().retain_missing(first..last + 1, &missing);
+            inventory.state.lock().set_missing(first..last + 1, &missing);
+            stale_slots.split_off(&first);
+        }
+        let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
+        state.summary = Some(state.summarize(self.get_oldest_anchor(), &verdicts));
+        if !state.queues[Queue::Repair as usize].is_empty() {
+            inventory.slot_queued.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Empties `queue`, and yields its missing shards anchored before `anchor_end`, newest first.
+    /// A slot that is queued meanwhile goes ahead of older ones. It ends early if no shard can be
+    /// stored.
+    pub(super) fn drain_missing(
+        &self,
+        queue: Queue,
+        anchor_end: Slot,
+    ) -> impl Stream<Item = ListPosition> {
+        let slots = std::iter::from_fn(move || {
+            self.can_store_shards().then_some(())?;
+            self.inventory.state.lock().queues[queue as usize].pop_last()
+        });
+        stream::iter(
+            slots.filter(move |slot| (self.get_oldest_anchor()..anchor_end).contains(slot)),
+        )
+        // After an error, the next refill queues the slot again.
+        .then(move |slot| self.list_missing(slot..slot + 1))
+        .flat_map(|missing| stream::iter(missing.unwrap_or_default()))
+    }
+
+    pub(super) fn can_store_shards(&self) -> bool {
+        self.chain.get_own_index().is_some() && !self.custody.catalog.get_stats().is_failing
+    }
+
+    fn get_oldest_anchor(&self) -> Slot {
+        self.chain.parameters().get_oldest_retained_anchor(self.chain.get_current_slot())
+    }
+
+    /// Returns the reports in `anchors` without this validator's shard, newest first.
+    async fn list_missing(&self, anchors: Range<Slot>) -> Result<Vec<ListPosition>, RequestError> {
+        let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
+        let missing = run_blocking(Pool::Short, move || {
+            let own_index = chain.get_own_index();
+            store.list_missing(anchors, |core, shard_index| {
+                own_index
+                    .is_none_or(|own| shard_index == chain.parameters().get_shard_index(core, own))
+            })
+        });
+        Ok(missing.await?.into_iter().map(to_list_position).collect())
+    }
+}

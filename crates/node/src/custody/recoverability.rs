@@ -1,0 +1,196 @@
+//! Decides whether a shard that repair could not get is recoverable at all.
+//!
+//! A guarantee that was never certified may have fewer than R shards in the whole network. Repair
+//! must not download those again and again, and they must not keep this validator incomplete. So
+//! after one failure it leaves a shard to a poll, which asks every holder, for many shards at
+//! once, only whether it has its own.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use coreguard_protocol::{
+    PeerDetails, Slot, ValIndex, codec, list_tenures,
+    messages::{ListPosition, MAX_POSITIONS_LEN, MAX_REQUESTED_POSITIONS, kind},
+};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use super::Synchronizer;
+use crate::request::RequestError;
+
+/// Further shards stay missing, and repair tries them again.
+const MAX_VERDICT_COUNT: usize = 65_536;
+const CONCURRENT_QUERY_COUNT: usize = 32;
+/// Polls add at most one part in this many to `repair_requests_per_slot`.
+const REQUEST_RATE_DIVISOR: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Not yet polled, or the validators that did not answer could make the difference.
+    Undecided,
+    Recoverable,
+    /// Fewer than R validators can hold a shard, and no former holder has this one.
+    TooFewHolders,
+    /// The shards are not one encoding, so the others do not determine this one.
+    InvalidEncoding,
+}
+
+impl Verdict {
+    /// Returns the slots after which the poll is repeated. An old disk may have come back.
+    fn get_validity_slots(self) -> Slot {
+        match self {
+            Self::Undecided => 4,
+            Self::TooFewHolders => 32,
+            Self::Recoverable | Self::InvalidEncoding => Slot::MAX,
+        }
+    }
+
+    pub fn is_unrecoverable(self) -> bool {
+        matches!(self, Self::TooFewHolders | Self::InvalidEncoding)
+    }
+}
+
+/// The missing shards whose repair has failed.
+#[derive(Default)]
+pub struct Verdicts {
+    /// Each verdict, with the slot in which its next poll is due.
+    entries: BTreeMap<ListPosition, (Verdict, Slot)>,
+    /// The anchor slots of new entries. The inventory recounts them, in case a push has won a race.
+    pub new_slots: BTreeSet<Slot>,
+}
+
+impl Verdicts {
+    pub fn get(&self, position: ListPosition) -> Option<Verdict> {
+        self.entries.get(&position).map(|&(verdict, _)| verdict)
+    }
+
+    /// Records the `verdict` of a failed repair. An undecided shard is polled at once.
+    pub fn insert(&mut self, position: ListPosition, verdict: Verdict) {
+        if self.entries.len() < MAX_VERDICT_COUNT || self.entries.contains_key(&position) {
+            let due_slot = if verdict == Verdict::Undecided { 0 } else { Slot::MAX };
+            self.entries.insert(position, (verdict, due_slot));
+            self.new_slots.insert(position.anchor_slot);
+        }
+    }
+
+    /// Removes the verdicts in `anchors` that are not in `missing`, which is in descending order.
+    pub fn retain_missing(&mut self, anchors: Range<Slot>, missing: &[ListPosition]) {
+        let is_held = |position: &ListPosition, _: &mut _| {
+            missing.binary_search_by(|other| position.cmp(other)).is_err()
+        };
+        self.entries.extract_if(to_positions(anchors), is_held).for_each(drop);
+    }
+
+    pub fn count_unrecoverable(&self, anchors: Range<Slot>) -> usize {
+        let verdicts = self.entries.range(to_positions(anchors));
+        verdicts.filter(|(_, (verdict, _))| verdict.is_unrecoverable()).count()
+    }
+
+    /// Returns the most overdue positions in `slot`, in ascending order.
+    fn select_due(&self, slot: Slot) -> Vec<ListPosition> {
+        let due_times = self.entries.iter().map(|(&position, &(_, due_slot))| (due_slot, position));
+        let due: BTreeSet<_> = due_times.filter(|&(due_slot, _)| due_slot <= slot).collect();
+        let positions = due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, position)| position);
+        Vec::from_iter(BTreeSet::from_iter(positions))
+    }
+
+    fn update(&mut self, position: ListPosition, verdict: Verdict, slot: Slot) {
+        let due_slot = slot.saturating_add(verdict.get_validity_slots());
+        self.entries.entry(position).and_modify(|entry| *entry = (verdict, due_slot));
+    }
+}
+
+/// Whether any key of one validator index holds a shard.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Presence {
+    No,
+    Unknown,
+    Yes,
+}
+
+impl Synchronizer {
+    pub(super) async fn poll_holders(self: Arc<Self>) {
+        let parameters = self.chain.parameters();
+        let request_count = u32::from(parameters.validator_count) * REQUEST_RATE_DIVISOR;
+        loop {
+            sleep(parameters.slot_duration()).await;
+            let slot = self.chain.get_current_slot();
+            let positions = self.inventory.verdicts.lock().select_due(slot);
+            if let Some(own_index) = self.chain.get_own_index().filter(|_| !positions.is_empty()) {
+                self.update_verdicts(&positions, own_index, slot).await;
+                sleep(self.get_request_interval() * request_count).await;
+            }
+        }
+    }
+
+    async fn update_verdicts(&self, positions: &[ListPosition], own_index: ValIndex, slot: Slot) {
+        let parameters = self.chain.parameters();
+        let presences: Vec<Vec<Presence>> = stream::iter(0..parameters.validator_count)
+            .map(|validator| self.poll_index(validator, positions, slot))
+            .buffered(CONCURRENT_QUERY_COUNT)
+            .collect()
+            .await;
+        let mut verdicts = self.inventory.verdicts.lock();
+        for (column, &position) in positions.iter().enumerate() {
+            let is_sufficient = |least: Presence| {
+                let count = presences.iter().filter(|row| row[column] >= least).count();
+                count >= parameters.recovery_threshold()
+                    || presences[usize::from(own_index)][column] >= least
+            };
+            let may_gain_holders = position.anchor_slot >= self.get_settled_limit(slot);
+            let verdict = if is_sufficient(Presence::Yes) {
+                Verdict::Recoverable
+            } else if is_sufficient(Presence::Unknown) || may_gain_holders {
+                Verdict::Undecided
+            } else {
+                Verdict::TooFewHolders
+            };
+            verdicts.update(position, verdict, slot);
+        }
+    }
+
+    async fn poll_index(
+        &self,
+        validator: ValIndex,
+        positions: &[ListPosition],
+        slot: Slot,
+    ) -> Vec<Presence> {
+        let mut presences = vec![Presence::No; positions.len()];
+        for tenure in list_tenures(&*self.chain, validator, slot) {
+            if tenure.holder.ed25519 == self.chain.own_key {
+                continue;
+            }
+            let peer = tenure.holder.to_peer();
+            let reply = self.check_shards(&peer, positions).await;
+            // A replaced validator that has stopped is not expected to return.
+            let has_left = tenure.end_slot <= slot
+                && !self.peers.endpoint.get_peer_state(&peer.id).is_connected;
+            for (column, presence) in presences.iter_mut().enumerate() {
+                *presence = (*presence).max(match &reply {
+                    Ok(is_held) if is_held.get(column) == Some(&true) => Presence::Yes,
+                    Err(_) if !has_left => Presence::Unknown,
+                    _ => Presence::No,
+                });
+            }
+        }
+        presences
+    }
+
+    /// Asks `peer` whether it holds its shard of each of `positions`.
+    pub(super) async fn check_shards(
+        &self,
+        peer: &PeerDetails,
+        positions: &[ListPosition],
+    ) -> Result<Vec<bool>, RequestError> {
+        let message = Some(codec::encode_sequence(positions));
+        self.peers.query(peer, kind::CHECK_SHARDS, message, MAX_POSITIONS_LEN).await
+    }
+}
+
+fn to_positions(anchors: Range<Slot>) -> Range<ListPosition> {
+    let get_first = |anchor_slot| ListPosition { anchor_slot, report_hash: [0; 32].into() };
+    get_first(anchors.start)..get_first(anchors.end)
+}

@@ -1,0 +1,147 @@
+//! What handover and repair share: the download rate, and the shards in progress.
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use coreguard_coding::Shard;
+use coreguard_network::get_transfer_time;
+use coreguard_protocol::{Reason, VerifiedGuarantee, messages::ListPosition};
+use coreguard_runtime::{Pool, run_blocking};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use super::{Arrival, Origin, Synchronizer, record::decode_guarantee};
+use crate::request::RequestError;
+
+#[derive(Default)]
+pub struct Transfers {
+    /// The shards that are being downloaded.
+    pub(super) claims: Claims,
+    /// Enforces `repair_requests_per_slot`.
+    pub(super) requests: Pacer,
+    /// Enforces `repair_mbit`.
+    bandwidth: Pacer,
+    restored_bytes: AtomicU64,
+}
+
+impl Transfers {
+    /// Returns the length of all shards and proofs that handover and repair have stored.
+    pub fn get_restored_bytes(&self) -> u64 {
+        self.restored_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// Starts operations in order of arrival, each when the cost of the earlier ones has elapsed.
+#[derive(Default)]
+pub struct Pacer {
+    next_start: Mutex<Option<Instant>>,
+}
+
+impl Pacer {
+    pub async fn wait_for_turn(&self, cost: Duration) {
+        sleep_until(self.replace_cost(Duration::ZERO, cost)).await;
+    }
+
+    /// Returns when the next operation could start before the change.
+    fn replace_cost(&self, old_cost: Duration, new_cost: Duration) -> Instant {
+        let (now, mut next_start) = (Instant::now(), self.next_start.lock());
+        let backlog = next_start.map_or(Duration::ZERO, |start| start - now);
+        *next_start = Some(now + (backlog + new_cost).saturating_sub(old_cost));
+        now + backlog
+    }
+}
+
+#[derive(Default)]
+pub struct Claims(Mutex<BTreeSet<ListPosition>>);
+
+/// Holds one position of [`Claims`] until it is dropped.
+pub struct Claim<'a>(&'a Claims, ListPosition);
+
+impl Claims {
+    pub fn try_claim(&self, position: ListPosition) -> Option<Claim<'_>> {
+        let is_new = self.0.lock().insert(position);
+        is_new.then(|| Claim(self, position))
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+/// What the store has at one position.
+pub enum Lookup {
+    Held,
+    ShardMissing(VerifiedGuarantee),
+    /// The record's head is damaged.
+    GuaranteeMissing,
+}
+
+impl Synchronizer {
+    pub(super) async fn look_up(
+        &self,
+        positions: Vec<ListPosition>,
+    ) -> Result<Vec<Lookup>, RequestError> {
+        let own_index = self.chain.get_own_index().ok_or(Reason::NotAssigned)?;
+        let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
+        let look_up = move |position| {
+            let Some(record) = catalog.find_at(position)? else {
+                return Ok(Lookup::GuaranteeMissing);
+            };
+            let shard_index = chain.parameters().get_shard_index(record.entry.core, own_index);
+            if record.shard_index() == Some(shard_index) {
+                return Ok(Lookup::Held);
+            }
+            decode_guarantee(&record).map(Lookup::ShardMissing)
+        };
+        run_blocking(Pool::Short, move || positions.into_iter().map(look_up).collect()).await
+    }
+
+    /// Runs `download` once `repair_mbit` allows `expected_len` more bytes. What counts against
+    /// the rate in the end is the length of the shards that it returns.
+    pub(super) async fn download_paced<E>(
+        &self,
+        expected_len: usize,
+        download: impl Future<Output = Result<Vec<(VerifiedGuarantee, Shard)>, E>>,
+    ) -> Result<Vec<(VerifiedGuarantee, Shard)>, E> {
+        self.wait_for_bandwidth(expected_len).await;
+        let result = download.await;
+        let [old_cost, new_cost] = [expected_len, result.as_deref().map_or(0, get_total_len)]
+            .map(|len| get_transfer_time(len, self.settings.repair_mbit.get()));
+        self.transfers.bandwidth.replace_cost(old_cost, new_cost);
+        result
+    }
+
+    pub(super) async fn wait_for_bandwidth(&self, len: usize) {
+        let cost = get_transfer_time(len, self.settings.repair_mbit.get());
+        self.transfers.bandwidth.wait_for_turn(cost).await;
+    }
+
+    /// Stores the valid ones of `shards`, and returns the first reason for which one was refused.
+    pub(super) async fn store_shards(
+        &self,
+        shards: Vec<(VerifiedGuarantee, Shard)>,
+    ) -> Result<(), RequestError> {
+        let len = get_total_len(&shards) as u64;
+        let arrivals =
+            shards.into_iter().map(|(guarantee, shard)| Arrival::new(guarantee, Some(shard)));
+        // Their guarantees are stored already, so they have passed the quota.
+        let outcomes =
+            self.custody.ingest.store_all(Origin::ConfirmedHistory, arrivals.collect()).await?;
+        self.refresh_inventory().await?;
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+        self.transfers.restored_bytes.fetch_add(len, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+fn get_total_len(shards: &[(VerifiedGuarantee, Shard)]) -> usize {
+    let get_len = |shard: &Shard| {
+        shard.bundle_shard.len() + shard.segment_shards.len() + shard.justification.len()
+    };
+    shards.iter().map(|(_, shard)| get_len(shard)).sum()
+}

@@ -1,0 +1,35 @@
+//! Which keys have held a validator index, and so may hold its shards.
+
+use crate::{ChainView, Slot, ValIndex, Validator};
+
+/// One key's time at a validator index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tenure {
+    /// The key, with its last address.
+    pub holder: Validator,
+    /// The end of its last epoch so far. It was an assurer only of packages anchored earlier.
+    pub end_slot: Slot,
+}
+
+/// Returns each key that has held index `validator` since the oldest anchor that is retained in
+/// `slot`, newest first. The first is the holder in `slot`.
+pub fn list_tenures(chain: &dyn ChainView, validator: ValIndex, slot: Slot) -> Vec<Tenure> {
+    let parameters = chain.parameters();
+    let first_epoch = parameters.get_epoch_index(parameters.get_oldest_retained_anchor(slot));
+    let end_epoch = parameters.get_epoch_index(slot).saturating_add(1);
+    let mut tenures: Vec<Tenure> = Vec::new();
+    for holder in chain.get_holders(validator, first_epoch..end_epoch) {
+        if tenures.iter().any(|newer| newer.holder.ed25519 == holder.ed25519) {
+            continue;
+        }
+        // `holder` has an epoch from `held` on, and none from `ended` on.
+        let (mut held, mut ended) = (first_epoch, end_epoch);
+        while held + 1 < ended && !tenures.is_empty() {
+            let middle = held.midpoint(ended);
+            let is_held = chain.get_holders(validator, middle..end_epoch).contains(&holder);
+            *(if is_held { &mut held } else { &mut ended }) = middle;
+        }
+        tenures.push(Tenure { holder, end_slot: parameters.get_epoch_start(ended) });
+    }
+    tenures
+}
