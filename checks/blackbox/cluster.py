@@ -144,8 +144,11 @@ class Cluster:
             if log_path.exists() and "panicked" in log_path.read_text():
                 self.history.crashes.append(f"{node.name} panicked")
 
-    def write_desired_state(self, nodes: list[Node], next_authority: str | None = None) -> None:
-        text = f'next_authority = "{next_authority}"\n' if next_authority else ""
+    def write_desired_state(self, nodes: list[Node], next_key: Any = None) -> None:
+        text = ""
+        if next_key:
+            text += f'next_authority = "{next_key["ed25519"]}"\n'
+            text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
         cores = list(range(self.profile.core_count))
         text += f'[[rollups]]\nbuilder = "{self.builder_key}"\ncores = {cores}\n'
         path = self.directory / "desired-state.new"
@@ -184,8 +187,8 @@ class Cluster:
                 command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log
             )
 
-    def generate_key(self, path: str) -> Any:
-        return self.run_setup_command(["keygen", "--output", path])
+    def generate_key(self, path: str, *options: str) -> Any:
+        return self.run_setup_command(["keygen", "--output", path, *options])
 
     def run_setup_command(self, arguments: list[str]) -> Any:
         call = self.run_command(arguments)

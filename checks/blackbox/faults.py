@@ -154,7 +154,7 @@ class FaultInjector:
             self.record_fault("authority_loses_records")
             cluster.start_authority()
         cluster.sleep_until(2.5 * epoch_slots)
-        next_key = cluster.generate_key("next-authority.key")["ed25519"]
+        next_key = cluster.generate_key("next-authority.key", "--next-authority")
         cluster.write_desired_state(cluster.final_nodes, next_key)
         if cluster.authority:
             cluster.authority.communicate(timeout=60)

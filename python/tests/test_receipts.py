@@ -70,7 +70,7 @@ async def test_receipts_after_change_of_authority(tmp_path):
     desired_state = write_desired_state(tmp_path, 6)
     old_key, new_key = tmp_path / "old.key", tmp_path / "new.key"
     run_cli("keygen", output=old_key)
-    next_authority = run_cli("keygen", output=new_key)["ed25519"]
+    successor = run_cli("keygen", "--next-authority", output=new_key)
     network_path, state_path = tmp_path / "network.json", tmp_path / "desired-state.toml"
     options = {"desired_state": state_path, "horizon_epochs": 2}
     parameters = {
@@ -87,7 +87,10 @@ async def test_receipts_after_change_of_authority(tmp_path):
         for index in range(6):
             config_path = tmp_path / f"validator-{index}/config.toml"
             processes.enter_context(start_cli("node", config=config_path))
-        state_path.write_text(f'next_authority = "{next_authority}"\n{desired_state}')
+        state_path.write_text(
+            f'next_authority = "{successor["ed25519"]}"\n'
+            f'next_authority_proof = "{successor["next_authority_proof"]}"\n{desired_state}'
+        )
         run_cli("network", "authority", "--once", key=old_key, network=network_path, **options)
         options["horizon_epochs"] = 100
         run_cli("network", "authority", "--once", key=new_key, network=network_path, **options)
@@ -96,9 +99,13 @@ async def test_receipts_after_change_of_authority(tmp_path):
             await client._peers.fetch_schedule(50)
             known_network = client.network
             [handover] = [record for record in known_network.records if record.next_authority]
+            assert not known_network.find_record(handover.epochs.stop)
         await deployment.wait_for_slot(handover.epochs.stop * 2)
         async with Client(network) as client:
             receipt = await client.submit_package(deployment.build_package(0, data))
+        async with Client(network) as client:
+            await client.fetch_schedule()
+            assert set(receipt.records) < set(client.network.records)
         _, cli_contents = deployment.submit_with_cli(1, data)
 
     assert deployment.verify_with_cli(receipt, data)["report_hash"][2:] == receipt.report.hash.hex()

@@ -6,6 +6,7 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -102,10 +103,10 @@ pub struct ParameterArgs {
     /// The length of a slot [default: 6000]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u32>,
-    /// Slots between two changes of a core's guarantors [default: 10]
+    /// Slots between two changes of a core's guarantors [default: the largest divisor of the epoch up to 10]
     #[arg(long, value_name = "SLOTS")]
     pub rotation_slots: Option<Slot>,
-    /// Slots in an epoch [default: 600]
+    /// Slots in an epoch, at most 765 [default: 600]
     #[arg(long, value_name = "SLOTS")]
     pub epoch_slots: Option<Slot>,
     /// Slots for which data is kept after its signing window [default: 403200, or 28 days of 6 s slots]
@@ -117,6 +118,22 @@ pub struct ParameterArgs {
 }
 
 impl ParameterArgs {
+    /// Returns the parameters of a new network.
+    pub fn build_parameters(
+        &self,
+        validator_count: ValIndex,
+        genesis_time: Duration,
+    ) -> Result<Parameters> {
+        let mut parameters = self.apply(Parameters::new(validator_count, genesis_time));
+        while self.rotation_slots.is_none()
+            && !parameters.epoch_slots.is_multiple_of(parameters.rotation_slots)
+        {
+            parameters.rotation_slots -= 1;
+        }
+        parameters.validate_new().map_err(anyhow::Error::msg)?;
+        Ok(parameters)
+    }
+
     /// Returns `base` with the options that were given.
     pub fn apply(&self, base: Parameters) -> Parameters {
         Parameters {

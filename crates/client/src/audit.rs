@@ -89,7 +89,7 @@ impl Client {
                 && is_contradicted(root, &guarantees)
             {
                 // Any group can sign a report that claims the hash, also after the real one expired.
-                let options = self.prepare_read(Source::Any).await?;
+                let options = self.prepare_read(&guarantees, Source::Any).await?;
                 guarantees = match self
                     .recovery
                     .authenticate_reports(package_hash, guarantees, options)

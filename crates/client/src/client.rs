@@ -14,7 +14,7 @@ use coreguard_protocol::{
     ChainView, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot, ValIndex,
     codec::{self, Decode, Encode},
 };
-use coreguard_recovery::{Recovery, RecoveryConfig, exchange};
+use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher, exchange};
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -83,6 +83,7 @@ pub struct Client {
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) endpoint: Endpoint,
     pub(crate) recovery: Recovery,
+    pub(crate) schedule_fetcher: ScheduleFetcher,
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
@@ -119,6 +120,11 @@ impl Client {
             Endpoint::new(EndpointConfig { link_mbit, seed: rng.random(), ..defaults }, socket)?;
         let recovery_config =
             RecoveryConfig { link_mbit, seed: rng.random(), ..Default::default() };
+        let schedule_fetcher = ScheduleFetcher {
+            endpoint: endpoint.clone(),
+            schedule: schedule.clone(),
+            class: TrafficClass::Critical,
+        };
         Ok(Self {
             recovery: Recovery::new(
                 endpoint.clone(),
@@ -126,7 +132,9 @@ impl Client {
                 clock.clone(),
                 None,
                 recovery_config,
-            ),
+            )
+            .with_schedule_fetcher(schedule_fetcher.clone()),
+            schedule_fetcher,
             schedule,
             endpoint,
             clock,

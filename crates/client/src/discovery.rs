@@ -1,16 +1,12 @@
-//! Finds validators that answer, and fetches schedule records from them (CE 210).
+//! Finds validators that answer, and fetches the schedule records that a call needs from them.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, PeerDetails, RecordList, codec,
-    messages::{MAX_RECORD_LIST_LEN, kind},
-};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot};
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use tokio::time::sleep;
 
-use crate::{Client, Error, RequestError};
+use crate::{Client, Error};
 
 /// This many validators are asked for records at first, and this many answers without a new record
 /// end the search. With a third of the validators down, all are down once in 729 times.
@@ -18,14 +14,13 @@ const SAMPLE_SIZE: usize = 6;
 /// The number of validators asked doubles at this interval, so that a search of 1,023 validators
 /// that are all down takes about 10 s.
 const DOUBLING_INTERVAL: Duration = Duration::from_millis(750);
+/// Records are fetched for this many epochs beyond the needed ones, so that few calls wait for one.
+const PREFETCH_EPOCHS: EpochIndex = 4;
 
 impl Client {
-    /// Returns epoch `index`, fetching schedule records from validators if necessary.
+    /// Returns epoch `index`, fetching its schedule record from validators if necessary.
     pub async fn fetch_epoch(&self, index: EpochIndex) -> Result<Arc<Epoch>, Error> {
-        if index >= self.schedule.end_epoch() {
-            let _guard = self.schedule_fetch_lock.lock().await;
-            while index >= self.schedule.end_epoch() && self.search_new_records().await? {}
-        }
+        self.fetch_epochs(index..index.saturating_add(1)).await?;
         let end_epoch = self.schedule.end_epoch();
         self.schedule.get_epoch(index).ok_or(Error::UnknownEpoch { epoch: index, end_epoch })
     }
@@ -33,33 +28,54 @@ impl Client {
     /// Returns the current epoch, or the last one if the schedule has ended. Validators keep serving
     /// reads after that.
     pub(crate) async fn fetch_latest_epoch(&self) -> Result<Arc<Epoch>, Error> {
-        match self.fetch_epoch(self.parameters().get_epoch_index(self.get_current_slot())).await {
-            Err(Error::UnknownEpoch { end_epoch, .. }) => self.fetch_epoch(end_epoch - 1).await,
-            result => result,
-        }
+        self.fetch_epochs_since(self.get_current_slot()).await
+    }
+
+    /// As [`Self::fetch_latest_epoch`], and also fetches the records from `first_slot` on, which
+    /// name the signers and every holder of a package that is anchored there.
+    pub(crate) async fn fetch_epochs_since(&self, first_slot: Slot) -> Result<Arc<Epoch>, Error> {
+        let slot = self.get_current_slot();
+        let epochs = self.parameters().get_epoch_range(first_slot.min(slot)..=slot);
+        self.fetch_epochs(epochs.clone()).await?;
+        Ok(self.schedule.get_latest_epoch(epochs.end - 1))
     }
 
     /// Fetches every record that validators hold, including those of future epochs.
     pub async fn fetch_schedule(&self) -> Result<(), Error> {
-        let _guard = self.schedule_fetch_lock.lock().await;
-        while self.search_new_records().await? {}
-        Ok(())
+        self.fetch_epochs(0..EpochIndex::MAX).await
     }
 
     /// Returns once any validator answers, or fails with [`Error::NoValidatorAnswered`].
     pub async fn check_reachable(&self) -> Result<(), Error> {
-        self.search_new_records().await.map(drop)
+        let index = self.get_current_epoch_index().max(self.schedule.end_epoch());
+        self.search_new_records(index..index.saturating_add(1)).await.map(drop)
     }
 
-    /// Asks validators until one has a new record, and returns whether one had.
-    async fn search_new_records(&self) -> Result<bool, Error> {
-        let (old_end_epoch, roster) =
-            (self.schedule.end_epoch(), self.schedule.get_last_record().roster);
+    pub(crate) fn get_current_epoch_index(&self) -> EpochIndex {
+        self.parameters().get_epoch_index(self.get_current_slot())
+    }
+
+    /// Fetches the missing records of `epochs`, as far as validators hold them.
+    async fn fetch_epochs(&self, epochs: Range<EpochIndex>) -> Result<(), Error> {
+        let is_incomplete = || self.schedule.find_missing(epochs.clone()).is_some();
+        if is_incomplete() {
+            let _guard = self.schedule_fetch_lock.lock().await;
+            let end_epoch = epochs.end.saturating_add(PREFETCH_EPOCHS);
+            while is_incomplete() && self.search_new_records(epochs.start..end_epoch).await? {}
+        }
+        Ok(())
+    }
+
+    /// Asks validators for the first missing records of `epochs` until one has a new record, and
+    /// returns whether one had.
+    async fn search_new_records(&self, epochs: Range<EpochIndex>) -> Result<bool, Error> {
+        let missing = self.schedule.find_missing(epochs.clone());
+        let roster = self.schedule.get_last_record().roster;
         let is_answered = |peer, delay: Duration| async move {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            self.fetch_records(peer).await.is_ok()
+            self.schedule_fetcher.fetch_page(&peer, missing.unwrap_or_default()).await.is_ok()
         };
         let sampled: FuturesUnordered<_> = (self.shuffle_validators().into_iter())
             .map(|index| roster.validators[usize::from(index)].to_peer())
@@ -80,21 +96,11 @@ impl Client {
             stream::select(sampled.filter(|&is_ok| ready(is_ok)).take(SAMPLE_SIZE), named);
         let mut has_answer = false;
         while let Some(is_ok) = answers.next().await {
-            if self.schedule.end_epoch() > old_end_epoch {
+            if self.schedule.find_missing(epochs.clone()) != missing {
                 return Ok(true);
             }
             has_answer |= is_ok;
         }
         if has_answer { Ok(false) } else { Err(Error::NoValidatorAnswered) }
-    }
-
-    /// Appends the next page of `peer`'s records to the schedule.
-    pub(crate) async fn fetch_records(&self, peer: PeerDetails) -> Result<(), RequestError> {
-        let request = Some(codec::encode(&self.schedule.end_epoch()));
-        let records: RecordList =
-            self.send_request(peer, kind::GET_SCHEDULE, request, MAX_RECORD_LIST_LEN).await?;
-        let schedule = self.schedule.clone();
-        run_blocking(Pool::Short, move || schedule.extend(records)).await?;
-        Ok(())
     }
 }

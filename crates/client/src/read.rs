@@ -31,7 +31,8 @@ impl Client {
             GuaranteeKey::SegmentsRoot(root)
                 if is_repeated && !newest.is_expired(self.parameters(), slot) =>
             {
-                Ok(self.recovery.find_exporter(root, self.prepare_read(Source::Any).await?).await?)
+                let options = self.prepare_read([&newest], Source::Any).await?;
+                Ok(self.recovery.find_exporter(root, options).await?)
             }
             _ => Ok(newest),
         }
@@ -54,8 +55,8 @@ impl Client {
         guarantee: &VerifiedGuarantee,
         source: Source,
     ) -> Result<VerifiedBundle, Error> {
-        let encoded =
-            self.recovery.fetch_bundle(guarantee, self.prepare_read(source).await?).await?;
+        let options = self.prepare_read([guarantee], source).await?;
+        let encoded = self.recovery.fetch_bundle(guarantee, options).await?;
         let (package_hash, mappings) =
             (guarantee.package_hash(), guarantee.report().sr_lookup.clone());
         run_blocking(Pool::Long, move || {
@@ -100,8 +101,8 @@ impl Client {
         selection: SegmentSelection,
         source: Source,
     ) -> Result<Bytes, Error> {
-        let segments =
-            self.recovery.fetch_segments(&[selection], self.prepare_read(source).await?).await?;
+        let options = self.prepare_read(&selection.guarantees, source).await?;
+        let segments = self.recovery.fetch_segments(&[selection], options).await?;
         let parts: Vec<&[u8]> =
             segments.iter().flatten().map(|segment| &segment.data()[..]).collect();
         Ok(parts.concat().into())
@@ -125,7 +126,8 @@ impl Client {
         guarantee: &VerifiedGuarantee,
     ) -> Result<VerifiedReceipt, Error> {
         // Validators sign no assurance once the schedule has ended.
-        self.fetch_epoch(self.parameters().get_epoch_index(self.get_current_slot())).await?;
+        self.fetch_epoch(self.get_current_epoch_index()).await?;
+        self.fetch_epochs_since(guarantee.slot()).await?;
         let certificate = self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?;
         let (schedule, guarantee) = (self.schedule.clone(), guarantee.clone());
         Ok(run_blocking(Pool::Short, move || {
@@ -134,8 +136,14 @@ impl Client {
         .await?)
     }
 
-    pub(crate) async fn prepare_read(&self, source: Source) -> Result<FetchOptions, Error> {
-        self.fetch_latest_epoch().await?;
+    /// Fetches the records that name the holders of `guarantees`.
+    pub(crate) async fn prepare_read(
+        &self,
+        guarantees: impl IntoIterator<Item = &VerifiedGuarantee>,
+        source: Source,
+    ) -> Result<FetchOptions, Error> {
+        let oldest_anchor = guarantees.into_iter().map(VerifiedGuarantee::anchor_slot).min();
+        self.fetch_epochs_since(oldest_anchor.unwrap_or(self.get_current_slot())).await?;
         Ok(FetchOptions { source, class: TrafficClass::Reads, timeout: READ_TIMEOUT })
     }
 }

@@ -16,7 +16,7 @@ use tokio::sync::broadcast;
 use crate::{
     Environment, Event, Settings, Timeline,
     assurer::Assurer,
-    chain::{Chain, ClockChecker, Peers, ScheduleFollower, load_schedule},
+    chain::{Chain, ClockChecker, Peers, ScheduleFollower, ScheduleLog},
     custody::{Custody, DataDirectory, Synchronizer},
     events::EventSender,
     guarantor::{Guarantor, GuarantorState},
@@ -95,14 +95,15 @@ impl Node {
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (directory, schedule) = run_blocking(Pool::Short, move || {
+        let (directory, schedule_log) = run_blocking(Pool::Short, move || {
             let directory = DataDirectory::open(file_system, store_config)?;
-            let schedule = load_schedule(&directory.files, network);
-            Ok::<_, StartError>((directory, Arc::new(schedule)))
+            let schedule_log = ScheduleLog::load(directory.files.clone(), network);
+            Ok::<_, StartError>((directory, schedule_log))
         })
         .await?;
 
-        let chain_seed = seed.derive_random_seed(b"node");
+        let (schedule, chain_seed) =
+            (schedule_log.schedule.clone(), seed.derive_random_seed(b"node"));
         let chain = Arc::new(Chain::new(schedule, clock.clone(), key.public(), chain_seed));
         let random_seed = chain.create_rng("transport").random();
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
@@ -126,7 +127,7 @@ impl Node {
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule =
-            ScheduleFollower::start(peers.clone(), files.clone(), bootstrap_peers, &supervisor);
+            ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);
         ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
 
         let cache_bytes = (settings.cache_mib as usize) << 20;

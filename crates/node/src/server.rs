@@ -127,6 +127,7 @@ impl Server {
             kind::GET_CUSTODY_STATUS => (Anyone, synchronizer.serve_status(request).boxed()),
             kind::GET_NODE_STATUS => (Anyone, self.serve_status(request).boxed()),
             kind::GET_SCHEDULE => (Anyone, schedule.serve_schedule(request).boxed()),
+            kind::GET_SCHEDULE_RANGE => (Anyone, schedule.serve_schedule_range(request).boxed()),
             kind::OFFER_SCHEDULE => (Anyone, schedule.handle_schedule_offer(request).boxed()),
 
             kind::GET_LOTTERY_STATUS => (Anyone, tickets.serve_status(request).boxed()),

@@ -1,6 +1,9 @@
 //! A network's fixed parameters, and the arithmetic on slots and shards that follows from them.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use coreguard_coding::Code;
 use jam_types::{MAX_CORE_COUNT, MIN_VAL_COUNT, ProtocolParameters, VALS_PER_CORE};
@@ -159,6 +162,11 @@ impl Parameters {
     /// Returns the epoch of `slot`.
     pub fn get_epoch_index(&self, slot: Slot) -> EpochIndex {
         slot / self.epoch_slots
+    }
+
+    /// Returns the epochs of `slots`.
+    pub fn get_epoch_range(&self, slots: RangeInclusive<Slot>) -> Range<EpochIndex> {
+        self.get_epoch_index(*slots.start())..self.get_epoch_index(*slots.end()).saturating_add(1)
     }
 
     /// Returns the first slot of `epoch`.

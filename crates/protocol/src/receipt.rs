@@ -79,7 +79,8 @@ impl Receipt {
         self.verify_with_schedule(&Schedule::new(network.clone()))
     }
 
-    /// Verifies the receipt. Each record that it embeds must be in `known`, or follow its last.
+    /// Verifies the receipt. Each record that it embeds must be in `known`, or follow the last
+    /// change of authority in `known`.
     pub fn verify_with_schedule(self, known: &Schedule) -> Result<VerifiedReceipt, ReceiptError> {
         let network = known.network();
         if self.network_id != network.id() {

@@ -103,6 +103,11 @@ impl Roster {
         }
     }
 
+    /// Returns the most keys that one record may replace.
+    pub fn get_replacement_limit(&self) -> usize {
+        self.validators.len() / 6
+    }
+
     /// Checks that the roster may follow `previous`. Shard custody belongs to an index, so a key
     /// keeps its index, and few indices change hands at once.
     pub fn validate_succession(&self, previous: &Self) -> Result<(), RosterError> {
@@ -110,7 +115,7 @@ impl Roster {
             .filter(|(new, old)| new.ed25519 != old.ed25519)
             .map(|(new, _)| new.ed25519)
             .collect();
-        let (limit, actual) = (self.validators.len() / 6, new_keys.len());
+        let (limit, actual) = (self.get_replacement_limit(), new_keys.len());
         if actual > limit {
             return Err(RosterError::TooManyReplacements { limit, actual });
         }

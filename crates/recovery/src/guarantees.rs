@@ -91,6 +91,9 @@ impl Recovery {
             // An error concerns only the hashes that were not found.
             let _ = self.search(searches, class).await;
         }
+        for guarantee in searches.iter().flat_map(|search| &search.guarantees) {
+            self.fetch_holder_records(guarantee).await;
+        }
         searches.into_iter().map(|mut search| search.guarantees.pop()).collect()
     }
 
@@ -229,7 +232,9 @@ impl Recovery {
         let (mut lookups, mut reply_len) = (Vec::new(), 0);
         for (position, _) in keys {
             let message = stream.receive(MAX_LOOKUP_LEN).await?;
-            lookups.push((position, codec::decode(&message)?));
+            let lookup = codec::decode(&message)?;
+            self.fetch_signer_records(peer, &lookup).await;
+            lookups.push((position, lookup));
             reply_len += message.len();
             if reply_len > MAX_REPLY_LEN {
                 return Ok(lookups);

@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Error, FetchOptions, LocalSource, RecoveryConfig, Source, Stats, peers::PeerHistory,
-    segments::SharedDownloads,
+    Error, FetchOptions, LocalSource, RecoveryConfig, ScheduleFetcher, Source, Stats,
+    peers::PeerHistory, segments::SharedDownloads,
 };
 
 /// The memory of one request besides its messages.
@@ -28,6 +28,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
 #[derive(Clone)]
 pub struct Recovery {
     pub(crate) inner: Arc<Inner>,
+    pub(crate) schedule_fetcher: Option<ScheduleFetcher>,
 }
 
 pub(crate) struct Inner {
@@ -92,7 +93,7 @@ impl Recovery {
             small_budget: ByteBudget::new(small_limit),
             large_budget: ByteBudget::new(config.memory_limit_bytes - small_limit),
         };
-        Self { inner: Arc::new(inner) }
+        Self { inner: Arc::new(inner), schedule_fetcher: None }
     }
 
     /// Returns the counters, the bad responders and the slowest peers.

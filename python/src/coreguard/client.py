@@ -149,6 +149,12 @@ class Client:
         segments = await self.fetch_segments(guarantee, indices, from_shards=from_shards)
         return b"".join(segment.data for segment in segments)[:size]
 
+    async def fetch_schedule(self) -> None:
+        """Adds the records of all epochs up to the current one to `network`."""
+        end_epoch = await self._peers.fetch_current_epoch()
+        for epoch in range(end_epoch):
+            await self._peers.fetch_schedule(epoch, end_epoch - epoch)
+
     async def _fetch_from_shards(
         self, guarantee: Guarantee, indices: Sequence[int], *, is_justified: bool
     ) -> list[Segment]:

@@ -3,16 +3,19 @@
 import json
 import struct
 import time
-from collections.abc import Iterable
-from dataclasses import astuple, dataclass
+from bisect import bisect_right
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import astuple, dataclass, replace
 from ipaddress import IPv6Address
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 from .codec import Reader, encode_int, encode_list, encode_option
 from .crypto import compute_hash, is_valid_signature, parse_hash
 from .errors import InvalidDataError
+
+T = TypeVar("T")
 
 MAX_CLOCK_SKEW_MS = 500
 
@@ -119,6 +122,13 @@ class Roster:
         validators = reader.read_list(Validator.read)
         return cls(validators, reader.read_list(Reader.read_hashes), reader.read_hashes())
 
+    def read_delta(self, reader: Reader) -> "Roster":
+        """Returns this roster with the changes of a `Record Delta`."""
+        validators = _read_changes(reader, self.validators, Validator.read)
+        authorizers = _read_changes(reader, self.authorizers, Reader.read_hashes)
+        hashes = reader.read_option(Reader.read_hashes)
+        return Roster(validators, authorizers, self.code_hashes if hashes is None else hashes)
+
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> Self:
         return cls(
@@ -133,6 +143,13 @@ class Roster:
             + encode_list(map(encode_list, self.authorizers))
             + encode_list(self.code_hashes)
         )
+
+
+def _read_changes(
+    reader: Reader, base: tuple[T, ...], read_entry: Callable[[Reader], T]
+) -> tuple[T, ...]:
+    changes = dict(reader.read_list(lambda _: (reader.read_int(2), read_entry(reader))))
+    return tuple(changes.get(index, entry) for index, entry in enumerate(base)) if changes else base
 
 
 @dataclass(frozen=True)
@@ -175,12 +192,25 @@ def encode_records(records: Iterable[Record]) -> bytes:
     return encode_list(entries)
 
 
+def _read_header(reader: Reader) -> tuple[int, int, bytes, bytes | None]:
+    first_epoch, epoch_count, seed = reader.read_int(4), reader.read_int(4), reader.read_hash()
+    return first_epoch, epoch_count, seed, reader.read_option(Reader.read_hash)
+
+
+def decode_record_deltas(page: bytes, roster: Roster) -> Iterator[Record]:
+    """Decodes a reply of CE 233, whose first delta is based on `roster`."""
+    reader = Reader(page)
+    while reader.offset < len(page):
+        header, signature = _read_header(reader), reader.read_bytes(64)
+        roster = roster.read_delta(reader)
+        yield Record(*header, roster, signature)
+
+
 def read_records(reader: Reader) -> tuple[Record, ...]:
     """Decodes a `RecordList`."""
     records: list[Record] = []
     for _ in range(reader.read_compact()):
-        first_epoch, epoch_count, seed = reader.read_int(4), reader.read_int(4), reader.read_hash()
-        next_authority = reader.read_option(Reader.read_hash)
+        first_epoch, epoch_count, seed, next_authority = _read_header(reader)
         previous_roster = records[-1].roster if records else None
         encoded_roster = reader.read_option(Roster.read)
         roster = encoded_roster or previous_roster
@@ -197,8 +227,7 @@ class Network:
 
     id: bytes
     parameters: Parameters
-    authority: bytes
-    """The key that signs the record after `records`."""
+    first_authority: bytes
     records: tuple[Record, ...]
 
     @classmethod
@@ -215,31 +244,64 @@ class Network:
         except (AttributeError, KeyError, TypeError, ValueError, struct.error) as error:
             raise InvalidDataError(f"{path} is not a network file: {error!r}") from error
         _check_validator_count(record, parameters)
-        return cls(network_id, parameters, record.next_authority or authority, (record,))
+        return cls(network_id, parameters, authority, (record,))
 
     @property
     def end_epoch(self) -> int:
         """The epoch after the last record."""
         return self.records[-1].epochs.stop
 
-    def append_records(self, records: Iterable[Record]) -> "Network":
-        """Returns a copy with `records` appended, each verified against its authority."""
-        network = self
+    def get_authority(self, epoch: int) -> bytes:
+        """Returns the key that signs a record which starts at `epoch`."""
+        keys = (each.next_authority for each in reversed(self.records) if each.first_epoch < epoch)
+        return next(filter(None, keys), self.first_authority)
+
+    def get_gap_start(self, epoch: int) -> int:
+        """Returns the end of the last record that starts at or before `epoch`."""
+        return self.records[self._count_records_until(epoch) - 1].epochs.stop
+
+    def insert_records(self, records: Iterable[Record]) -> "Network":
+        """Returns a copy that also has `records`, each verified against its authority."""
+        network, end_epoch = self, 0
         for record in records:
-            if record.first_epoch < network.end_epoch or not record.epochs:
+            if record.first_epoch < end_epoch or not record.epochs:
                 raise InvalidDataError(
-                    f"record of epochs {record.epochs} does not follow epoch {network.end_epoch}"
+                    f"record of epochs {record.epochs} does not follow epoch {end_epoch}"
                 )
-            message = b"coreguard_schedule" + self.id + compute_hash(record.encode())
-            if not is_valid_signature(network.authority, message, record.signature):
-                raise InvalidDataError(f"record of epoch {record.first_epoch} has a bad signature")
-            _check_validator_count(record, self.parameters)
-            authority = record.next_authority or network.authority
-            network = Network(self.id, self.parameters, authority, (*network.records, record))
+            end_epoch = record.epochs.stop
+            if network.find_record(record.first_epoch) != record:
+                network = network._insert_record(record)
         return network
 
+    def append_records(self, records: Iterable[Record]) -> "Network":
+        """As `insert_records`, for a receipt's new records, which no retired key may sign."""
+        records = tuple(records)
+        network = self.insert_records(records)
+        for record in records:
+            if self.get_authority(record.first_epoch) != self.get_authority(self.end_epoch):
+                raise InvalidDataError(
+                    f"record of epoch {record.first_epoch} is unknown and signed by a retired key; "
+                    "call Client.fetch_schedule"
+                )
+        return network
+
+    def _insert_record(self, record: Record) -> "Network":
+        epoch = record.first_epoch
+        if self.get_gap_start(record.epochs.stop - 1) > epoch:
+            raise InvalidDataError(f"record of epochs {record.epochs} overlaps a different record")
+        message = b"coreguard_schedule" + self.id + compute_hash(record.encode())
+        if not is_valid_signature(self.get_authority(epoch), message, record.signature):
+            raise InvalidDataError(f"record of epoch {epoch} has a bad signature")
+        _check_validator_count(record, self.parameters)
+        index = self._count_records_until(epoch)
+        return replace(self, records=(*self.records[:index], record, *self.records[index:]))
+
+    def _count_records_until(self, epoch: int) -> int:
+        return bisect_right(self.records, epoch, key=lambda record: record.first_epoch)
+
     def find_record(self, epoch: int) -> Record | None:
-        return next((record for record in reversed(self.records) if epoch in record.epochs), None)
+        record = self.records[self._count_records_until(epoch) - 1]
+        return record if epoch in record.epochs else None
 
     def get_record(self, epoch: int) -> Record:
         record = self.find_record(epoch)

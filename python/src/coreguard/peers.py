@@ -9,9 +9,9 @@ from contextlib import suppress
 from itertools import islice
 from typing import TypeVar
 
-from .codec import decode_exact, encode_int
+from .codec import encode_int
 from .errors import CoreguardError, InvalidDataError, UnavailableError
-from .network import Network, Validator, read_records
+from .network import Network, Validator, decode_record_deltas
 from .receipt import Certificate, Guarantee, Receipt, build_receipt
 from .transport import Connection, ConnectionPool
 
@@ -21,6 +21,8 @@ Request = Callable[[Connection, Validator], Awaitable[T]]
 _logger = logging.getLogger(__name__)
 
 _MAX_RECORD_LIST_SIZE = 16 << 20
+_MAX_EPOCH = 2**32 - 1
+_PREFETCH_EPOCH_COUNT = 5
 _READ_TIMEOUT_SECS = 30.0
 _HEDGE_DELAY_SECS = 0.5
 _POLL_TIMEOUT_SECS = 5.0
@@ -66,33 +68,29 @@ class Peers:
         epoch = parameters.get_epoch(parameters.get_current_slot())
         with suppress(UnavailableError):
             await self.fetch_schedule(epoch)
-        return min(epoch, self.network.end_epoch - 1)
+        return min(epoch, self.network.get_gap_start(epoch) - 1)
 
     async def fetch_current_validators(self) -> Sequence[Validator]:
         """Returns the validators of `fetch_current_epoch`."""
         epoch = await self.fetch_current_epoch()
         return self.network.get_record(epoch).roster.validators
 
-    async def fetch_schedule(self, epoch: int) -> None:
-        """Fetches records (CE 210) until they cover `epoch`."""
+    async def fetch_schedule(self, epoch: int, epoch_count: int = _PREFETCH_EPOCH_COUNT) -> None:
+        """Fetches records (CE 233) of up to `epoch_count` epochs, until one covers `epoch`."""
 
-        async def request_records(connection: Connection, _: Validator) -> Network:
-            network = self.network
-            request = encode_int(network.end_epoch, 4)
-            [reply] = await connection.send_request(210, [request], 1, _MAX_RECORD_LIST_SIZE)
-            records = decode_exact(reply, read_records)
-            if not records:
-                raise UnavailableError(f"the schedule ends at epoch {network.end_epoch}")
-            extended = network.append_records(records)
-            # A gap could hide a change of authority.
-            if network.end_epoch + sum(each.epoch_count for each in records) != extended.end_epoch:
-                raise InvalidDataError(f"records after epoch {network.end_epoch} have a gap")
-            return extended
+        async def request_records(connection: Connection, _: Validator) -> None:
+            gap_start = self.network.get_gap_start(epoch)
+            bounds = (gap_start, epoch, epoch + epoch_count)
+            request = b"".join(encode_int(min(bound, _MAX_EPOCH), 4) for bound in bounds)
+            [page] = await connection.send_request(233, [request], 1, _MAX_RECORD_LIST_SIZE)
+            records = decode_record_deltas(page, self.network.records[0].roster)
+            self.network = self.network.insert_records(records)
+            if self.network.get_gap_start(epoch) == gap_start <= epoch:
+                raise UnavailableError(f"the schedule ends at epoch {gap_start}")
 
-        while self.network.end_epoch <= epoch:
+        while not self.network.find_record(epoch):
             validators = self.sort_validators(self.network.records[-1].roster.validators)
-            [network] = await self.query_validators(validators, request_records)
-            self.network = max(self.network, network, key=lambda each: each.end_epoch)
+            await self.query_validators(validators, request_records)
 
     def sort_validators(self, validators: Iterable[Validator]) -> list[Validator]:
         """Orders `validators` randomly, with those that failed most recently last."""

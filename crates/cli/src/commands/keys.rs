@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Result;
-use coreguard_client::files::SECRET_MODE;
+use coreguard_client::{authority::prove_possession, files::SECRET_MODE};
 use coreguard_protocol::{CoreIndex, Seed, Validator, hex::to_hex};
 
 use crate::{
@@ -37,6 +37,9 @@ struct FormatArgs {
     /// Print a [[rollups]] entry for the desired-state file, with these cores
     #[arg(long, value_name = "CORE", value_delimiter = ',', conflicts_with = "address")]
     cores: Vec<CoreIndex>,
+    /// Print the lines for the top of the desired-state file that hand the authority to this key
+    #[arg(long, conflicts_with_all = ["address", "cores"])]
+    next_authority: bool,
 }
 
 pub fn generate(args: GenerateArgs) -> Result<Report> {
@@ -54,7 +57,12 @@ fn describe_key(seed: &Seed, format: FormatArgs) -> Report {
     let (ed25519, bandersnatch) =
         (to_hex(&keyset.ed25519.public()), to_hex(&keyset.bandersnatch.public()));
     let report = Report::default().with("ed25519", &*ed25519).with("bandersnatch", &*bandersnatch);
-    let FormatArgs { address, cores } = format;
+    let FormatArgs { address, cores, next_authority } = format;
+    if next_authority {
+        let proof = to_hex(&prove_possession(&seed.derive_signing_key()));
+        let lines = format!("next_authority = \"{ed25519}\"\nnext_authority_proof = \"{proof}\"\n");
+        return report.with("next_authority_proof", proof).with_text(lines);
+    }
     if !cores.is_empty() {
         let entry = format!("\n[[rollups]]\nbuilder = \"{ed25519}\"\ncores = {cores:?}\n");
         return report.with("cores", cores).with_text(entry);

@@ -2,14 +2,16 @@
 
 use std::{num::NonZeroU32, path::PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use coreguard_client::{
     Client,
-    authority::{Authority, DesiredState, Planner},
+    authority::{Authority, Change, DesiredState, Planner},
     files::PUBLIC_MODE,
 };
-use coreguard_protocol::{Network, Parameters, ValIndex, development};
+use coreguard_protocol::{AuthorizerHash, CoreIndex, Network, ValIndex, development, hex::to_hex};
+use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::{Clock, SystemClock};
+use serde_json::json;
 
 use crate::{
     inputs::{NetworkArg, NetworkFileArg, ParameterArgs, load_seed, read_text},
@@ -65,11 +67,18 @@ pub struct AuthorityArgs {
     /// Exit once the records that are due have reached a quorum of validators
     #[arg(long)]
     once: bool,
+    /// Print what the desired state would change and when, and sign nothing
+    #[arg(long, conflicts_with = "ignore_incomplete_successors")]
+    dry_run: bool,
+    /// Replace further validators even while earlier successors lack their shards
+    #[arg(long)]
+    ignore_incomplete_successors: bool,
 }
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Create(args) => create_network(args),
+        Command::Authority(args) if args.dry_run => run_interruptible(preview_changes(args)),
         Command::Authority(args) if args.once => run_interruptible(run_authority(args)),
         Command::Authority(args) => {
             Ok(run_until_shutdown(run_authority(args))?.unwrap_or_default())
@@ -85,6 +94,12 @@ impl PlanArgs {
     }
 }
 
+impl AuthorityArgs {
+    fn get_records_path(&self) -> PathBuf {
+        self.records.clone().unwrap_or_else(|| self.plan.key.with_added_extension("records"))
+    }
+}
+
 fn create_network(args: CreateArgs) -> Result<Report> {
     let (planner, path) = (args.plan.load_planner()?, &args.plan.desired_state);
     ensure!(
@@ -95,8 +110,7 @@ fn create_network(args: CreateArgs) -> Result<Report> {
     let describe_error = || format!("{} is invalid", path.display());
     let state = DesiredState::from_toml(&read_text(path)?).with_context(describe_error)?;
     let validator_count = ValIndex::try_from(state.validators.len()).unwrap_or(ValIndex::MAX);
-    let parameters = args.parameters.apply(Parameters::new(validator_count, SystemClock.now()));
-    parameters.validate().map_err(|message| anyhow!(message))?;
+    let parameters = args.parameters.build_parameters(validator_count, SystemClock.now())?;
     let roster = state.to_roster(&parameters).with_context(describe_error)?;
     let network = planner.create_network(parameters, roster)?;
     create_output(&args.output, &network.to_json(), PUBLIC_MODE)?;
@@ -105,9 +119,11 @@ fn create_network(args: CreateArgs) -> Result<Report> {
 
 async fn run_authority(args: AuthorityArgs) -> Result<Report> {
     let client = Client::new(args.network.build_client_config()?)?;
-    let records_path =
-        args.records.unwrap_or_else(|| args.plan.key.with_added_extension("records"));
-    let mut authority = Authority::open(client.clone(), args.plan.load_planner()?, records_path)?;
+    let mut authority =
+        Authority::open(client.clone(), args.plan.load_planner()?, args.get_records_path())?;
+    if args.ignore_incomplete_successors {
+        authority.ignore_incomplete_successors();
+    }
     if args.once {
         authority.advance(&authority.load_target(&args.plan.desired_state)?).await?;
     } else {
@@ -119,6 +135,65 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
     Ok(Report::default()
         .with("schedule_end_epoch", schedule.end_epoch())
         .with_hex("authority", &schedule.get_authority()))
+}
+
+async fn preview_changes(args: AuthorityArgs) -> Result<Report> {
+    let (planner, state_path) = (args.plan.load_planner()?, &args.plan.desired_state);
+    let preview = async |client: &Client| {
+        let changes = planner.preview_changes(client, &args.get_records_path(), state_path).await?;
+        let (state, parameters) =
+            (DesiredState::from_toml(&read_text(state_path)?)?, client.parameters());
+        let (mut text, mut rows) = (String::new(), Vec::new());
+        for (first_epoch, change) in changes {
+            let time =
+                format_time(parameters.get_slot_start(parameters.get_epoch_start(first_epoch)));
+            let change = describe_change(change, &state);
+            text += &format!("from epoch {first_epoch} ({time}): {change}\n");
+            rows.push(json!({ "first_epoch": first_epoch, "time": time, "change": change }));
+        }
+        if rows.is_empty() {
+            text += "no changes: the last record matches the desired state\n";
+        }
+        Ok(Report::default().with("changes", rows).with_text(text))
+    };
+    args.network.run_with_client(preview).await
+}
+
+fn describe_change(change: Change, state: &DesiredState) -> String {
+    // Records hold only hashes, so a builder that `state` no longer lists cannot be named.
+    let describe_builder = |core: CoreIndex, authorizer: AuthorizerHash| {
+        let mut builders = state.rollups.iter().map(|rollup| rollup.builder);
+        match builders.find(|&builder| BuilderAuthorizer { core, builder }.hash() == authorizer) {
+            Some(builder) => format!("builder {} on core {core}", to_hex(&builder)),
+            None => format!("the builder of authorizer {} on core {core}", to_hex(&authorizer)),
+        }
+    };
+    match change {
+        Change::ReplaceValidator { index, old_key, new, has_answered } => format!(
+            "replace validator {index}, {}, by {} at {}{}",
+            to_hex(&old_key),
+            to_hex(&new.ed25519),
+            new.address,
+            if has_answered { "" } else { ", which does not answer" }
+        ),
+        Change::SetAddress { index, old, new } => {
+            format!("move validator {index} from {old} to {new}")
+        }
+        Change::SetBandersnatchKey { index } => {
+            format!("change the Bandersnatch key of validator {index}")
+        }
+        Change::AddAuthorizer { core, authorizer } => {
+            format!("authorize {}", describe_builder(core, authorizer))
+        }
+        Change::RemoveAuthorizer { core, authorizer } => {
+            format!("revoke {}", describe_builder(core, authorizer))
+        }
+        Change::AddProgram(program) => format!("add program {program}"),
+        Change::RemoveProgram(program) => format!("remove program {program}"),
+        Change::SetAuthority(key) => {
+            format!("records are signed by {}; the handover is signed at once", to_hex(&key))
+        }
+    }
 }
 
 async fn list_peers(client: &Client) -> Result<Report> {

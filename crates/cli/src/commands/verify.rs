@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, PackageBuilder, is_published_file};
-use coreguard_protocol::{ChainView, Receipt, Schedule, codec, messages::MAX_RECORD_LIST_LEN};
+use coreguard_protocol::{ChainView, Receipt, Schedule, messages::MAX_RECORD_LIST_LEN};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 
 /// Its schedule records are all of a receipt that can be large.
 const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
-/// About 10,000 changes of the roster at 1,023 validators.
+/// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
 const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
 
 #[derive(clap::Args)]
@@ -39,9 +39,8 @@ async fn load_schedule(args: &Args) -> Result<Arc<Schedule>> {
     let extend = |schedule: &Schedule| -> Result<()> {
         let Some(path) = &args.records else { return Ok(()) };
         let describe_error = || format!("{} is not this network's records file", path.display());
-        let records = codec::decode(&read_bytes(path, MAX_RECORDS_FILE_LEN)?);
-        schedule.extend(records.with_context(describe_error)?).with_context(describe_error)?;
-        Ok(())
+        let contents = read_bytes(path, MAX_RECORDS_FILE_LEN)?;
+        schedule.load_records_file(&contents).with_context(describe_error)
     };
     if !args.online {
         let schedule = Schedule::new(args.network.network_file.load()?);

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coreguard_client::{
     authority::{DesiredState, Planner, ProgramId, Rollup},
     files::{PUBLIC_MODE, SECRET_MODE},
@@ -128,9 +128,8 @@ impl Layout {
     pub(super) fn create_network(&self, options: &DevnetOptions) -> Result<Network> {
         let validator_count = options.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT);
         let mut parameters =
-            options.parameters.apply(Parameters::new(validator_count, Duration::ZERO));
+            options.parameters.build_parameters(validator_count, Duration::ZERO)?;
         parameters.is_development = true;
-        parameters.validate().map_err(|message| anyhow!(message))?;
         let own_paths = [
             self.get_validator_directory(0),
             self.get_builder_key_path(),
@@ -154,6 +153,7 @@ impl Layout {
         let state = DesiredState {
             programs: ProgramId::get_builtins(),
             next_authority: None,
+            next_authority_proof: None,
             rollups,
             validators,
         };

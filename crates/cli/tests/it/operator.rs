@@ -40,6 +40,14 @@ fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
     let authority =
         workspace.spawn_command(&format!("network authority --network network.json {plan}"));
     desired_state += &workspace.run_text("keygen --output builder.key --cores 1");
+    let handover = workspace.run_text("keygen --output next.key --next-authority");
+    workspace.write_file("edited.toml", handover + &desired_state);
+    let dry_run = format!("network authority --network network.json {plan} --dry-run");
+    let preview_edit = dry_run.replace("desired.toml", "edited.toml");
+    wait_until(|| workspace.run_command(&preview_edit).status.success());
+    let changes = workspace.run_text(&preview_edit);
+    assert!(changes.contains("authorize builder") && changes.contains("handover"), "{changes}");
+    assert_eq!(workspace.run_json(&dry_run)["changes"], json!([]));
     workspace.write_file("desired.toml", desired_state);
 
     workspace.generate_file("file", 1_000);

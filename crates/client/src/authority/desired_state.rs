@@ -1,16 +1,22 @@
 //! The desired-state file: what the authority moves the schedule towards.
 
-use std::{collections::BTreeMap, fmt, net::SocketAddr, str::FromStr};
+use std::{collections::BTreeMap, fmt, net::SocketAddr, str::FromStr, sync::Arc};
 
 use coreguard_protocol::{
-    CodeHash, CoreIndex, Parameters, Public, Roster, RosterError, Validator,
+    CodeHash, CoreIndex, Parameters, Public, Roster, RosterError, Signature, Validator,
+    codec::Encode,
     hex::{Hex, parse_hex, to_hex},
     is_weak_key,
+    messages::MAX_RECORD_LIST_LEN,
 };
 use coreguard_refine::{BuilderAuthorizer, Program};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay, serde_as};
 
+use super::Target;
+
+/// A record that fits no message could be signed but never sent, and receipts embed several.
+const MAX_ROSTER_LEN: usize = MAX_RECORD_LIST_LEN / 8;
 const PROGRAM_NAMES: [(&str, Program); 2] =
     [("compute", Program::Compute), ("publish", Program::Publish)];
 
@@ -25,6 +31,9 @@ pub struct DesiredState {
     /// The key that takes over from the running authority.
     #[serde_as(as = "Option<Hex>")]
     pub next_authority: Option<Public>,
+    /// That key's [proof of possession](super::prove_possession).
+    #[serde_as(as = "Option<Hex>")]
+    pub next_authority_proof: Option<Signature>,
     /// Who may submit to which cores.
     #[serde(default)]
     pub rollups: Vec<Rollup>,
@@ -64,6 +73,10 @@ pub enum DesiredStateError {
     DuplicateAddress { first_index: usize, index: usize, address: SocketAddr },
     #[error("anyone can sign for key {}; use a key from `coreguard keygen`", to_hex(.0))]
     WeakKey(Public),
+    #[error(
+        "the roster has {0} bytes, but the limit is {MAX_ROSTER_LEN}; list fewer rollups or cores"
+    )]
+    Oversize(usize),
     #[error(transparent)]
     Roster(#[from] RosterError),
 }
@@ -77,6 +90,13 @@ impl DesiredState {
     /// Returns the text of a desired-state file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("every field has a TOML representation")
+    }
+
+    /// Returns the roster and the handover that the state describes.
+    pub fn to_target(&self, parameters: &Parameters) -> Result<Target, DesiredStateError> {
+        let Self { next_authority, next_authority_proof, .. } = *self;
+        let roster = Arc::new(self.to_roster(parameters)?);
+        Ok(Target { roster, next_authority, next_authority_proof })
     }
 
     /// Returns the roster that the state describes. The order of rollups and programs is irrelevant.
@@ -96,6 +116,9 @@ impl DesiredState {
             code_hashes: sort_unique(self.programs.iter().map(|program| program.0).collect()),
         };
         roster.validate(parameters)?;
+        if roster.encoded_size() > MAX_ROSTER_LEN {
+            return Err(DesiredStateError::Oversize(roster.encoded_size()));
+        }
         self.check_addresses()?;
         let mut keys = (self.validators.iter().map(|validator| validator.ed25519))
             .chain(self.rollups.iter().map(|rollup| rollup.builder))

@@ -1,66 +1,158 @@
-//! Brings the client's schedule and the validators' schedules to the same end (CE 209 to 211).
+//! Brings the client's schedule and the validators' schedules to the same end (CE 209, 211, 233).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use coreguard_protocol::{
-    EpochIndex, Validator, codec,
-    messages::{MAX_LISTED_RECORDS, MAX_SMALL_MESSAGE_LEN, kind},
+    ChainView, EpochIndex, Parameters, Public, Roster, ValIndex, Validator, codec,
+    messages::{MAX_SMALL_MESSAGE_LEN, kind},
 };
 use futures::future::join_all;
+use tokio::time::Instant;
 
-use crate::{Client, Error, RequestError};
+use crate::{Client, Error};
 
 /// The outcome of [`Client::exchange_records`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exchange {
-    /// Validators that agree with the client's records and hold none that it lacks.
+    /// Validator indices that agree with the client's records and hold none that it lacks.
     pub answer_count: usize,
     /// Those among them that hold all of its records durably.
     pub holder_count: usize,
 }
 
+/// A key that holds an index or is meant to, with each address that it may have.
+struct Contact {
+    index: ValIndex,
+    /// Whether a signed record names the key.
+    is_scheduled: bool,
+    entries: Vec<Validator>,
+}
+
+/// A validator that answered, and holds no record that the client lacks.
+pub(super) struct Answer {
+    index: ValIndex,
+    /// The entry with the address at which it answered.
+    pub validator: Validator,
+    /// Its clock's reading, and when that arrived.
+    clock_reading: (Duration, Instant),
+    is_scheduled: bool,
+    end_epoch: EpochIndex,
+}
+
+impl Answer {
+    /// Returns what the validator's clock reads now, to within the duration of a request.
+    pub fn get_time(&self) -> Duration {
+        self.clock_reading.0 + self.clock_reading.1.elapsed()
+    }
+}
+
+/// Returns the number of indices of `answers`. A key that no record names yet stands in for its
+/// index, or lost keys could never be replaced. It may have missed records, so it counts only if the
+/// scheduled keys are enough to include a member of every quorum.
+pub(super) fn count_indices<'a>(
+    answers: impl Iterator<Item = &'a Answer> + Clone,
+    parameters: &Parameters,
+) -> usize {
+    let scheduled = answers.clone().filter(|answer| answer.is_scheduled);
+    let mut indices: BTreeSet<_> = scheduled.map(|answer| answer.index).collect();
+    if indices.len() + parameters.quorum() > parameters.validator_count.into() {
+        indices.extend(answers.map(|answer| answer.index));
+    }
+    indices.len()
+}
+
 impl Client {
     /// Fetches newer records from every current validator, and offers each the records it lacks.
     pub async fn exchange_records(&self) -> Result<Exchange, Error> {
-        let epoch = self.fetch_latest_epoch().await?;
-        let validators = epoch.roster().validators.iter();
-        let results = join_all(validators.map(|validator| self.exchange_with(validator))).await;
-        let end_epochs: Vec<_> = results.into_iter().filter_map(|result| result.ok()?).collect();
-        let end_epoch = self.schedule.end_epoch();
-        let holder_count = end_epochs.iter().filter(|&&end| end == end_epoch).count();
-        Ok(Exchange { answer_count: end_epochs.len(), holder_count })
+        let answers = self.exchange_with_all(&self.schedule.get_last_record().roster).await;
+        if answers.is_empty() {
+            return Err(Error::NoValidatorAnswered);
+        }
+        Ok(self.summarize_exchange(&answers))
     }
 
-    /// Returns where `validator`'s schedule ends, or `None` if it claims records that it withholds.
-    async fn exchange_with(
-        &self,
-        validator: &Validator,
-    ) -> Result<Option<EpochIndex>, RequestError> {
-        let mut peer_end = self.fetch_node_status(validator).await?.schedule_end_epoch;
-        while let own_end = self.schedule.end_epoch()
-            && own_end < peer_end
+    /// As [`Self::exchange_records`], also with the keys and addresses of `target`.
+    pub(super) async fn exchange_with_all(&self, target: &Roster) -> Vec<Answer> {
+        let exchange = |contact| async move {
+            let answer = self.pull_records(contact).await?;
+            Some(Answer { end_epoch: self.offer_records(&answer).await?, ..answer })
+        };
+        let contacts = self.list_contacts(target).await;
+        join_all(contacts.into_iter().map(exchange)).await.into_iter().flatten().collect()
+    }
+
+    /// As [`Self::exchange_with_all`], but offers nothing.
+    pub(super) async fn pull_from_all(&self, target: &Roster) -> Vec<Answer> {
+        let contacts = self.list_contacts(target).await;
+        let pulls = contacts.into_iter().map(|contact| self.pull_records(contact));
+        join_all(pulls).await.into_iter().flatten().collect()
+    }
+
+    pub(super) fn summarize_exchange(&self, answers: &[Answer]) -> Exchange {
+        let (end_epoch, parameters) = (self.schedule.end_epoch(), self.parameters());
+        let holders = answers.iter().filter(|answer| answer.end_epoch == end_epoch);
+        Exchange {
+            answer_count: count_indices(answers.iter(), parameters),
+            holder_count: count_indices(holders, parameters),
+        }
+    }
+
+    /// Returns the keys of the current epoch, of the last record and of `target`.
+    async fn list_contacts(&self, target: &Roster) -> Vec<Contact> {
+        // If no address in the schedule answers, one in `target` still may.
+        let _ = self.fetch_epochs_since(0).await;
+        let current = self.schedule.get_latest_epoch(self.get_current_epoch_index());
+        let last = self.schedule.get_last_record();
+        let mut contacts = BTreeMap::<(ValIndex, Public), Contact>::new();
+        for (roster, is_scheduled) in
+            [(&**current.roster(), true), (&*last.roster, true), (target, false)]
         {
-            self.fetch_records(validator.to_peer()).await?;
-            if self.schedule.end_epoch() == own_end {
-                return Ok(None);
+            for (index, validator) in (0..).zip(&roster.validators) {
+                let contact = (contacts.entry((index, validator.ed25519))).or_insert(Contact {
+                    index,
+                    is_scheduled,
+                    entries: Vec::new(),
+                });
+                if !contact.entries.contains(validator) {
+                    contact.entries.push(validator.clone());
+                }
             }
         }
+        contacts.into_values().collect()
+    }
+
+    /// Returns `None` if `contact` answers at no address, or claims records that it withholds.
+    async fn pull_records(&self, contact: Contact) -> Option<Answer> {
+        let Contact { index, is_scheduled, entries } = contact;
+        for validator in entries {
+            let Ok(status) = self.fetch_node_status(&validator).await else { continue };
+            let clock_reading = (Duration::from_millis(status.time_ms), Instant::now());
+            let end_epoch = status.schedule_end_epoch;
+            self.schedule_fetcher.fetch_epochs(&validator.to_peer(), 0..end_epoch).await.ok()?;
+            let answer = Answer { index, validator, clock_reading, is_scheduled, end_epoch };
+            return self.schedule.find_missing(0..end_epoch).is_none().then_some(answer);
+        }
+        None
+    }
+
+    /// Returns where the validator's durable schedule ends, or `None` if it refuses the records.
+    async fn offer_records(&self, answer: &Answer) -> Option<EpochIndex> {
+        let mut peer_end = answer.end_epoch;
         loop {
             // The last record is offered even if it is held, so that a different one is noticed.
             let own_end = self.schedule.end_epoch();
-            let records = self.schedule.get_records(peer_end.min(own_end - 1), MAX_LISTED_RECORDS);
+            let records = self.schedule.get_record_message(peer_end.min(own_end - 1));
             if records.0.is_empty() {
-                return Ok(Some(peer_end));
+                return Some(peer_end);
             }
-            let offer = Some(codec::encode(&records));
-            let new_end = self
-                .send_request(
-                    validator.to_peer(),
-                    kind::OFFER_SCHEDULE,
-                    offer,
-                    MAX_SMALL_MESSAGE_LEN,
-                )
-                .await?;
+            let (peer, offer) = (answer.validator.to_peer(), Some(codec::encode(&records)));
+            let reply = self.send_request(peer, kind::OFFER_SCHEDULE, offer, MAX_SMALL_MESSAGE_LEN);
+            let new_end = reply.await.ok()?;
             if new_end >= own_end || new_end <= peer_end {
-                return Ok(Some(new_end).filter(|&end| end <= self.schedule.end_epoch()));
+                return Some(new_end).filter(|&end| end <= self.schedule.end_epoch());
             }
             peer_end = new_end;
         }

@@ -7,30 +7,38 @@
 mod desired_state;
 mod exchange;
 mod plan;
+mod preview;
+mod replacements;
+mod target;
 
 use std::{
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
 use coreguard_protocol::{
-    Public, Record, RecordList, RosterError, ScheduleError, SigningKey,
-    codec::{self, DecodeError},
-    hex::to_hex,
+    EpochIndex, Public, Record, RecordList, RosterError, Schedule, ScheduleError, SigningKey,
+    codec::DecodeError, hex::to_hex,
 };
 use coreguard_runtime::{Pool, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
-pub use plan::{Planner, Target};
+use exchange::{Answer, count_indices};
+pub use plan::Planner;
+pub use preview::Change;
+use replacements::{Holders, list_replaced};
+pub use target::{Target, prove_possession};
 use tokio::time::sleep;
 
 use crate::{Client, files};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The clock may be wrong by an epoch, or by this if epochs are shorter. It exceeds the duration of
+/// a status request plus the validators' skew.
+const MIN_CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// Why the authority could not extend the schedule.
 #[derive(Debug, thiserror::Error)]
@@ -51,13 +59,22 @@ pub enum AuthorityError {
     #[error("the network's authority is {}, but this key is {}; use the current authority's key", to_hex(.expected), to_hex(.actual))]
     WrongKey { expected: Public, actual: Public },
     #[error(
-        "{actual} validators confirmed the schedule, but the quorum is {quorum}; start more validators"
+        "{actual} validators confirmed the schedule, but the quorum is {quorum}; start more \
+         validators, correct their addresses in the desired state, or start their replacements"
     )]
     BelowQuorum { quorum: usize, actual: usize },
+    #[error("the local clock differs from the validators' by {offset_secs:+} s; correct it")]
+    Clock { offset_secs: i64 },
+    #[error(
+        "next_authority_proof is missing, or is not made by next_authority {}; copy both from \
+         `coreguard show-key --key NEW_KEY --next-authority`",
+        to_hex(.0)
+    )]
+    UnprovenKey(Public),
+    #[error("next_authority {} is a retired authority key; remove it or use a new key", to_hex(.0))]
+    RetiredKey(Public),
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
-    #[error(transparent)]
-    Client(#[from] crate::Error),
 }
 
 /// Signs schedule records and hands them to the validators.
@@ -68,6 +85,7 @@ pub struct Authority {
     records_path: PathBuf,
     /// Whether a quorum is known to hold every record.
     is_published: bool,
+    ignores_incomplete_successors: bool,
     _lock: File,
 }
 
@@ -87,28 +105,27 @@ impl Authority {
             TryLockError::WouldBlock => AuthorityError::Locked(path()),
             TryLockError::Error(source) => to_file_error(source),
         })?;
-        let records = match fs::read(&records_path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => RecordList::default(),
-            result => codec::decode(&result.map_err(to_file_error)?)
-                .map_err(|source| AuthorityError::DamagedRecords { path: path(), source })?,
-        };
-        (client.schedule.extend(records))
-            .map_err(|source| AuthorityError::ForeignRecords { path: path(), source })?;
-        let key = planner.seed.derive_signing_key();
-        Ok(Self { client, planner, key, records_path, is_published: false, _lock: lock })
+        load_records(&client.schedule, &records_path)?;
+        Ok(Self {
+            key: planner.seed.derive_signing_key(),
+            client,
+            planner,
+            records_path,
+            is_published: false,
+            ignores_incomplete_successors: false,
+            _lock: lock,
+        })
+    }
+
+    /// Stops holding back replacements while earlier successors lack their shards. Data is then
+    /// safe only as long as the replaced validators keep running.
+    pub fn ignore_incomplete_successors(&mut self) {
+        self.ignores_incomplete_successors = true;
     }
 
     /// Reads a desired-state file, and checks that the schedule can move towards it.
     pub fn load_target(&self, path: &Path) -> Result<Target, AuthorityError> {
-        let text = fs::read_to_string(path)
-            .map_err(|source| AuthorityError::File { path: path.into(), source })?;
-        let parse = || {
-            let state = DesiredState::from_toml(&text)?;
-            let roster = Arc::new(state.to_roster(self.client.parameters())?);
-            plan::step_roster(&self.client.schedule.get_last_record().roster, &roster)?;
-            Ok(Target { roster, next_authority: state.next_authority })
-        };
-        parse().map_err(|source| AuthorityError::DesiredState { path: path.into(), source })
+        Target::load(path, &self.client.schedule, self.key.public())
     }
 
     /// Follows the file at `desired_state_path` until the authority is handed to another key.
@@ -131,7 +148,9 @@ impl Authority {
                 Err(error) => errors.push(format_error(&error)),
             }
             match self.advance(&target).await {
-                Ok(()) if self.check_key().is_err() => return Ok(()),
+                Ok(()) if check_key(&self.client.schedule, self.key.public()).is_err() => {
+                    return Ok(());
+                }
                 Ok(()) => {}
                 Err(error @ AuthorityError::WrongKey { .. }) => return Err(error),
                 Err(error) => errors.push(format_error(&error)),
@@ -148,47 +167,63 @@ impl Authority {
     /// It sends nothing if both already hold.
     pub async fn advance(&mut self, target: &Target) -> Result<(), AuthorityError> {
         target.roster.validate(self.client.parameters())?;
-        if self.is_published && self.plan_record(target)?.is_none() {
+        let (schedule, epoch) = (&self.client.schedule, self.client.get_current_epoch_index());
+        if self.is_published && self.planner.plan_record(schedule, epoch, target)?.is_none() {
             return Ok(());
         }
         self.is_published = false;
-        let mut exchange = self.client.exchange_records().await?;
-        self.check_quorum(exchange.answer_count)?;
-        if target.next_authority != Some(self.client.schedule.get_authority()) {
-            self.check_key()?;
-        }
+        let mut answers = self.client.exchange_with_all(&target.roster).await;
+        let current_epoch = check_answers(&self.client, self.key.public(), target, &answers)?;
         let old_end_epoch = self.client.schedule.end_epoch();
-        while self.check_key().is_ok()
-            && let Some(record) = self.plan_record(target)?
-        {
-            self.append_record(record).await?;
-        }
+        self.sign_due_records(current_epoch, target, &answers).await?;
         if self.client.schedule.end_epoch() > old_end_epoch {
-            exchange = self.client.exchange_records().await?;
+            answers = self.client.exchange_with_all(&target.roster).await;
         }
-        self.check_quorum(exchange.holder_count)?;
+        check_quorum(&self.client, self.client.summarize_exchange(&answers).holder_count)?;
         self.is_published = true;
         Ok(())
     }
 
-    fn plan_record(&self, target: &Target) -> Result<Option<Record>, RosterError> {
-        let current_epoch =
-            self.client.parameters().get_epoch_index(self.client.get_current_slot());
-        self.planner.plan_record(&self.client.schedule, current_epoch, target)
+    async fn sign_due_records(
+        &self,
+        current_epoch: EpochIndex,
+        target: &Target,
+        answers: &[Answer],
+    ) -> Result<(), AuthorityError> {
+        let schedule = &self.client.schedule;
+        let mut holders = Holders::fetch(&self.client, answers).await;
+        while check_key(schedule, self.key.public()).is_ok() {
+            let incomplete_successors = holders.list_incomplete();
+            if self.ignores_incomplete_successors {
+                incomplete_successors.iter().for_each(|&index| holders.assume_complete(index));
+            }
+            let previous = schedule.get_last_record().roster;
+            let limited = holders.limit_target(&previous, target, self.client.parameters());
+            let Some(record) = self.planner.plan_record(schedule, current_epoch, &limited)? else {
+                break;
+            };
+            let deferred_indices = list_replaced(&record.roster, &target.roster);
+            if !deferred_indices.is_empty() {
+                tracing::info!(?deferred_indices, ?incomplete_successors, "deferred replacements");
+            }
+            holders.add_successors(&previous, &record.roster);
+            self.append_record(record).await?;
+        }
+        Ok(())
     }
 
     /// Only records in the client's schedule are ever sent, so the file is written first.
     async fn append_record(&self, record: Record) -> Result<(), AuthorityError> {
         let (epochs, path) = (record.epochs(), self.records_path.clone());
-        let signed = record.sign(&self.client.network().id(), &self.key);
-        let mut records = self.client.schedule.get_records(0, usize::MAX);
-        records.0.push(signed.clone());
+        let records = RecordList(vec![record.sign(&self.client.network().id(), &self.key)]);
+        let extended = Schedule::clone(&self.client.schedule);
+        extended.extend(records.clone())?;
         run_blocking(Pool::Short, move || {
-            files::replace_file(&path, &codec::encode(&records))
+            files::replace_file(&path, &extended.encode_records_file())
                 .map_err(|source| AuthorityError::File { path, source })
         })
         .await?;
-        self.client.schedule.extend(RecordList(vec![signed]))?;
+        self.client.schedule.extend(records)?;
         tracing::info!(
             first_epoch = epochs.start,
             end_epoch = epochs.end,
@@ -196,16 +231,55 @@ impl Authority {
         );
         Ok(())
     }
+}
 
-    fn check_key(&self) -> Result<(), AuthorityError> {
-        let (expected, actual) = (self.client.schedule.get_authority(), self.key.public());
-        if expected == actual { Ok(()) } else { Err(AuthorityError::WrongKey { expected, actual }) }
-    }
+/// Adds the records of the file at `path` to `schedule`, if the file exists.
+fn load_records(schedule: &Schedule, path: &Path) -> Result<(), AuthorityError> {
+    let contents = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.map_err(|source| AuthorityError::File { path: path.into(), source })?,
+    };
+    schedule.load_records_file(&contents).map_err(|error| match error {
+        ScheduleError::Decode(source) => {
+            AuthorityError::DamagedRecords { path: path.into(), source }
+        }
+        source => AuthorityError::ForeignRecords { path: path.into(), source },
+    })
+}
 
-    fn check_quorum(&self, actual: usize) -> Result<(), AuthorityError> {
-        let quorum = self.client.parameters().quorum();
-        if actual >= quorum { Ok(()) } else { Err(AuthorityError::BelowQuorum { quorum, actual }) }
+/// Checks that `own_key` may sign records for `target`, and returns the current epoch by a reading
+/// of the clock that `answers` confirm.
+fn check_answers(
+    client: &Client,
+    own_key: Public,
+    target: &Target,
+    answers: &[Answer],
+) -> Result<EpochIndex, AuthorityError> {
+    let (parameters, time) = (client.parameters(), client.clock.now());
+    check_quorum(client, count_indices(answers.iter(), parameters))?;
+    let mut times: Vec<_> = answers.iter().map(Answer::get_time).collect();
+    times.sort_unstable();
+    let median_time = times[times.len() / 2];
+    let tolerance = MIN_CLOCK_TOLERANCE.max(parameters.slot_duration() * parameters.epoch_slots);
+    if median_time.abs_diff(time) > tolerance {
+        let offset_secs = time.as_secs().cast_signed() - median_time.as_secs().cast_signed();
+        return Err(AuthorityError::Clock { offset_secs });
     }
+    if target.next_authority != Some(client.schedule.get_authority()) {
+        check_key(&client.schedule, own_key)?;
+    }
+    target.check_handover(&client.schedule, own_key)?;
+    Ok(parameters.get_epoch_index(parameters.get_slot(time)))
+}
+
+fn check_key(schedule: &Schedule, actual: Public) -> Result<(), AuthorityError> {
+    let expected = schedule.get_authority();
+    if expected == actual { Ok(()) } else { Err(AuthorityError::WrongKey { expected, actual }) }
+}
+
+fn check_quorum(client: &Client, actual: usize) -> Result<(), AuthorityError> {
+    let quorum = client.parameters().quorum();
+    if actual >= quorum { Ok(()) } else { Err(AuthorityError::BelowQuorum { quorum, actual }) }
 }
 
 fn format_error(error: &AuthorityError) -> String {

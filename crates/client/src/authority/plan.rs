@@ -7,22 +7,15 @@
 use std::{num::NonZeroU32, sync::Arc};
 
 use coreguard_protocol::{
-    ChainView, EpochIndex, Network, NetworkError, Parameters, Public, Record, Roster, RosterError,
+    ChainView, EpochIndex, Network, NetworkError, Parameters, Record, Roster, RosterError,
     Schedule, Seed,
 };
 
-/// The horizon is signed in this many records. Fewer would delay changes; more would lengthen the
-/// history that a new client fetches.
-const RECORDS_PER_HORIZON: u32 = 4;
+use super::Target;
 
-/// What the authority moves the schedule towards.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Target {
-    /// Validators, authorizers and programs.
-    pub roster: Arc<Roster>,
-    /// The key that should sign further records.
-    pub next_authority: Option<Public>,
-}
+/// The horizon is signed in this many records. Fewer would delay changes; more would lengthen the
+/// history that validators keep.
+const RECORDS_PER_HORIZON: u32 = 4;
 
 /// The authority's secret, and how far ahead it signs.
 #[derive(Clone, Debug)]
@@ -44,6 +37,7 @@ impl Planner {
         parameters: Parameters,
         roster: Roster,
     ) -> Result<Network, NetworkError> {
+        parameters.validate_new().map_err(NetworkError::Parameters)?;
         let first_record = Record {
             first_epoch: 0,
             epoch_count: self.horizon_epochs.saturating_add(1).get(),
@@ -61,11 +55,23 @@ impl Planner {
         current_epoch: EpochIndex,
         target: &Target,
     ) -> Result<Option<Record>, RosterError> {
-        let (previous, horizon_epochs) = (schedule.get_last_record(), self.horizon_epochs.get());
+        let next_authority = target.next_authority.filter(|key| *key != schedule.get_authority());
+        let target = Target { next_authority, ..target.clone() };
+        self.plan_after(schedule.network(), &schedule.get_last_record(), current_epoch, &target)
+    }
+
+    /// Returns the record after `previous`, if one is due. `target.next_authority` is a new key.
+    pub(super) fn plan_after(
+        &self,
+        network: &Network,
+        previous: &Record,
+        current_epoch: EpochIndex,
+        target: &Target,
+    ) -> Result<Option<Record>, RosterError> {
+        let (horizon_epochs, next_authority) = (self.horizon_epochs.get(), target.next_authority);
         let roster = step_roster(&previous.roster, &target.roster)?;
         let first_epoch = previous.epochs().end;
         // A handover does not wait for the horizon, in case the old key is at risk.
-        let next_authority = target.next_authority.filter(|key| *key != schedule.get_authority());
         if first_epoch > current_epoch.saturating_add(horizon_epochs) && next_authority.is_none() {
             return Ok(None);
         }
@@ -74,7 +80,7 @@ impl Planner {
         let missed_epoch_count = current_epoch.saturating_sub(first_epoch);
         let epoch_count =
             missed_epoch_count.saturating_add(horizon_epochs.div_ceil(RECORDS_PER_HORIZON));
-        let seed = self.derive_record_seed(&schedule.network().id(), first_epoch);
+        let seed = self.derive_record_seed(&network.id(), first_epoch);
         Ok(Some(Record {
             first_epoch,
             epoch_count,
@@ -93,7 +99,7 @@ impl Planner {
 /// Returns `target`, except that replacements past the limit of one record are left for later ones.
 pub(super) fn step_roster(previous: &Roster, target: &Roster) -> Result<Roster, RosterError> {
     let mut roster = target.clone();
-    let limit = previous.validators.len() / 6;
+    let limit = previous.get_replacement_limit();
     let replacements = (roster.validators.iter_mut().zip(&previous.validators))
         .filter(|(new, old)| new.ed25519 != old.ed25519);
     for (count, (new, old)) in replacements.enumerate() {

@@ -1,23 +1,21 @@
 //! Planning schedule records, and the authority against real nodes.
 #![allow(clippy::unwrap_used)]
 
-use std::sync::Arc;
-
 use coreguard_client::{
     PackageBuilder, SubmitOptions,
-    authority::{Authority, AuthorityError, DesiredState, Planner, Rollup, Target},
+    authority::{
+        Authority, AuthorityError, DesiredState, Planner, Rollup, Target, prove_possession,
+    },
 };
 use coreguard_protocol::{
-    ChainView, Parameters, RecordList, RosterError, Schedule, Validator, development, hex::to_hex,
+    ChainView, Network, Parameters, RecordList, RosterError, Schedule, Validator, development,
+    hex::to_hex,
 };
 
 use crate::cluster::{Cluster, Genesis, get_parameters, get_planner};
 
 fn to_target(state: &DesiredState, parameters: &Parameters) -> Target {
-    Target {
-        roster: Arc::new(state.to_roster(parameters).unwrap()),
-        next_authority: state.next_authority,
-    }
+    state.to_target(parameters).unwrap()
 }
 
 #[tokio::test]
@@ -73,6 +71,18 @@ async fn desired_state_round_trips_and_names_its_errors() {
 }
 
 #[tokio::test]
+async fn new_network_needs_parameters_that_jam_accepts_but_an_existing_one_loads() {
+    for (rotation_slots, epoch_slots) in [(7, 600), (10, 770)] {
+        let parameters = Parameters { rotation_slots, epoch_slots, ..get_parameters(6) };
+        let Genesis { network, state, .. } = Genesis::new(parameters.clone());
+        assert_eq!(Network::from_json(&network.to_json()).unwrap().id(), network.id());
+        let roster = state.to_roster(&parameters).unwrap();
+        let message = get_planner().create_network(parameters, roster).unwrap_err().to_string();
+        assert!(message.contains(&format!("epoch_slots is {epoch_slots}")), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn authority_that_lost_its_file_continues_and_hands_over() {
     let parameters = Parameters { epoch_slots: 2, rotation_slots: 2, ..get_parameters(6) };
     let cluster = Cluster::start(parameters.clone()).await;
@@ -95,6 +105,7 @@ async fn authority_that_lost_its_file_continues_and_hands_over() {
     let successor = Planner { seed: development::get_seed(778), ..get_planner() };
     let new_state = DesiredState {
         next_authority: Some(successor.seed.derive_signing_key().public()),
+        next_authority_proof: Some(prove_possession(&successor.seed.derive_signing_key())),
         ..state.clone()
     };
     let new_target = to_target(&new_state, &parameters);

@@ -122,11 +122,14 @@ impl Genesis {
         let state = DesiredState {
             programs: ProgramId::get_builtins(),
             next_authority: None,
+            next_authority_proof: None,
             rollups: vec![rollup],
             validators: validators.collect(),
         };
         let roster = state.to_roster(&parameters).unwrap();
-        Self { network: get_planner().create_network(parameters, roster).unwrap(), state, sockets }
+        let epoch_count = get_planner().horizon_epochs.get() + 1;
+        let network = development::build_network(parameters, roster, epoch_count).unwrap();
+        Self { network, state, sockets }
     }
 
     /// Returns a client that knows only the first record.

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{Client, ClientConfig, Error, authority::Target};
+use coreguard_client::{Client, ClientConfig, Error};
 use coreguard_node::{Environment, Node, Settings};
 use coreguard_protocol::{Parameters, RecordList, Schedule, development};
 use coreguard_runtime::{Clock, SystemClock};
@@ -32,8 +32,7 @@ async fn client_and_node_get_the_schedule_from_a_bootstrap_peer() {
     let moved_node = start_node(0, Vec::new()).await;
     genesis.state.validators[0].address = moved_node.local_address().into();
     let bootstrap_peers = vec![genesis.state.validators[0].to_peer()];
-    let roster = Arc::new(genesis.state.to_roster(network.parameters()).unwrap());
-    let (planner, target) = (get_planner(), Target { roster, next_authority: None });
+    let (planner, target) = (get_planner(), genesis.state.to_target(network.parameters()).unwrap());
     let record = planner.plan_record(moved_node.schedule(), CURRENT_EPOCH, &target).unwrap();
     let signed = record.unwrap().sign(&network.id(), &planner.seed.derive_signing_key());
     moved_node.schedule().extend(RecordList(vec![signed])).unwrap();

@@ -4,13 +4,15 @@
 //! |---|---|
 //! | `agreement` | Records which readings of the clock peers have confirmed |
 //! | `clock` | Compares the clock with those of peers |
-//! | `schedule` | Follows, stores and serves the schedule records, and keeps the mesh current |
+//! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
+//! | `schedule_log` | Keeps the records on disk |
 //! | `peers` | Samples and queries connected validators |
 
 mod agreement;
 mod clock;
 mod peers;
 mod schedule;
+mod schedule_log;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -24,10 +26,8 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
 pub use self::{
-    agreement::ClockAgreement,
-    clock::ClockChecker,
-    peers::Peers,
-    schedule::{ScheduleFollower, load_schedule},
+    agreement::ClockAgreement, clock::ClockChecker, peers::Peers, schedule::ScheduleFollower,
+    schedule_log::ScheduleLog,
 };
 
 /// The schedule and the slot clock, as one validator sees them.

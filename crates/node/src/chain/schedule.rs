@@ -2,55 +2,52 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, EpochIndex, Network, PeerDetails, Reason, RecordList, Schedule, ScheduleError,
-    codec,
-    messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN, MAX_SMALL_MESSAGE_LEN, kind},
+    ChainView, EpochIndex, PeerDetails, Reason, RecordList, Schedule, ScheduleError, codec,
+    messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN, MAX_SMALL_MESSAGE_LEN},
 };
+use coreguard_recovery::{ScheduleFetchError, ScheduleFetcher};
 use coreguard_runtime::{Pool, run_blocking};
-use coreguard_store::StateFiles;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::{Chain, Peers};
+use super::{Chain, Peers, ScheduleLog};
 use crate::{
+    limits::MemoryBudget,
     request::{Request, RequestError},
     supervisor::Supervisor,
 };
 
-const SCHEDULE_STATE: &str = "schedule";
-
-/// Returns the schedule that an earlier run saved. Peers supply whatever is missing or damaged.
-pub fn load_schedule(files: &StateFiles, network: Network) -> Schedule {
-    let saved = (files.read_state(SCHEDULE_STATE))
-        .inspect_err(|error| tracing::warn!(%error, "ignoring the stored schedule"));
-    let records = saved.ok().flatten().and_then(|bytes| codec::decode(&bytes).ok());
-    let schedule = Schedule::new(network);
-    if let Err(error) = schedule.extend(records.unwrap_or_default()) {
-        tracing::warn!(%error, "ignoring part of the stored schedule");
-    }
-    schedule
-}
-
 pub struct ScheduleFollower {
     chain: Arc<Chain>,
-    peers: Peers,
-    files: Arc<StateFiles>,
+    fetcher: ScheduleFetcher,
+    log: Arc<ScheduleLog>,
     bootstrap_peers: Vec<PeerDetails>,
-    /// Where the stored schedule ends. Held while it is written.
-    saved_end_epoch: tokio::sync::Mutex<EpochIndex>,
+    /// Each admits one message at a time to the pool, and peers take turns. They are separate so
+    /// that requests, which cost their sender nothing, delay no offer.
+    reply_budget: MemoryBudget,
+    offer_budget: MemoryBudget,
 }
 
 impl ScheduleFollower {
     pub fn start(
-        peers: Peers,
-        files: Arc<StateFiles>,
+        Peers { chain, endpoint }: Peers,
+        log: ScheduleLog,
         bootstrap_peers: Vec<PeerDetails>,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
-        let chain = peers.chain.clone();
-        let saved_end_epoch = chain.schedule.end_epoch().into();
-        let this = Arc::new(Self { chain, peers, files, bootstrap_peers, saved_end_epoch });
+        let (schedule, class) = (chain.schedule.clone(), TrafficClass::Background);
+        let create_budget = || MemoryBudget::new(MAX_RECORD_LIST_LEN, MAX_RECORD_LIST_LEN);
+        let this = Arc::new(Self {
+            chain,
+            fetcher: ScheduleFetcher { endpoint, schedule, class },
+            log: Arc::new(log),
+            bootstrap_peers,
+            reply_budget: create_budget(),
+            offer_budget: create_budget(),
+        });
         this.update_mesh();
         supervisor.spawn_service("mesh", this.clone().follow_epochs());
         if !this.bootstrap_peers.is_empty() {
@@ -62,43 +59,48 @@ impl ScheduleFollower {
     /// Serves CE 210.
     pub async fn serve_schedule(&self, request: &mut Request) -> Result<(), RequestError> {
         let first_epoch = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        request.reply(&self.chain.schedule.get_records(first_epoch, MAX_LISTED_RECORDS)).await
+        let encode =
+            move |schedule: &Schedule| codec::encode(&schedule.get_record_message(first_epoch));
+        self.reply_with_records(request, encode).await
+    }
+
+    /// Serves CE 233.
+    pub async fn serve_schedule_range(&self, request: &mut Request) -> Result<(), RequestError> {
+        let range = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        self.reply_with_records(request, move |schedule| schedule.encode_page(&range)).await
+    }
+
+    async fn reply_with_records(
+        &self,
+        request: &mut Request,
+        encode: impl FnOnce(&Schedule) -> Bytes + Send + 'static,
+    ) -> Result<(), RequestError> {
+        let permit = self.reply_budget.acquire(request.peer, MAX_RECORD_LIST_LEN).await;
+        let schedule = self.chain.schedule.clone();
+        let message = run_blocking(Pool::Short, move || encode(&schedule)).await;
+        drop(permit);
+        request.reply_all([message]).await
     }
 
     /// Serves CE 211. Anyone may offer records, since the authority's signature is what counts.
     pub async fn handle_schedule_offer(&self, request: &mut Request) -> Result<(), RequestError> {
-        let records = request.receive_last(MAX_RECORD_LIST_LEN).await?;
-        match self.add_records(records).await {
-            // The reply tells the peer where to continue.
-            Ok(()) | Err(ScheduleError::Gap { .. }) => {
-                request.reply(&self.save_schedule().await?).await
-            }
-            Err(error) => {
-                tracing::debug!(%error, "refused schedule records");
-                Err(Reason::Unauthorized.into())
-            }
-        }
+        let message = request.receive_bytes(MAX_RECORD_LIST_LEN).await?;
+        let permit = self.offer_budget.acquire(request.peer, MAX_RECORD_LIST_LEN).await;
+        let schedule = self.chain.schedule.clone();
+        let add_records =
+            run_blocking(Pool::Short, move || add_offered_records(&schedule, &message));
+        self.update_mesh_after(add_records).await?;
+        let end_epoch = self.save_schedule().await?;
+        drop(permit);
+        request.receive_end().await?;
+        request.reply(&end_epoch).await
     }
 
     /// Fetches records from `peer` until the schedule reaches `end_epoch` or the peer has no more.
     pub(super) async fn fetch_schedule(&self, peer: &PeerDetails, end_epoch: EpochIndex) {
-        let mut requested_epoch = None;
-        while let first_epoch = self.chain.schedule.end_epoch()
-            && first_epoch < end_epoch
-            && requested_epoch.replace(first_epoch) != Some(first_epoch)
-            && let Ok(records) = self
-                .peers
-                .query(
-                    peer,
-                    kind::GET_SCHEDULE,
-                    Some(codec::encode(&first_epoch)),
-                    MAX_RECORD_LIST_LEN,
-                )
-                .await
-        {
-            if let Err(error) = self.add_records(records).await {
-                tracing::warn!(peer = %peer.id, %error, "a peer sent invalid schedule records");
-            }
+        let fetch = self.fetcher.fetch_epochs(peer, self.chain.schedule.end_epoch()..end_epoch);
+        if let Err(ScheduleFetchError::Invalid(error)) = self.update_mesh_after(fetch).await {
+            tracing::warn!(peer = %peer.id, %error, "a peer sent invalid schedule records");
         }
     }
 
@@ -113,45 +115,39 @@ impl ScheduleFollower {
         }
     }
 
-    async fn add_records(&self, records: RecordList) -> Result<(), ScheduleError> {
-        let (schedule, old_end_epoch) =
-            (self.chain.schedule.clone(), self.chain.schedule.end_epoch());
-        let result = run_blocking(Pool::Short, move || schedule.extend(records)).await;
+    async fn update_mesh_after<T>(&self, add_records: impl Future<Output = T>) -> T {
+        let old_end_epoch = self.chain.schedule.end_epoch();
+        let result = add_records.await;
         if self.chain.schedule.end_epoch() > old_end_epoch {
             self.update_mesh();
         }
-        result.map(drop)
+        result
     }
 
-    /// Writes the schedule if it has grown, and returns where the stored one ends.
+    /// Returns the epoch at which the durable records end.
     async fn save_schedule(&self) -> Result<EpochIndex, RequestError> {
-        let mut saved_end_epoch = self.saved_end_epoch.lock().await;
-        let end_epoch = self.chain.schedule.end_epoch();
-        if end_epoch > *saved_end_epoch {
-            let (files, records) =
-                (self.files.clone(), self.chain.schedule.get_records(0, usize::MAX));
-            run_blocking(Pool::Short, move || {
-                files.write_state(SCHEDULE_STATE, &codec::encode(&records))
-            })
-            .await?;
-            *saved_end_epoch = end_epoch;
-        }
-        Ok(end_epoch)
+        let log = self.log.clone();
+        Ok(run_blocking(Pool::Short, move || log.save()).await?)
     }
 
     async fn follow_epochs(self: Arc<Self>) {
         let parameters = self.chain.parameters();
         let mut mesh_epoch = parameters.get_epoch_index(self.chain.get_current_slot());
+        let mut saved_end_epoch = self.chain.network().first_record().epochs().end;
         loop {
             // Waking at least once per slot notices a jump of the clock.
             let next_slot = self.chain.get_current_slot().saturating_add(1);
             sleep(self.chain.get_time_until(next_slot).min(parameters.slot_duration())).await;
             let epoch = parameters.get_epoch_index(self.chain.get_current_slot());
-            if std::mem::replace(&mut mesh_epoch, epoch) != epoch {
+            // A `fetch_schedule` that was cancelled may have added records, too.
+            let has_new_records = self.chain.schedule.end_epoch() > saved_end_epoch;
+            if std::mem::replace(&mut mesh_epoch, epoch) != epoch || has_new_records {
                 self.update_mesh();
             }
             // A failure is logged where it occurs, and the next slot tries again.
-            let _ = self.save_schedule().await;
+            if has_new_records && let Ok(end_epoch) = self.save_schedule().await {
+                saved_end_epoch = end_epoch;
+            }
         }
     }
 
@@ -178,6 +174,21 @@ impl ScheduleFollower {
                 peers.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
             }
         }
-        self.peers.endpoint.set_validators(peers.into_values().collect());
+        self.fetcher.endpoint.set_validators(peers.into_values().collect());
+    }
+}
+
+fn add_offered_records(schedule: &Schedule, message: &[u8]) -> Result<(), RequestError> {
+    let records: RecordList = codec::decode(message)?;
+    if records.0.len() > MAX_LISTED_RECORDS {
+        return Err(Reason::Oversize.into());
+    }
+    match schedule.extend(records) {
+        // After a gap, the reply tells the peer where to continue.
+        Ok(_) | Err(ScheduleError::Gap { .. }) => Ok(()),
+        Err(error) => {
+            tracing::debug!(%error, "refused schedule records");
+            Err(Reason::Unauthorized.into())
+        }
     }
 }

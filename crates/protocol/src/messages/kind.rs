@@ -82,3 +82,5 @@ pub const GET_CUSTODY_STATUS: u8 = 230;
 pub const COPY_SHARDS: u8 = 231;
 /// `-> [ListPosition]`, `<- len++[Bool]`: whether each shard is held. Between validators.
 pub const CHECK_SHARDS: u8 = 232;
+/// `-> ScheduleRequest`, `<- [RecordDelta]`, of which the first is based on `network.json`.
+pub const GET_SCHEDULE_RANGE: u8 = 233;

@@ -24,8 +24,8 @@ pub const MAX_LISTED_RECORDS: usize = 32;
 /// Asks for the records that cover the epochs from `first_epoch` up to, and excluding, `end_epoch`.
 ///
 /// The reply starts with the changes of authority from `gap_start` on, and may stop early. If the
-/// acceptor's schedule ends inside the gap, its last record takes the place of the requested ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+/// acceptor's schedule ends inside the gap, its last record is sent instead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[allow(missing_docs)]
 pub struct ScheduleRequest {
     /// The end of the initiator's last record before `first_epoch`.

@@ -138,6 +138,12 @@ impl History {
         versions.0[indices].iter().map(|(_, entry)| entry)
     }
 
+    pub fn get_key_start(&self, validator: ValIndex) -> EpochIndex {
+        let versions = &self.validators[usize::from(validator)].0;
+        let mut keys = versions.chunk_by(|(_, old), (_, new)| old.ed25519 == new.ed25519);
+        keys.next_back().map_or(0, |entries| entries[0].0)
+    }
+
     /// Returns the roster of the last record that starts at or before `epoch`.
     pub fn build_roster(&self, epoch: EpochIndex) -> Arc<Roster> {
         Arc::new(Roster {

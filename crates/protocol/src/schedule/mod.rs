@@ -31,6 +31,8 @@ pub enum ScheduleError {
     Empty(EpochIndex),
     #[error("the record for epoch {0} is not signed by the current authority")]
     Signature(EpochIndex),
+    #[error("the record for epoch {0} is unknown and signed by a retired key; fetch the schedule")]
+    RetiredSigner(EpochIndex),
     #[error("the record for epoch {0} is invalid: {1}")]
     Roster(EpochIndex, RosterError),
     #[error("the record for epoch {0} changes a validator or core index that does not exist")]
@@ -61,10 +63,15 @@ impl Schedule {
     pub(crate) fn merge_excerpt(&self, excerpt: &RecordList) -> Result<Self, ScheduleError> {
         let (merged, mut end_epoch) = (self.clone(), 0);
         for signed in &excerpt.0 {
-            if signed.record.first_epoch < end_epoch {
-                return Err(ScheduleError::Overlap(signed.record.first_epoch));
+            let first_epoch = signed.record.first_epoch;
+            if first_epoch < end_epoch {
+                return Err(ScheduleError::Overlap(first_epoch));
             }
-            merged.insert(signed)?;
+            let is_signer_retired =
+                self.iter_handovers(first_epoch..EpochIndex::MAX).next().is_some();
+            if merged.insert(signed)? && is_signer_retired {
+                return Err(ScheduleError::RetiredSigner(first_epoch));
+            }
             end_epoch = signed.record.epochs().end;
         }
         Ok(merged)
@@ -110,6 +117,11 @@ impl Schedule {
     /// Returns whether `key` is or was the authority.
     pub fn has_been_authority(&self, key: Public) -> bool {
         self.history.read().has_been_authority(key)
+    }
+
+    /// Returns the epoch from which the last record's key at index `validator` holds that index.
+    pub fn get_key_start(&self, validator: ValIndex) -> EpochIndex {
+        self.history.read().get_key_start(validator)
     }
 
     /// Returns up to `limit` signed records, from the one that covers or follows `first_epoch`.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, EpochIndex, Record, RecordList, RosterError, Schedule, ScheduleError, SigningKey,
-    codec,
+    ChainView, EpochIndex, ReceiptError, Record, RecordList, RosterError, Schedule, ScheduleError,
+    SigningKey, VerifiedReceipt, codec,
     messages::{MAX_RECORD_LIST_LEN, ScheduleRequest},
 };
 
@@ -160,4 +160,21 @@ fn roster_with_more_cores_than_its_validators_have_does_not_decode() {
     Arc::make_mut(&mut record.roster).authorizers = vec![Vec::new(); 100_000];
     let offer = codec::encode(&sign_record(&schedule, record, &get_key(0u32)));
     assert!(codec::decode::<RecordList>(&offer).is_err());
+}
+
+#[test]
+fn receipt_cannot_fill_a_gap_with_a_record_of_a_retired_key() {
+    let (source, partial) = (build_schedule(), build_schedule());
+    for next_authority in [None, None, Some(get_key(500u32).public())] {
+        let record = Record { next_authority, ..build_next_record(&source, &[]) };
+        source.extend(sign_record(&source, record, &get_authority())).unwrap();
+    }
+    let guarantee = build_guarantee(&source, EPOCH_SLOTS);
+    let certificate = build_certificate(&source, &guarantee);
+    let receipt = VerifiedReceipt::new(&source, guarantee, certificate).unwrap();
+    copy_epoch(&source, &partial, 3);
+    let result = receipt.to_receipt().verify_with_schedule(&partial);
+    assert!(matches!(result, Err(ReceiptError::Schedule(ScheduleError::RetiredSigner(1)))));
+    (1..3).for_each(|epoch| copy_epoch(&source, &partial, epoch));
+    receipt.to_receipt().verify_with_schedule(&partial).unwrap();
 }

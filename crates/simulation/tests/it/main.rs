@@ -1,6 +1,7 @@
 //! The node's behaviour, seen from outside. All tests but `threads` run in virtual time.
 
 mod audits;
+mod authority;
 mod bad_input;
 mod false_listings;
 mod guarantors;
@@ -13,6 +14,7 @@ mod random;
 mod rebinding;
 mod repeated_keys;
 mod retention;
+mod schedule;
 mod shard_relays;
 mod signing;
 mod standard_streams;

@@ -1,0 +1,133 @@
+//! A dry run: what a desired state changes, and when. It signs, offers and writes nothing.
+
+use std::{net::SocketAddr, path::Path};
+
+use coreguard_protocol::{
+    AuthorizerHash, CoreIndex, EpochIndex, Public, Record, Roster, ValIndex, Validator,
+};
+
+use super::{
+    AuthorityError, Planner, ProgramId, Target, check_answers, load_records,
+    replacements::{Holders, list_replaced},
+};
+use crate::Client;
+
+/// One difference between a record and the one before it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Change {
+    ReplaceValidator {
+        index: ValIndex,
+        old_key: Public,
+        new: Validator,
+        has_answered: bool,
+    },
+    SetAddress {
+        index: ValIndex,
+        old: SocketAddr,
+        new: SocketAddr,
+    },
+    SetBandersnatchKey {
+        index: ValIndex,
+    },
+    AddAuthorizer {
+        core: CoreIndex,
+        authorizer: AuthorizerHash,
+    },
+    RemoveAuthorizer {
+        core: CoreIndex,
+        authorizer: AuthorizerHash,
+    },
+    AddProgram(ProgramId),
+    RemoveProgram(ProgramId),
+    /// The key signs the records after this one.
+    SetAuthority(Public),
+}
+
+impl Planner {
+    /// Returns each change that the file at `desired_state_path` would cause, with the first epoch
+    /// in which it can apply. That assumes that each successor gets its shards within an epoch.
+    ///
+    /// It fails as the authority would, and works while an authority uses `records_path`.
+    pub async fn preview_changes(
+        &self,
+        client: &Client,
+        records_path: &Path,
+        desired_state_path: &Path,
+    ) -> Result<Vec<(EpochIndex, Change)>, AuthorityError> {
+        let (schedule, own_key) = (client.schedule(), self.seed.derive_signing_key().public());
+        load_records(schedule, records_path)?;
+        let mut target = Target::load(desired_state_path, schedule, own_key)?;
+        let answers = client.pull_from_all(&target.roster).await;
+        let mut epoch = check_answers(client, own_key, &target, &answers)?;
+        let has_answered = |key| answers.iter().any(|answer| answer.validator.ed25519 == key);
+        let mut holders = Holders::fetch(client, &answers).await;
+        let mut key_starts: Vec<_> = (0..client.parameters().validator_count)
+            .map(|index| schedule.get_key_start(index).max(epoch))
+            .collect();
+
+        target.next_authority.take_if(|key| *key == schedule.get_authority());
+        let (mut previous, mut changes) = (schedule.get_last_record(), Vec::new());
+        while previous.roster != target.roster || target.next_authority.is_some() {
+            let limited = holders.limit_target(&previous.roster, &target, client.parameters());
+            let Some(record) = self.plan_after(client.network(), &previous, epoch, &limited)?
+            else {
+                epoch = previous.epochs().end - self.horizon_epochs.get();
+                let completed = (0..key_starts.len()).filter(|&index| key_starts[index] < epoch);
+                completed.for_each(|index| holders.assume_complete(index));
+                continue;
+            };
+            let roster_changes = list_changes(&previous.roster, &record.roster, has_answered);
+            changes.extend(roster_changes.into_iter().map(|change| (record.first_epoch, change)));
+            let Record { next_authority, ref roster, .. } = record;
+            changes
+                .extend(next_authority.map(|key| (record.epochs().end, Change::SetAuthority(key))));
+            holders.add_successors(&previous.roster, roster);
+            for index in list_replaced(&previous.roster, roster) {
+                key_starts[index] = record.first_epoch.max(epoch);
+            }
+            (previous, target.next_authority) = (record, None);
+        }
+        Ok(changes)
+    }
+}
+
+fn list_changes(old: &Roster, new: &Roster, has_answered: impl Fn(Public) -> bool) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (index, (old, new)) in (0..).zip(old.validators.iter().zip(&new.validators)) {
+        if old.ed25519 != new.ed25519 {
+            let (old_key, has_answered) = (old.ed25519, has_answered(new.ed25519));
+            changes.push(Change::ReplaceValidator {
+                index,
+                old_key,
+                new: new.clone(),
+                has_answered,
+            });
+            continue;
+        }
+        if old.address != new.address {
+            let (old, new) = (old.address.into(), new.address.into());
+            changes.push(Change::SetAddress { index, old, new });
+        }
+        if old.bandersnatch != new.bandersnatch {
+            changes.push(Change::SetBandersnatchKey { index });
+        }
+    }
+    for (core, (old, new)) in (0..).zip(old.authorizers.iter().zip(&new.authorizers)) {
+        changes.extend(
+            subtract_items(new, old).map(|authorizer| Change::AddAuthorizer { core, authorizer }),
+        );
+        changes.extend(
+            subtract_items(old, new)
+                .map(|authorizer| Change::RemoveAuthorizer { core, authorizer }),
+        );
+    }
+    let (old, new) = (&old.code_hashes, &new.code_hashes);
+    changes.extend(subtract_items(new, old).map(ProgramId).map(Change::AddProgram));
+    changes.extend(subtract_items(old, new).map(ProgramId).map(Change::RemoveProgram));
+    changes
+}
+
+fn subtract_items<T: Copy + PartialEq>(items: &[T], excluded: &[T]) -> impl Iterator<Item = T> {
+    items.iter().copied().filter(|item| !excluded.contains(item))
+}

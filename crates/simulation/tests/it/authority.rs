@@ -1,0 +1,262 @@
+//! The authority against an operator's mistakes.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{fs, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
+
+use coreguard_client::{
+    Client, ClientConfig,
+    authority::{Authority, AuthorityError, Change, DesiredState, Planner, prove_possession},
+};
+use coreguard_network::simulation::get_address;
+use coreguard_protocol::{ChainView, Schedule, ValIndex, Validator, development, hex::to_hex};
+use coreguard_runtime::TokioClock;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const AUTHORITY_HOST: HostIndex = 1_900;
+const UNUSED_HOST: HostIndex = 1_800;
+const HORIZON_EPOCHS: NonZeroU32 = NonZeroU32::new(2).unwrap();
+
+/// The authority's inputs, which outlive its processes.
+struct Operator {
+    state: DesiredState,
+    planner: Planner,
+    clock_offset: Duration,
+    ignores_incomplete_successors: bool,
+    directory: TempDir,
+}
+
+/// Runs `scenario` on six validators whose schedule is due for a record.
+fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let builder = to_hex(&get_builder_key().public());
+        let text = format!("validators = []\n[[rollups]]\nbuilder = '{builder}'\ncores = [0, 1]");
+        let validators = cluster.schedule.get_last_record().roster.validators.clone();
+        let state = DesiredState { validators, ..DesiredState::from_toml(&text).unwrap() };
+        let operator = Operator {
+            state,
+            planner: Planner {
+                seed: development::get_authority_seed(),
+                horizon_epochs: HORIZON_EPOCHS,
+            },
+            clock_offset: Duration::ZERO,
+            ignores_incomplete_successors: false,
+            directory: TempDir::new().unwrap(),
+        };
+        scenario(cluster, operator).await;
+    });
+}
+
+impl Operator {
+    /// Returns a new client, and the paths of the records file and of the saved `state`.
+    async fn prepare_process(&self, cluster: &Cluster) -> (Client, PathBuf, PathBuf) {
+        cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        let time = cluster.parameters().get_slot_start(cluster.get_slot()) + self.clock_offset;
+        let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
+        let client = Client::new(ClientConfig {
+            clock: Arc::new(TokioClock::new(time)),
+            seed: development::get_seed(cluster.get_slot()),
+            ..ClientConfig::new(schedule, cluster.network.bind(AUTHORITY_HOST, cluster.link))
+        });
+        let state_path = self.directory.path().join("desired-state.toml");
+        fs::write(&state_path, self.state.to_toml()).unwrap();
+        (client.unwrap(), self.directory.path().join("records"), state_path)
+    }
+}
+
+/// Runs a new authority process once.
+async fn run_authority(cluster: &Cluster, operator: &Operator) -> Result<(), AuthorityError> {
+    let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+    let mut authority = Authority::open(client.clone(), operator.planner.clone(), records_path)?;
+    if operator.ignores_incomplete_successors {
+        authority.ignore_incomplete_successors();
+    }
+    let result = authority.advance(&authority.load_target(&state_path)?).await;
+    cluster.schedule.extend(client.schedule().get_records(0, usize::MAX)).unwrap();
+    result
+}
+
+async fn wait_for_schedule_end(cluster: &Cluster) {
+    cluster.wait_for_slot(cluster.parameters().get_epoch_start(cluster.schedule.end_epoch())).await;
+}
+
+/// Starts a host with a new key, and puts it at index `validator` of `state`.
+async fn start_successor(
+    cluster: &mut Cluster,
+    state: &mut DesiredState,
+    validator: ValIndex,
+) -> HostIndex {
+    let host = cluster.add_host(validator);
+    state.validators[usize::from(validator)] =
+        Validator::new(&cluster.get_host(host).seed, get_address(host));
+    cluster.restart([host]).await;
+    host
+}
+
+#[test]
+fn handover_needs_a_proof_of_possession() {
+    run_with_operator(async |cluster, mut operator| {
+        let (old_key, successor) =
+            (cluster.schedule.get_authority(), development::get_seed(500).derive_signing_key());
+        let mut mistyped_key = successor.public().to_bytes();
+        mistyped_key[7] ^= 1;
+        operator.state.next_authority = Some(mistyped_key.into());
+        let error = run_authority(cluster, &operator).await.unwrap_err();
+        assert!(error.to_string().contains("next_authority_proof"), "{error}");
+        assert_eq!(cluster.schedule.get_authority(), old_key);
+
+        operator.state.next_authority_proof = Some(prove_possession(&successor));
+        assert!(matches!(
+            run_authority(cluster, &operator).await,
+            Err(AuthorityError::UnprovenKey(_))
+        ));
+        operator.state.next_authority = Some(successor.public());
+        run_authority(cluster, &operator).await.unwrap();
+        assert_eq!(cluster.schedule.get_authority(), successor.public());
+
+        // An outdated file must not hand the network back to a key that has been destroyed.
+        let retired_key = operator.planner.seed.derive_signing_key();
+        operator.planner.seed = development::get_seed(500);
+        operator.state.next_authority = Some(retired_key.public());
+        operator.state.next_authority_proof = Some(prove_possession(&retired_key));
+        assert!(matches!(
+            run_authority(cluster, &operator).await,
+            Err(AuthorityError::RetiredKey(_))
+        ));
+    });
+}
+
+#[test]
+fn authority_with_its_clock_a_year_ahead_signs_nothing() {
+    run_with_operator(async |cluster, mut operator| {
+        operator.clock_offset = Duration::from_secs(365 * 86_400);
+        // One validator that shares the error does not confirm it, and does not stop a right clock.
+        cluster.get_host(0).set_clock_offset(operator.clock_offset.as_millis() as i64);
+        let result = run_authority(cluster, &operator).await;
+        assert_eq!(cluster.schedule.end_epoch(), 2);
+        assert!(matches!(result, Err(AuthorityError::Clock { .. })));
+
+        operator.clock_offset = Duration::ZERO;
+        run_authority(cluster, &operator).await.unwrap();
+        assert_eq!(cluster.schedule.end_epoch(), 3);
+    });
+}
+
+#[test]
+fn authority_recovers_from_two_mistyped_addresses() {
+    run_with_operator(async |cluster, mut operator| {
+        let validators = operator.state.validators.clone();
+        operator.state.validators[0].address = get_address(UNUSED_HOST).into();
+        operator.state.validators[1].address = get_address(UNUSED_HOST + 1).into();
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
+
+        operator.state.validators = validators.clone();
+        run_authority(cluster, &operator).await.unwrap();
+        assert_eq!(cluster.schedule.get_last_record().roster.validators, validators);
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+        certify_small(cluster, 0).await;
+    });
+}
+
+#[test]
+fn authority_replaces_two_validators_whose_keys_are_lost() {
+    run_with_operator(async |cluster, mut operator| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(2).await;
+        cluster.kill([0, 1]);
+        let result = run_authority(cluster, &operator).await;
+        assert!(matches!(result, Err(AuthorityError::BelowQuorum { quorum: 5, actual: 4 })));
+
+        start_successor(cluster, &mut operator.state, 0).await;
+        start_successor(cluster, &mut operator.state, 1).await;
+        wait_for_schedule_end(cluster).await;
+        run_authority(cluster, &operator).await.unwrap();
+        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
+        cluster.wait_slots(cluster.parameters().epoch_slots).await;
+        certify_small(cluster, 0).await;
+        check_readable(cluster, &[package]).await;
+    });
+}
+
+#[test]
+fn new_keys_alone_are_no_quorum() {
+    run_with_operator(async |cluster, mut operator| {
+        for validator in 0..5 {
+            cluster.kill([validator]);
+            start_successor(cluster, &mut operator.state, validator).await;
+        }
+        let result = run_authority(cluster, &operator).await;
+        assert!(matches!(result, Err(AuthorityError::BelowQuorum { quorum: 5, actual: 1 })));
+    });
+}
+
+/// Runs the authority once in each of the next `epoch_count` epochs.
+async fn run_authority_each_epoch(cluster: &Cluster, operator: &Operator, epoch_count: u32) {
+    let parameters = cluster.parameters();
+    for _ in 0..epoch_count {
+        let next_epoch = parameters.get_epoch_index(cluster.get_slot()) + 1;
+        cluster.wait_for_slot(parameters.get_epoch_start(next_epoch)).await;
+        run_authority(cluster, operator).await.unwrap();
+    }
+}
+
+#[test]
+fn replacement_waits_until_the_previous_successor_has_its_shards() {
+    for is_forced in [false, true] {
+        run_with_operator(async |cluster, mut operator| {
+            let packages = [certify_small(cluster, 0).await];
+            let successor = start_successor(cluster, &mut operator.state, 0).await;
+            start_successor(cluster, &mut operator.state, 1).await;
+            // The authority still reaches it, but it reaches no holder.
+            cluster.isolate(&[successor]);
+            run_authority_each_epoch(cluster, &operator, 5).await;
+            let validators = &cluster.schedule.get_last_record().roster.validators;
+            assert_eq!(validators[0], operator.state.validators[0]);
+            assert_ne!(validators[1], operator.state.validators[1]);
+
+            operator.ignores_incomplete_successors = is_forced;
+            if !is_forced {
+                cluster.isolate(&[]);
+            }
+            run_authority_each_epoch(cluster, &operator, 4).await;
+            let validators = &cluster.schedule.get_last_record().roster.validators;
+            assert_eq!(*validators, operator.state.validators);
+            assert_eq!(cluster.has_shards(successor, &packages), !is_forced);
+        });
+    }
+}
+
+#[test]
+fn dry_run_predicts_the_changes_and_signs_nothing() {
+    run_with_operator(async |cluster, mut operator| {
+        start_successor(cluster, &mut operator.state, 0).await;
+        let stopped = start_successor(cluster, &mut operator.state, 1).await;
+        cluster.kill([stopped]);
+        operator.state.rollups[0].cores = vec![0];
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let preview = operator.planner.preview_changes(&client, &records_path, &state_path);
+        let changes = preview.await.unwrap();
+        assert!(
+            matches!(
+                changes[..],
+                [
+                    (2, Change::ReplaceValidator { index: 0, has_answered: true, .. }),
+                    (2, Change::RemoveAuthorizer { core: 1, .. }),
+                    (5, Change::ReplaceValidator { index: 1, has_answered: false, .. }),
+                ]
+            ),
+            "{changes:?}"
+        );
+        assert!(!records_path.exists());
+        assert_eq!(cluster.get_host(2).get_status().unwrap().sync.schedule_end_epoch, 2);
+
+        run_authority(cluster, &operator).await.unwrap();
+        let epoch = cluster.schedule.get_epoch(2).unwrap();
+        assert_eq!(*epoch.get_validator(0), operator.state.validators[0]);
+        assert_eq!(epoch.roster().authorizers[1], []);
+    });
+}
