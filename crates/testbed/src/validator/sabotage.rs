@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
-    SigningKey, WorkReportHash, codec,
+    Reason, SigningKey, WorkReportHash, codec,
     development::get_seed,
     get_guarantee_message,
     messages::{GroupUpdate, ReportSignature, Status, kind},
@@ -24,6 +24,8 @@ pub enum Sabotage {
     UsesUnverifiedImports,
     /// Reports guarantees with only one signature to builders.
     ReportsOneSignature,
+    /// Tells builders that a guaranteed package is unauthorized.
+    RefusesGuaranteed,
     /// As a proxy, sends validator 0 an empty message instead of each ticket.
     CensorsTickets,
 }
@@ -57,6 +59,13 @@ impl Forger {
                 };
                 guarantee.signatures.truncate(1);
                 Some(codec::encode(&Status::Guaranteed(guarantee)))
+            }
+            (Sabotage::RefusesGuaranteed, kind::SUBMIT_AND_WATCH, false) => {
+                let (Status::Guaranteed(_) | Status::Available(_)) = codec::decode(message).ok()?
+                else {
+                    return None;
+                };
+                Some(codec::encode(&Status::Refused(Reason::Unauthorized.into())))
             }
             (Sabotage::CensorsTickets, kind::FORWARD_ACKNOWLEDGED_TICKET, true) => {
                 (context.peer.0 == get_seed(0).derive_signing_key().public()).then(Bytes::new)

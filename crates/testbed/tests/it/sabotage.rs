@@ -10,16 +10,17 @@ use coreguard_testbed::{
 const SIGNERS_ERROR: &str = "needs two or three distinct signers";
 
 const POWER_LOSS: &str = "{ kind = 'power_loss', slots = [3.5, 100], pick = 'all' }";
-const CASES: [(Option<Sabotage>, &str); 5] = [
+const CASES: [(Option<Sabotage>, &str); 6] = [
     (None, POWER_LOSS),
     (Some(Sabotage::SignsTwice), ""),
     (Some(Sabotage::AssuresBeforeFsync), POWER_LOSS),
     (Some(Sabotage::UsesUnverifiedImports), ""),
     (Some(Sabotage::ReportsOneSignature), ""),
+    (Some(Sabotage::RefusesGuaranteed), ""),
 ];
 
 /// The runs mostly wait for their slots, so they overlap however few threads run the tests.
-static RUNS: LazyLock<[(Summary, Report); 5]> = LazyLock::new(|| {
+static RUNS: LazyLock<[(Summary, Report); 6]> = LazyLock::new(|| {
     let runs =
         CASES.map(|(sabotage, faults)| thread::spawn(move || run_sabotaged(sabotage, faults)));
     runs.map(|run| run.join().unwrap())
@@ -97,6 +98,14 @@ fn client_reports_no_success_for_a_guarantee_with_one_signature() {
         assert_eq!((package.guarantee_ms, package.receipt_ms), (None, None));
     }
     assert_violation(report, 1, SIGNERS_ERROR);
+}
+
+#[test]
+fn client_reports_no_rejection_when_guarantors_refuse_a_guaranteed_package() {
+    let (summary, report) = get_run(Some(Sabotage::RefusesGuaranteed));
+    let mut events = summary.packages.iter().flat_map(|package| &package.events);
+    assert!(events.any(|(_, event)| event.contains("reason code 6")), "{report}");
+    assert!(get_invariant(report, 5).is_passed, "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
