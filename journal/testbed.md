@@ -62,3 +62,29 @@ and the testbed's refiner computes on until its thread has used that much CPU.
 - In that `rotation` run, a lead that stayed in refine for a third of a slot made the builder send the
   package to the next rotation's group, which was as slow. One package was refined by nine guarantors.
   Failover thus adds load when the cause is a shortage of CPU.
+
+## Explaining the tail
+
+The stage table could not tell a slow processor from a busy one, and it followed the lead, although the
+guarantee waits for the second signer. Only the last option for each figure was built.
+
+| Figure | Options | Choice |
+|---|---|---|
+| CPU time of a stage | `perf` needs privileges. The testbed's refiner does not see encoding. | The node reads its thread's CPU clock around both. |
+| CPU time of a pool | Timing each job misses the executor and the wake-ups. | Each validator reads its threads' `schedstat` once per slot and around each refine. |
+| The second signer | The second-earliest signature may belong to another rotation or a wrong report. | The later signer of the receipt's guarantee |
+
+`full-size`'s load with `--mtu 1452`, in a development build at a load average of 51, is an example. The slowest
+`data` package took 5,937 ms, of which refine used 1,060 and waited 3,566. The signer's other pools used 204
+meanwhile, so other processes took the rest.
+
+## A link that processes share
+
+A relay process per group would add two context switches per batch, and a file lock would let a paused
+validator block its group. Neither was built. A queue is only the time at which it becomes idle, so it fits
+one atomic in a mapped file.
+
+`shared-bottleneck.toml` has the six validators and 800 Mbit/s of one 8-core machine. Three runs lost 4.5, 6.0
+and 9.3% of their bytes, against 0.3% without the shared link. Three runs of `jitter.toml` declared 28 to 32%
+lost, and certified 3 of 80 packages each. The likely cause, not yet proved, is that QUIC takes reordering
+for loss and the congestion windows stay at their minimum. The conditions are in `docs/performance.md`.

@@ -30,6 +30,8 @@ _MIN_RETRY_SECS = 0.25
 _TIMING_REASONS = {Reason.NOT_ASSIGNED, Reason.STALE_ANCHOR, Reason.FUTURE_ANCHOR}
 # These follow from another validator's failure.
 _SECONDARY_REASONS = {Reason.NO_COSIGNER, Reason.NO_QUORUM, Reason.TIMEOUT}
+# The retries that another obstacle causes can lead to these.
+_LOAD_REASONS = {Reason.RATE_LIMITED, Reason.OVERLOADED}
 
 
 class Failover:
@@ -206,10 +208,12 @@ def _get_specificity(error: CoreguardError) -> int:
             return 0
         case RefusedError() if error.reason in _SECONDARY_REASONS:
             return 2
-        case RefusedError():
+        case RefusedError() if error.reason in _LOAD_REASONS:
             return 3
-        case ClockError():
+        case RefusedError():
             return 4
+        case ClockError():
+            return 5
     return 1
 
 
