@@ -3,8 +3,7 @@
 
 use coreguard_fuzz::{FIXTURE, define_target};
 use coreguard_protocol::{
-    Assurance, ChainView, RecordList, Refusal, ReportGuarantee, Schedule, ValIndex,
-    VerifiedGuarantee,
+    Assurance, ChainView, Refusal, ReportGuarantee, Schedule, ValIndex, VerifiedGuarantee,
     codec::{self, Decode, Encode},
     messages::*,
 };
@@ -25,7 +24,9 @@ fn check(data: &[u8]) -> Option<()> {
         }
         1 => {
             let extended = Schedule::new(schedule.network().clone());
-            if extended.extend(decode::<RecordList>(data)?).is_ok_and(|count| count > 0) {
+            let old_end_epoch = extended.end_epoch();
+            // A records file is either a `RecordList` or a prefix and a page of deltas.
+            if extended.load_records_file(data).is_ok() && extended.end_epoch() > old_end_epoch {
                 assert_eq!(extended.get_last_record(), schedule.get_last_record());
             }
         }
@@ -59,6 +60,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     vec![
         (0_u8, guarantee).encode(),
         (1_u8, FIXTURE.schedule.get_records(0, 1)).encode(),
+        [vec![1], FIXTURE.schedule.encode_records_file()].concat(),
         (3_u8, Status::Available(FIXTURE.receipt.certificate().clone())).encode(),
         (4_u8, GroupUpdate::Guaranteed(Box::new(guarantee.clone()))).encode(),
         (5_u8, GuaranteeLookup::Found(vec![guarantee.clone()])).encode(),

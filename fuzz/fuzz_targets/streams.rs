@@ -108,6 +108,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::FIND_GUARANTEES], &[&GuaranteeKey::Package(package.hash()).encode()]),
         (&[kind::LIST_GUARANTEES], &[&list.encode()]),
         (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
+        (&[kind::GET_SCHEDULE_RANGE], &[&(0_u32, 0_u32, u32::MAX).encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),
     ];
     (requests.iter())

@@ -85,7 +85,9 @@ impl NetworkStatus {
 impl Client {
     /// Asks every validator for its status. It takes a few seconds if any is down.
     pub async fn fetch_network_status(&self) -> Result<NetworkStatus, Error> {
-        let epoch = self.fetch_latest_epoch().await?;
+        // `replaced_validators` needs every record of the retention window.
+        let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_current_slot());
+        let epoch = self.fetch_epochs_since(oldest_anchor).await?;
         let slot = self.get_current_slot();
         let requests =
             epoch.roster().validators.iter().map(|validator| self.time_node_status(validator));

@@ -85,8 +85,10 @@ fn network_certifies_after_5000_full_size_edits_and_a_new_client_downloads_no_mo
         let short_history_bytes = measure_first_submission(cluster).await;
         add_past_edits(cluster, 4_990).await;
         let long_history_bytes = measure_first_submission(cluster).await;
-        println!("received {short_history_bytes} and {long_history_bytes} bytes");
-        assert!(long_history_bytes < short_history_bytes + FULL_ROSTER_LEN as u64);
+        assert!(
+            long_history_bytes < short_history_bytes + FULL_ROSTER_LEN as u64,
+            "received {long_history_bytes} bytes, but {short_history_bytes} after ten edits"
+        );
     });
 }
 
@@ -104,6 +106,19 @@ fn new_client_reads_a_package_that_was_certified_many_records_ago() {
         receipt.to_receipt().verify(cluster.schedule.network()).unwrap();
         let listed = cluster.create_client().list_guarantees(0, 0..u32::MAX).await.unwrap();
         assert_eq!(listed.len(), 1);
+    });
+}
+
+#[test]
+fn new_client_sees_a_replacement_that_was_many_records_ago() {
+    run_with(get_config(), async |cluster| {
+        let successor = cluster.replace_validator(5, 1);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        add_past_edits(cluster, 20).await;
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        let [replaced] = &status.replaced_validators[..] else { panic!("{status:?}") };
+        assert_eq!(replaced.tenure.end_slot, cluster.parameters().get_epoch_start(1));
     });
 }
 
