@@ -1,0 +1,45 @@
+# Reports that repeat another package's keys
+
+## The problem
+
+Two guarantors of any core can sign a report with any package hash, segments root or erasure root, and
+assurers cannot tell. In e1ce96c the store returned the newest 16 records of a key and CE 205 the newest
+four, and the filtering came afterwards. So 16 reports with a package's erasure root made its shards
+unreadable, four honest but uncertified copies of a segments root broke reads by that root, and any second
+report made a package hash `Disputed`. `simulation::repeated_keys` has each case, with 200 reports.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Raise the caps | Moves the number at which it fails. |
+| Tell assurers which reports were certified, and look only at those | A certificate is 45 KB at 1,023 validators, more than half a maximum shard, and needs 683 signature checks on each of them. A false report can be certified too. Not built. |
+| Put the package into each shard, so that assurers check hash and core | Changes every push for a rare case, and does nothing for segments roots. Not built. |
+| Keep the cheap lookup, and do complete work only when it shows a conflict | Chosen. |
+
+A cap is harmless if all that a reader concludes from a full reply is that there is a conflict. The
+complete work is a survey of all validators. Data under a segments root verifies itself, so any holder's
+copy will do. A package hash does not, but the package does, and it names its core.
+
+## Details that mattered
+
+- **Oldest first.** A forger has to see a key before it can repeat it, and can backdate its anchor by one
+  signing window at most. The original is therefore on the survey's first page or close to it.
+- **The page boundary.** Ending a page at the shortest reply lets one peer make the survey endless with
+  invented hashes. It ends at the R-th shortest instead: up to there, a report with R holders has been listed
+  by at least one.
+- **An import's length.** The lead announces the bundle's length before it has the imports, and took the
+  proof depth from the exporter's report. With conflicting reports it now fetches one segment first.
+- **A wrong guess:** that conflicts were the only danger. The simulation showed one faulty validator that
+  answered CE 205 first with only the false report, so there was no conflict to see and the reader got wrong
+  data. Clients now wait for 16 answers where they sent 3 requests. Validators that have synced use their own
+  store, so imports cost no further request.
+
+## What remains
+
+- A false report for a package hash of which no other report is retained is believed until someone fetches
+  the bundle. That is the trust in two guarantors that every report needs.
+- A validator that has the false report, and has not yet received the real one of the last few slots, maps
+  the hash falsely. The mapping is signed only if a second guarantor is in the same state.
+- Conflicts cost time: a survey of V requests and one bundle for each read by package hash. Nothing caches
+  the result.
