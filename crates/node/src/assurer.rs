@@ -38,8 +38,7 @@ impl Assurer {
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
     pub async fn assure(&self, arrival: Arrival) -> Result<Assurance, RequestError> {
         let stored = self.custody.ingest.store(Origin::Live, arrival).await?;
-        // A live arrival is unwitnessed only while the clock is unconfirmed.
-        Ok(self.signer.sign_assurance(&stored.into_assurable().ok_or(Reason::Syncing)?)?)
+        Ok(self.signer.sign_assurance(&stored.into_assurable().ok_or(Reason::BadShard)?)?)
     }
 
     /// Serves CE 204.

@@ -32,7 +32,7 @@ pub use bundle::{Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};
 pub use crypto::{Seed, SignedMessage, SigningKey, is_weak_key, verify_signatures};
-pub use distribution::{DISTRIBUTION_SLOTS, Endorsement, SCATTER_SLOTS};
+pub use distribution::{DISTRIBUTION_SLOTS, SCATTER_SLOTS};
 pub use guarantee::{
     GuaranteeError, VerifiedGuarantee, get_commitment, get_guarantee_message, is_within_limits,
 };

@@ -1,16 +1,17 @@
-//! Collects a fresh availability certificate from the assurers (CE 206 and 226).
+//! Collects a fresh availability certificate from the assurers (CE 206).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Assurance, Certificate, Endorsement, EpochIndex, ValIndex, VerifiedGuarantee, codec,
+    Assurance, Certificate, VerifiedGuarantee, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{
-    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
+    Error, FetchOptions, Recovery, Source, exchange, gather::Failure, peers::Holder,
+    recovery::Fetch,
 };
 
 impl Recovery {
@@ -21,65 +22,31 @@ impl Recovery {
         timeout: Duration,
     ) -> Result<Certificate, Error> {
         self.check_retention(guarantee)?;
+        let class = TrafficClass::Reads;
+        let fetch = Fetch::start(FetchOptions { source: Source::Shards, class, timeout });
         // A certificate for the previous epoch admits both the outgoing and the incoming keys.
         let previous_epoch = self.get_latest_epoch()?.index().saturating_sub(1);
         let epoch = previous_epoch.max(self.get_guarantee_epoch(guarantee));
-        let (quorum, threshold) =
-            (self.parameters().quorum(), self.parameters().endorsement_threshold());
-        let mut assurances = BTreeMap::new();
-        self.add_assurances(&mut assurances, guarantee, epoch, None, timeout / 2).await?;
-        // Holders that obtained their shard by repair sign only after enough witnesses have.
-        if (threshold..quorum).contains(&assurances.len()) {
-            let endorsement = Endorsement {
-                epoch,
-                assurances: assurances.values().copied().take(threshold).collect(),
-            };
-            self.add_assurances(&mut assurances, guarantee, epoch, Some(endorsement), timeout / 2)
-                .await?;
-        }
-        if assurances.len() < quorum {
-            return Err(Error::NoQuorum { actual: assurances.len(), quorum });
-        }
-        Ok(Certificate { epoch, assurances: assurances.into_values().collect() })
-    }
-
-    /// Asks the holders of the indices that `assurances` lacks, until it has a quorum.
-    async fn add_assurances(
-        &self,
-        assurances: &mut BTreeMap<ValIndex, Assurance>,
-        guarantee: &VerifiedGuarantee,
-        epoch: EpochIndex,
-        endorsement: Option<Endorsement>,
-        timeout: Duration,
-    ) -> Result<(), Error> {
-        let class = TrafficClass::Reads;
-        let fetch = Fetch::start(FetchOptions { source: Source::Shards, class, timeout });
-        let report_hash = codec::encode(&guarantee.report_hash());
-        let (stream_kind, messages) = &match endorsement {
-            Some(endorsement) => {
-                (kind::GET_ENDORSED_ASSURANCE, vec![report_hash, codec::encode(&endorsement)])
-            }
-            None => (kind::GET_ASSURANCE, vec![report_hash]),
-        };
         let request_assurance = |holder: Holder| async move {
-            let mut stream =
-                self.inner.endpoint.open(&holder.to_peer(), *stream_kind, class).await?;
-            stream.send_all(messages.clone()).await?;
-            stream.finish();
-            let assurance: Assurance =
-                codec::decode(&stream.receive(MAX_SMALL_MESSAGE_LEN).await?)?;
-            stream.receive_end().await?;
+            let request = codec::encode(&guarantee.report_hash());
+            let (endpoint, max_len) = (&self.inner.endpoint, MAX_SMALL_MESSAGE_LEN);
+            let reply =
+                exchange(endpoint, &holder.to_peer(), kind::GET_ASSURANCE, class, request, max_len)
+                    .await?;
+            let assurance: Assurance = codec::decode(&reply)?;
             let (chain, guarantee) = (self.inner.chain.clone(), guarantee.clone());
             let verify = move || Assurance::verify_all(&*chain, &guarantee, epoch, &[assurance])[0];
             let is_valid =
                 assurance.validator == holder.validator && run_blocking(Pool::Short, verify).await;
             is_valid.then_some(assurance).ok_or(Failure::Invalid)
         };
-        let mut holders = self.rank_assurers(epoch)?;
-        holders.retain(|holder| !assurances.contains_key(&holder.validator));
-        let missing_count = self.parameters().quorum() - assurances.len();
-        let candidates = self.plan_assurer_requests(holders, missing_count, size_of::<Assurance>());
-        assurances.extend(self.collect(candidates, fetch.deadline, request_assurance).await);
-        Ok(())
+        let quorum = self.parameters().quorum();
+        let candidates =
+            self.plan_assurer_requests(self.rank_assurers(epoch)?, quorum, size_of::<Assurance>());
+        let assurances = self.collect(candidates, fetch.deadline, request_assurance).await;
+        if assurances.len() < quorum {
+            return Err(Error::NoQuorum { actual: assurances.len(), quorum });
+        }
+        Ok(Certificate { epoch, assurances: assurances.into_values().collect() })
     }
 }

@@ -132,15 +132,17 @@ fn is_report_of(package: &Package, guarantee: &VerifiedGuarantee) -> bool {
         && usize::from(guarantee.export_count()) == package.export_count()
 }
 
-/// Keeps the candidates with the strongest claim to a certificate. Lost disks and replaced keys
-/// cost a certified report its witnesses, so the weaker claims count if there is no stronger one.
+/// Keeps the candidates that a quorum may hold. If none is, lost disks hide which was certified, so
+/// all count that can be rebuilt.
 fn select_certified(
     parameters: &Parameters,
     candidates: Vec<(VerifiedGuarantee, Tally)>,
 ) -> Vec<VerifiedGuarantee> {
-    let get_strength = |tally: &Tally| {
-        let has_honest_witness = tally.witness_count >= parameters.endorsement_threshold();
-        (has_honest_witness, tally.witness_count + tally.unknown_count >= parameters.quorum())
+    let get_strength = |&Tally { holder_count, unknown_count }: &Tally| {
+        (
+            holder_count >= parameters.recovery_threshold(),
+            holder_count + unknown_count >= parameters.quorum(),
+        )
     };
     let strongest = candidates.iter().map(|(_, tally)| get_strength(tally)).max();
     let selected =

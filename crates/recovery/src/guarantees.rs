@@ -149,7 +149,7 @@ impl Recovery {
     fn get_corroboration_count(&self) -> usize {
         let parameters = self.parameters();
         MAX_CORROBORATION_COUNT
-            .min(parameters.endorsement_threshold())
+            .min(parameters.confirmation_threshold())
             .min(parameters.recovery_threshold())
     }
 
@@ -164,8 +164,8 @@ impl Recovery {
         holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
         // If more validators lack a guarantee than are outside a quorum, it has no certificate.
         let required_denial_count = match self.inner.local {
-            Some(_) => parameters.endorsement_threshold().min(MAX_VALIDATOR_DENIAL_COUNT),
-            None => parameters.endorsement_threshold(),
+            Some(_) => parameters.confirmation_threshold().min(MAX_VALIDATOR_DENIAL_COUNT),
+            None => parameters.confirmation_threshold(),
         };
         let is_settled = |search: &Search| {
             search.is_resolved() || search.responders.len() >= required_denial_count

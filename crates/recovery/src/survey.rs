@@ -11,9 +11,7 @@ use std::{
 
 use coreguard_protocol::{
     Parameters, ValIndex, VerifiedGuarantee, codec,
-    messages::{
-        GuaranteeKey, Holding, ListPosition, MAX_HOLDINGS, MAX_HOLDINGS_LEN, SurveyRequest, kind,
-    },
+    messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, MAX_HOLDINGS_LEN, SurveyRequest, kind},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout_at};
@@ -24,15 +22,13 @@ use crate::{Error, Recovery, exchange, peers::Holder, recovery::Fetch};
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// One validator's reply, in ascending order of position.
-type Page = (ValIndex, Vec<Holding>);
+type Page = (ValIndex, Vec<ListPosition>);
 
 /// What the validators say of one report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Tally {
     /// Those that hold their shard.
     pub holder_count: usize,
-    /// The holders that received the guarantee in its distribution window.
-    pub witness_count: usize,
     /// Those that did not answer, or whose page ended before the report.
     pub unknown_count: usize,
 }
@@ -93,8 +89,8 @@ impl<'a> Survey<'a> {
         let (endpoint, peer) = (&self.recovery.inner.endpoint, holder.to_peer());
         let (class, message) = (self.fetch.class, codec::encode(&request));
         let reply = exchange(endpoint, &peer, kind::SURVEY_KEY, class, message, MAX_HOLDINGS_LEN);
-        let page: Vec<Holding> = codec::decode(&reply.await.ok()?).ok()?;
-        let positions = [request.after].into_iter().chain(page.iter().map(|entry| entry.position));
+        let page: Vec<ListPosition> = codec::decode(&reply.await.ok()?).ok()?;
+        let positions = [request.after].into_iter().chain(page.iter().copied());
         positions.is_sorted_by(|left, right| left < right).then_some((holder.validator, page))
     }
 }
@@ -106,18 +102,18 @@ fn tally_pages(
 ) -> (Vec<(ListPosition, Tally)>, Option<ListPosition>) {
     let threshold = parameters.recovery_threshold();
     let mut page_ends: Vec<ListPosition> =
-        pages.iter().filter_map(|(_, page)| Some(page.get(MAX_HOLDINGS - 1)?.position)).collect();
+        pages.iter().filter_map(|(_, page)| page.get(MAX_HOLDINGS - 1).copied()).collect();
     page_ends.sort_unstable();
     // Up to here, one of any R holders has listed its report. Fewer peers cannot slow the survey.
     let last = page_ends.get(threshold - 1).copied();
 
     // An index has several pages if it has changed keys.
-    let mut holders = BTreeMap::<ListPosition, BTreeMap<ValIndex, bool>>::new();
+    let mut holders = BTreeMap::<ListPosition, BTreeSet<ValIndex>>::new();
     for (validator, page) in pages {
-        for entry in page.iter().take_while(|entry| last.is_none_or(|last| entry.position <= last))
+        for &position in
+            page.iter().take_while(|&&position| last.is_none_or(|last| position <= last))
         {
-            *holders.entry(entry.position).or_default().entry(*validator).or_default() |=
-                entry.is_witnessed;
+            holders.entry(position).or_default().insert(*validator);
         }
     }
     let responders = BTreeSet::from_iter(pages.iter().map(|(validator, _)| validator));
@@ -125,11 +121,8 @@ fn tally_pages(
     let mut tallies: Vec<_> = (holders.into_iter())
         .filter_map(|(position, holders)| {
             let ended_count = page_ends.partition_point(|&end| end < position);
-            let tally = Tally {
-                holder_count: holders.len(),
-                witness_count: holders.values().filter(|&&is_witness| is_witness).count(),
-                unknown_count: silent_count + ended_count,
-            };
+            let tally =
+                Tally { holder_count: holders.len(), unknown_count: silent_count + ended_count };
             (tally.holder_count + ended_count >= threshold).then_some((position, tally))
         })
         .collect();
@@ -151,8 +144,7 @@ mod tests {
 
     /// Tallies one page per range of anchor slots, among six validators with R = 3.
     fn tally_ranges(ranges: &[Range<u32>]) -> (Vec<u32>, Option<u32>) {
-        let to_holding = |slot| Holding { position: get_position(slot), is_witnessed: true };
-        let pages = ranges.iter().map(|range| range.clone().map(to_holding).collect());
+        let pages = ranges.iter().map(|range| range.clone().map(get_position).collect());
         let (tallies, last) =
             tally_pages(&Parameters::new(6, Duration::ZERO), &Vec::from_iter((0..).zip(pages)));
         let slots = tallies.iter().map(|(position, _)| position.anchor_slot);

@@ -28,7 +28,6 @@ impl Synchronizer {
         let keys = [GuaranteeKey::Report(position.report_hash)];
         let found = self.recovery.find_guarantees(&keys, TrafficClass::Background).await;
         let guarantees = found.map_err(|_| Reason::NotSynced)?.concat();
-        let arrivals = guarantees.into_iter().map(|guarantee| Arrival::new(guarantee, None));
-        Ok(self.store_history(arrivals.collect()).await?.pop())
+        Ok(self.store_history(guarantees).await?.pop())
     }
 }

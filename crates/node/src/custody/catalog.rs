@@ -7,13 +7,13 @@ use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     Reason, VerifiedGuarantee, WorkReportHash,
     messages::{
-        GuaranteeKey, Holding, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS,
+        GuaranteeKey, ListPosition, ListRequest, ListSpan, MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS,
         MAX_LISTED_GUARANTEES, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
 
-use super::record::{AssurableShard, HeldGuarantee, VerifiedShard, decode_guarantee, decode_proof};
+use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
 
 #[derive(Clone)]
@@ -36,27 +36,19 @@ impl Catalog {
     pub fn list_holdings(
         &self,
         SurveyRequest { key, mut after }: SurveyRequest,
-    ) -> Result<Vec<Holding>, RequestError> {
+    ) -> Result<Vec<ListPosition>, RequestError> {
         let mut records = self.store.iterate_matches(to_store_key(key), after.anchor_slot)?;
         let mut page = Vec::new();
         while page.len() < MAX_HOLDINGS
             && let Some(record) = records.next().transpose()?
         {
-            let HeldGuarantee { guarantee, is_witnessed } = HeldGuarantee::decode(&record)?;
-            let position = ListPosition::from(&guarantee);
+            let position = to_list_position((record.entry.anchor_slot, record.entry.report_hash));
             if record.shard_index().is_some() && position > after {
-                page.push(Holding { position, is_witnessed });
+                page.push(position);
                 after = position;
             }
         }
         Ok(page)
-    }
-
-    pub fn find_record(
-        &self,
-        report_hash: WorkReportHash,
-    ) -> Result<Option<StoredRecord>, RequestError> {
-        Ok(self.store.find(Key::Report(report_hash.0))?.into_iter().next())
     }
 
     pub fn find_at(&self, position: ListPosition) -> Result<Option<StoredRecord>, RequestError> {
@@ -105,17 +97,36 @@ impl Catalog {
         })
     }
 
-    /// Checks that the guarantee of `record` is witnessed or endorsed, and its shard still intact.
-    pub fn check_assurable(
-        &self,
-        record: &StoredRecord,
-        is_endorsed: impl FnOnce(&VerifiedGuarantee) -> bool,
-    ) -> Result<AssurableShard, RequestError> {
-        let HeldGuarantee { guarantee, is_witnessed } = HeldGuarantee::decode(record)?;
-        if !is_witnessed && !is_endorsed(&guarantee) {
-            return Err(Reason::StaleAnchor.into());
+    /// Reads the shard of `report_hash`, to check that it is still intact.
+    pub fn check_shard(&self, report_hash: WorkReportHash) -> Result<AssurableShard, RequestError> {
+        let record = self
+            .store
+            .find(Key::Report(report_hash.0))?
+            .into_iter()
+            .next()
+            .ok_or(Reason::NotFound)?;
+        Ok(AssurableShard {
+            index: self.read_shard(&record)?.index,
+            guarantee: decode_guarantee(&record)?,
+        })
+    }
+
+    /// Returns whether the listing has exactly the entries of each of `spans`.
+    pub fn check_spans(&self, spans: &[ListSpan]) -> Result<Vec<bool>, RequestError> {
+        let mut matches = Vec::with_capacity(spans.len());
+        for group in spans.chunk_by(|left, right| left.first.anchor_slot == right.first.anchor_slot)
+        {
+            let slot = group[0].first.anchor_slot;
+            let summaries =
+                self.store.list(slot..slot.saturating_add(1), None, None, usize::MAX)?;
+            let listed = summaries.iter().map(|entry| to_list_position((slot, entry.report_hash)));
+            matches.extend(group.iter().map(|&span| {
+                let hashes = span.first.report_hash..=span.last;
+                let entries = listed.clone().filter(|entry| hashes.contains(&entry.report_hash));
+                ListSpan::new(&Vec::from_iter(entries)) == Some(span)
+            }));
         }
-        Ok(AssurableShard { guarantee, index: self.read_shard(record)?.index })
+        Ok(matches)
     }
 
     /// Concatenates the segment shards at `indices`.

@@ -13,7 +13,8 @@ use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     MAX_CLOCK_SKEW, PeerDetails, Public, Reason, codec,
     messages::{
-        ListPosition, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN, MAX_LISTED_GUARANTEES, kind,
+        ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS, MAX_LIST_RESPONSE_LEN,
+        MAX_LISTED_GUARANTEES, kind,
     },
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -24,7 +25,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Arrival, Synchronizer};
+use super::Synchronizer;
 use crate::request::RequestError;
 
 /// A listing from a peer that has synced the range counts as this many from peers that have not.
@@ -32,8 +33,8 @@ pub const SYNCED_WEIGHT: usize = 3;
 /// How long a page waits for a peer before it asks another for the same.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PEERS_PER_HEDGE: usize = 2;
-/// Small enough that a busy peer answers within the request's timeout.
-const COPY_BATCH_SIZE: usize = 256;
+/// Each batch costs one poll of a third of the validators, so it is as large as a lookup allows.
+const COPY_BATCH_SIZE: usize = MAX_GUARANTEE_KEYS;
 /// A peer's pages are followed until they have this many stored entries. Otherwise a page of
 /// expired or excess guarantees would advance a pass by almost nothing.
 const MIN_ADVANCE: usize = MAX_LISTED_GUARANTEES / 2;
@@ -226,9 +227,14 @@ impl<'a> Comparison<'a> {
             let hashes: Vec<_> = batch.iter().map(|position| position.report_hash).collect();
             let reply = recovery.copy_guarantees(peer, &hashes, TrafficClass::Background).await;
             let guarantees = reply.unwrap_or_default();
-            let supplied: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
-            let arrivals = guarantees.into_iter().map(|guarantee| Arrival::new(guarantee, None));
-            self.synchronizer.store_history(arrivals.collect()).await?;
+            let mut supplied: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
+            match self.synchronizer.store_history(guarantees).await {
+                // Other listings may need no confirmation.
+                Err(RequestError(refusal)) if refusal.reason == Reason::NotSynced => {
+                    supplied.clear()
+                }
+                result => _ = result?,
+            }
             self.copies.send_modify(|copies| {
                 copies.retain(|position, state| {
                     *state == CopyState::Supplied || batch.binary_search(position).is_err()

@@ -1,76 +1,141 @@
-//! Stores what this validator obtains from its peers' history.
+//! Stores guarantees that this validator finds in its peers' history.
 //!
-//! A quota keeps a past group from filling the disk with reports that it signs late. Such reports
-//! must not crowd out a certified one, so a report that many peers hold is exempt.
+//! A past group can sign at any time, and a faulty peer can list what it signed. So a guarantee
+//! that is not acceptable as live is stored only once more than a third of the validator indices
+//! hold it. By induction, some honest validator received it in its distribution window.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    iter::repeat,
+    time::Duration,
+};
 
-use coreguard_network::TrafficClass;
-use coreguard_protocol::{Reason, VerifiedGuarantee, WorkReportHash};
-use futures::future::join_all;
+use coreguard_protocol::{
+    PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec, list_tenures,
+    messages::{ListPosition, ListSpan, MAX_SPANS, MAX_SPANS_LEN, kind},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
+use tokio::time::timeout;
 
 use super::{Arrival, Origin, Synchronizer};
 use crate::request::RequestError;
 
-/// A sample that misleads costs disk space, or a delay until the next sweep.
-const SAMPLED_PEER_COUNT: usize = 16;
-const HASHES_PER_QUERY: usize = 256;
+/// The queries in flight. It doubles whenever the poll makes no progress for `WIDENING_DELAY`.
+const INITIAL_QUERY_COUNT: usize = 64;
+const WIDENING_DELAY: Duration = Duration::from_millis(300);
+
+/// The result of asking the validators for some spans.
+struct Poll {
+    /// For each span, the indices that hold it.
+    holders: Vec<BTreeSet<ValIndex>>,
+    responders: BTreeSet<ValIndex>,
+}
 
 impl Synchronizer {
-    /// Returns the guarantees of those `arrivals` that were stored. Only a local failure is an
-    /// error: an invalid, expired or excess arrival is left out.
+    /// Returns those of `guarantees` that were stored. The others are expired, or have too few
+    /// holders to be certified. It fails if too few validators answer to tell.
     pub(super) async fn store_history(
         &self,
-        arrivals: Vec<Arrival>,
+        guarantees: Vec<VerifiedGuarantee>,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
-        let (mut stored, excess) = self.store_arrivals(Origin::History, arrivals).await?;
-        for arrivals in excess.chunks(HASHES_PER_QUERY) {
-            let confirmed = self.select_widely_held(arrivals).await;
-            stored.extend(self.store_arrivals(Origin::ConfirmedHistory, confirmed).await?.0);
+        let (mut stored, unconfirmed) = self.store_guarantees(Origin::Live, guarantees).await?;
+        let mut unconfirmed: BTreeMap<ListPosition, _> =
+            unconfirmed.into_iter().map(|guarantee| ((&guarantee).into(), guarantee)).collect();
+        for positions in Vec::from_iter(unconfirmed.keys().copied()).chunks(MAX_SPANS) {
+            let confirmed = self.confirm_positions(positions).await?;
+            let guarantees = confirmed.iter().filter_map(|position| unconfirmed.remove(position));
+            stored.extend(self.store_guarantees(Origin::Confirmed, guarantees.collect()).await?.0);
         }
         Ok(stored)
     }
 
-    /// Returns the guarantees stored, and the arrivals that exceed the quota.
-    async fn store_arrivals(
+    /// Returns the guarantees stored, and those that need a confirmation.
+    async fn store_guarantees(
         &self,
         origin: Origin,
-        arrivals: Vec<Arrival>,
-    ) -> Result<(Vec<VerifiedGuarantee>, Vec<Arrival>), RequestError> {
-        let outcomes = self.custody.ingest.store_all(origin, arrivals.clone()).await?;
-        let (mut stored, mut excess) = (Vec::new(), Vec::new());
-        for (arrival, outcome) in arrivals.into_iter().zip(outcomes) {
+        guarantees: Vec<VerifiedGuarantee>,
+    ) -> Result<(Vec<VerifiedGuarantee>, Vec<VerifiedGuarantee>), RequestError> {
+        let arrivals = guarantees.iter().map(|guarantee| Arrival::new(guarantee.clone(), None));
+        let outcomes = self.custody.ingest.store_all(origin, arrivals.collect()).await?;
+        let (mut stored, mut unconfirmed) = (Vec::new(), Vec::new());
+        for (guarantee, outcome) in guarantees.into_iter().zip(outcomes) {
             match outcome.map_err(|error| error.0.reason) {
-                Ok(outcome) => stored.push(outcome.guarantee),
-                Err(Reason::RateLimited) => excess.push(arrival),
-                Err(
-                    Reason::BadGuarantee
-                    | Reason::BadShard
-                    | Reason::Expired
-                    | Reason::FutureAnchor
-                    | Reason::UnknownEpoch,
-                ) => {}
+                Ok(_) => stored.push(guarantee),
+                Err(Reason::StaleAnchor | Reason::RateLimited) => unconfirmed.push(guarantee),
+                Err(Reason::Expired | Reason::FutureAnchor) => {}
                 Err(reason) => return Err(reason.into()),
             }
         }
-        Ok((stored, excess))
+        Ok((stored, unconfirmed))
     }
 
-    /// Returns those of `arrivals` that more than a third of the responding sample holds.
-    async fn select_widely_held(&self, arrivals: &[Arrival]) -> Vec<Arrival> {
-        let hashes: &Vec<_> = &arrivals.iter().map(Arrival::get_report_hash).collect();
-        let peers = self.peers.sample(&mut self.chain.create_rng("confirmation"));
-        let queries = peers.take(SAMPLED_PEER_COUNT).map(|peer| async move {
-            self.recovery.copy_guarantees(&peer, hashes, TrafficClass::Background).await
-        });
-        let replies: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-        let mut holder_counts = BTreeMap::<WorkReportHash, usize>::new();
-        for guarantee in replies.iter().flatten() {
-            *holder_counts.entry(guarantee.report_hash()).or_default() += 1;
+    /// Returns those of `positions` that enough validators hold. Listings rarely differ, so it asks
+    /// for one span per anchor slot first, and for single entries only where that fails.
+    async fn confirm_positions(
+        &self,
+        positions: &[ListPosition],
+    ) -> Result<Vec<ListPosition>, Reason> {
+        let parameters = self.chain.parameters();
+        let mut spans =
+            Vec::from_iter(positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot));
+        let mut confirmed = Vec::new();
+        while !spans.is_empty() {
+            let Poll { holders, responders } = self.poll_spans(&spans).await;
+            for (span, holders) in std::mem::take(&mut spans).into_iter().zip(holders) {
+                if holders.len() >= parameters.confirmation_threshold() {
+                    confirmed.extend(span);
+                } else if span.len() > 1 {
+                    spans.extend(span.chunks(1));
+                } else if responders.len() + 1 < parameters.quorum() - 1 {
+                    // Without two thirds, this validator included, the silent ones may hold it.
+                    return Err(Reason::NotSynced);
+                }
+            }
         }
-        holder_counts.retain(|_, count| 3 * *count > replies.len());
-        let selected =
-            arrivals.iter().zip(hashes).filter(|(_, hash)| holder_counts.contains_key(hash));
-        selected.map(|(arrival, _)| arrival.clone()).collect()
+        Ok(confirmed)
+    }
+
+    /// Asks until every span is confirmed, or nobody is left.
+    async fn poll_spans(&self, spans: &[&[ListPosition]]) -> Poll {
+        let request = &codec::encode_sequence(spans.iter().filter_map(|span| ListSpan::new(span)));
+        let mut queries = self.list_holders().map(|(validator, peer)| async move {
+            let message = Some(request.clone());
+            let reply =
+                self.peers.query::<Vec<bool>>(&peer, kind::CONFIRM_SPANS, message, MAX_SPANS_LEN);
+            (validator, reply.await)
+        });
+        let threshold = self.chain.parameters().confirmation_threshold();
+        let mut poll =
+            Poll { holders: vec![BTreeSet::new(); spans.len()], responders: BTreeSet::new() };
+        let (mut running, mut query_count) = (FuturesUnordered::new(), INITIAL_QUERY_COUNT);
+        while poll.holders.iter().any(|holders| holders.len() < threshold) {
+            running.extend(queries.by_ref().take(query_count - running.len()));
+            match timeout(self.load.scale_duration(WIDENING_DELAY), running.next()).await {
+                Ok(Some((validator, Ok(matches)))) => {
+                    poll.responders.insert(validator);
+                    for (holders, is_held) in poll.holders.iter_mut().zip(matches) {
+                        holders.extend(is_held.then_some(validator));
+                    }
+                }
+                Ok(Some((_, Err(_)))) => {}
+                Ok(None) => break,
+                Err(_) => query_count = query_count.saturating_mul(2),
+            }
+        }
+        poll
+    }
+
+    /// Iterates over the current validators in random order, and then over their predecessors.
+    fn list_holders(&self) -> impl Iterator<Item = (ValIndex, PeerDetails)> + use<> {
+        let (chain, slot) = (&*self.chain, self.chain.get_current_slot());
+        let mut tenures: Vec<_> = (0..chain.parameters().validator_count)
+            .flat_map(|validator| repeat(validator).zip(list_tenures(chain, validator, slot)))
+            .filter(|(_, tenure)| tenure.holder.ed25519 != chain.own_key)
+            .collect();
+        tenures.shuffle(&mut chain.create_rng("confirmation"));
+        tenures.sort_by_key(|(_, tenure)| Reverse(tenure.end_slot));
+        tenures.into_iter().map(|(validator, tenure)| (validator, tenure.holder.to_peer()))
     }
 }

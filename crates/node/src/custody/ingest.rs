@@ -2,20 +2,18 @@
 //!
 //! Arrivals during one fsync share the next one, and one signature batch.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use coreguard_coding::Shard;
-use coreguard_protocol::{
-    CoreIndex, MAX_CLOCK_SKEW, Reason, ReportGuarantee, Slot, VerifiedGuarantee, WorkReportHash,
-};
+use coreguard_protocol::{MAX_CLOCK_SKEW, Reason, ReportGuarantee, VerifiedGuarantee};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::Record;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
     Catalog,
-    quota::{GroupQuota, MAX_UNCONFIRMED_REPORTS_PER_ANCHOR},
-    record::{AssurableShard, HeldGuarantee, VerifiedShard},
+    quota::GroupQuota,
+    record::{AssurableShard, VerifiedShard, build_record},
 };
 use crate::{
     Event, chain::Chain, events::EventSender, limits::LoadMonitor, request::RequestError,
@@ -25,15 +23,13 @@ use crate::{
 const QUEUE_CAPACITY: usize = 4_096;
 const MAX_REQUESTS_PER_COMMIT: usize = 256;
 
-/// How a guarantee reached this validator.
+/// Why a guarantee counts as signed by current guarantors. A signature itself carries no time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// A peer pushed or announced it, which is allowed only in its distribution window.
+    /// It arrives in its distribution window, and within its group's quota. Ingest checks both.
     Live,
-    /// This validator asked a peer that listed it.
-    History,
-    /// As `History`, and many peers hold it, so no quota applies.
-    ConfirmedHistory,
+    /// An honest validator, possibly this one, has already stored it.
+    Confirmed,
 }
 
 /// A guarantee, with this validator's shard if that came too. Ingest verifies the shard.
@@ -54,13 +50,6 @@ impl Arrival {
         Self { guarantee: ArrivedGuarantee::Verified(guarantee), shard }
     }
 
-    pub fn get_report_hash(&self) -> WorkReportHash {
-        match &self.guarantee {
-            ArrivedGuarantee::Verified(guarantee) => guarantee.report_hash(),
-            ArrivedGuarantee::Unverified(guarantee) => guarantee.report.hash(),
-        }
-    }
-
     /// Leaves the signatures of `guarantee` to the commit's batch.
     pub fn from_unverified(guarantee: ReportGuarantee, shard: Option<Shard>) -> Self {
         Self { guarantee: ArrivedGuarantee::Unverified(Box::new(guarantee)), shard }
@@ -71,14 +60,12 @@ impl Arrival {
 pub struct Stored {
     pub guarantee: VerifiedGuarantee,
     shard_index: Option<u16>,
-    is_witnessed: bool,
 }
 
 impl Stored {
-    /// Returns `None` for an arrival without a shard, or whose guarantee was not witnessed.
+    /// Returns `None` for an arrival without a shard.
     pub fn into_assurable(self) -> Option<AssurableShard> {
-        let index = self.shard_index.filter(|_| self.is_witnessed)?;
-        Some(AssurableShard { guarantee: self.guarantee, index })
+        Some(AssurableShard { guarantee: self.guarantee, index: self.shard_index? })
     }
 }
 
@@ -133,14 +120,6 @@ struct Committer {
     quota: GroupQuota,
 }
 
-/// The records of one commit.
-#[derive(Default)]
-struct Batch {
-    records: Vec<Record>,
-    /// The reports stored or in `records`, for the anchors to which history adds in this commit.
-    report_counts: BTreeMap<(Slot, CoreIndex), usize>,
-}
-
 impl Committer {
     async fn run(mut self, mut receiver: mpsc::Receiver<CommitRequest>, load: Arc<LoadMonitor>) {
         let mut requests = Vec::new();
@@ -165,11 +144,13 @@ impl Committer {
         let (guarantees, others): (Vec<_>, Vec<_>) = (arrivals.into_iter())
             .map(|(origin, Arrival { guarantee, shard })| (guarantee, (origin, shard)))
             .unzip();
-        let mut batch = Batch::default();
+        let mut records = Vec::new();
         let accepted: Vec<Outcome> = (self.verify_guarantees(guarantees).zip(others))
-            .map(|(guarantee, (origin, shard))| self.accept(&mut batch, origin, guarantee?, shard))
+            .map(|(guarantee, (origin, shard))| {
+                self.accept(&mut records, origin, guarantee?, shard)
+            })
             .collect();
-        let durability = self.catalog.store.append(&batch.records).map_err(RequestError::from);
+        let durability = self.catalog.store.append(&records).map_err(RequestError::from);
         let finish = |outcome: Outcome| {
             let stored = outcome?;
             durability?;
@@ -201,29 +182,22 @@ impl Committer {
         })
     }
 
-    /// Adds a record to `batch`. The quota is charged before `shard` is hashed.
+    /// Adds a record to `records`. The quota is charged before `shard` is hashed.
     fn accept(
         &mut self,
-        batch: &mut Batch,
+        records: &mut Vec<Record>,
         origin: Origin,
         guarantee: VerifiedGuarantee,
         shard: Option<Shard>,
     ) -> Outcome {
-        let is_witnessed = self.admit(batch, origin, &guarantee)?;
+        self.admit(origin, &guarantee)?;
         let shard = shard.map(|shard| self.verify_shard(&guarantee, shard)).transpose()?;
         let shard_index = shard.as_ref().map(|shard| shard.index);
-        let held = HeldGuarantee { guarantee, is_witnessed };
-        batch.records.push(held.to_record(self.chain.parameters(), shard));
-        Ok(Stored { guarantee: held.guarantee, shard_index, is_witnessed })
+        records.push(build_record(self.chain.parameters(), &guarantee, shard));
+        Ok(Stored { guarantee, shard_index })
     }
 
-    /// Checks that `guarantee` may be stored now, and returns whether this validator witnessed it.
-    fn admit(
-        &mut self,
-        batch: &mut Batch,
-        origin: Origin,
-        guarantee: &VerifiedGuarantee,
-    ) -> Result<bool, RequestError> {
+    fn admit(&mut self, origin: Origin, guarantee: &VerifiedGuarantee) -> Result<(), RequestError> {
         let (parameters, time) = (self.chain.parameters(), self.chain.now());
         // Retention counts from the anchor, so a future anchor would be stored for too long.
         if guarantee.slot() > parameters.get_slot(time + 2 * MAX_CLOCK_SKEW) {
@@ -233,46 +207,20 @@ impl Committer {
             return Err(Reason::Expired.into());
         }
 
+        if origin == Origin::Confirmed {
+            return Ok(());
+        }
+
+        // By a clock that is far behind, any old window is still open.
+        self.chain.agreement.get_agreed_time().ok_or(Reason::Syncing)?;
         let earliest_slot = parameters.get_slot(time.saturating_sub(2 * MAX_CLOCK_SKEW));
+        if earliest_slot >= guarantee.get_distribution_end(parameters) {
+            return Err(Reason::StaleAnchor.into());
+        }
         self.quota.expire(earliest_slot);
-        let is_in_window = earliest_slot < guarantee.get_distribution_end(parameters);
-        if is_in_window && self.quota.try_charge(parameters, guarantee) {
-            // By a clock that is far behind, any old window is still open.
-            return Ok(self.chain.agreement.get_agreed_time().is_some());
-        }
-        if origin == Origin::Live {
-            return Err(if is_in_window { Reason::RateLimited } else { Reason::StaleAnchor }.into());
-        }
-
-        if let Some(record) = self.catalog.find_record(guarantee.report_hash())? {
-            return Ok(HeldGuarantee::decode(&record)?.is_witnessed);
-        }
-        if origin == Origin::History {
-            self.charge_anchor(batch, guarantee.anchor_slot(), guarantee.core())?;
-        }
-        Ok(false)
-    }
-
-    /// A past group can still sign, so what history adds is limited too.
-    fn charge_anchor(
-        &self,
-        batch: &mut Batch,
-        anchor_slot: Slot,
-        core: CoreIndex,
-    ) -> Result<(), RequestError> {
-        let limit = MAX_UNCONFIRMED_REPORTS_PER_ANCHOR;
-        let count = match batch.report_counts.get(&(anchor_slot, core)) {
-            Some(&count) => count,
-            None => self
-                .catalog
-                .store
-                .list(anchor_slot..anchor_slot + 1, Some(core), None, limit)?
-                .len(),
-        };
-        if count >= limit {
+        if !self.quota.try_charge(parameters, guarantee) {
             return Err(Reason::RateLimited.into());
         }
-        batch.report_counts.insert((anchor_slot, core), count + 1);
         Ok(())
     }
 

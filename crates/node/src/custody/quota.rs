@@ -13,9 +13,6 @@ use coreguard_protocol::{
 const MAX_REPORTS_PER_SLOT: usize = 6;
 const MAX_REPORT_BURST: usize = 24;
 
-/// The reports of one core and anchor slot that are adopted from history on one peer's listing.
-pub const MAX_UNCONFIRMED_REPORTS_PER_ANCHOR: usize = 8;
-
 /// The reports of each group that may still be distributing, by its rotation's end and its core.
 #[derive(Default)]
 pub struct GroupQuota {

@@ -129,9 +129,8 @@ impl Synchronizer {
         let len = get_total_len(&shards) as u64;
         let arrivals =
             shards.into_iter().map(|(guarantee, shard)| Arrival::new(guarantee, Some(shard)));
-        // Their guarantees are stored already, so they have passed the quota.
-        let outcomes =
-            self.custody.ingest.store_all(Origin::ConfirmedHistory, arrivals.collect()).await?;
+        // Their guarantees are stored already.
+        let outcomes = self.custody.ingest.store_all(Origin::Confirmed, arrivals.collect()).await?;
         self.refresh_inventory().await?;
         outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
         self.transfers.restored_bytes.fetch_add(len, Ordering::Relaxed);

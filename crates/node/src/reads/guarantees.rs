@@ -4,8 +4,8 @@ use bytes::Bytes;
 use coreguard_protocol::{
     Reason, codec,
     messages::{
-        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        MAX_READ_REQUEST_LEN, MAX_SMALL_MESSAGE_LEN,
+        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, ListSpan, MAX_GUARANTEE_KEYS,
+        MAX_READ_REQUEST_LEN, MAX_SMALL_MESSAGE_LEN, MAX_SPANS_LEN,
     },
 };
 use tokio::time::timeout;
@@ -57,6 +57,16 @@ impl Reads {
         let read = self.start_read(request);
         let page = read.run_job(move |catalog| catalog.list_holdings(survey)).await?;
         read.reply(vec![codec::encode(&page)]).await
+    }
+
+    /// Serves CE 226, from the index alone.
+    pub async fn serve_span_check(&self, request: &mut Request) -> Result<(), RequestError> {
+        let spans: Vec<ListSpan> = request.receive_last_sequence(MAX_SPANS_LEN).await?;
+        let (read, mut matches) = (self.start_read(request), Vec::new());
+        for batch in spans.chunks(LOOKUPS_PER_JOB).map(<[_]>::to_vec) {
+            matches.extend(read.run_job(move |catalog| catalog.check_spans(&batch)).await?);
+        }
+        read.reply(vec![codec::encode(&matches)]).await
     }
 
     /// Serves CE 208.

@@ -3,7 +3,6 @@
 //! Reads that a guarantor's imports wait for have their own lane of threads, memory and bandwidth,
 //! so clients, audits and repair cannot delay them. Within a lane, peers take turns.
 
-mod assurances;
 mod cached;
 mod guarantees;
 mod handover;
@@ -68,7 +67,7 @@ impl Reads {
     /// Assigns `request` to its lane and traffic class.
     fn start_read<'a>(&'a self, request: &'a mut Request) -> Read<'a> {
         let (lane, class) = match request.kind {
-            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS => {
+            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS | kind::CONFIRM_SPANS => {
                 (&self.bulk_lane, TrafficClass::Background)
             }
             kind::FIND_GUARANTEES

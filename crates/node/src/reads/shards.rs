@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coreguard_coding::{Code, Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
-    Reason,
+    Reason, codec,
     messages::{
         MAX_JUSTIFICATION_LEN, MAX_READ_REQUEST_LEN, MAX_REQUESTED_SEGMENT_SHARDS,
         MAX_SMALL_MESSAGE_LEN, SegmentShardsRequest, ShardRequest, kind,
@@ -42,6 +42,14 @@ impl Reads {
             }
         };
         read.reply(vec![bundle_shard, segment_shards, justification]).await
+    }
+
+    /// Serves CE 206: repeats an assurance, after checking that the shard is still intact.
+    pub async fn serve_assurance(&self, request: &mut Request) -> Result<(), RequestError> {
+        let report_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let read = self.start_read(request);
+        let shard = read.run_job(move |catalog| catalog.check_shard(report_hash)).await?;
+        read.reply(vec![codec::encode(&self.signer.sign_assurance(&shard)?)]).await
     }
 
     /// Serves CE 138.

@@ -71,10 +71,10 @@ pub const GET_LOTTERY_STATUS: u8 = 222;
 /// `-> PoolRequest`, `<- len++[Ticket]` that the initiator lacks, between validators.
 pub const FETCH_TICKETS: u8 = 223;
 
-/// `-> SurveyRequest`, `<- len++[Holding]` in ascending order of position.
+/// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;
-/// As [`GET_ASSURANCE`], with `-> Endorsement` for an acceptor that did not witness the guarantee.
-pub const GET_ENDORSED_ASSURANCE: u8 = 226;
+/// `-> [ListSpan]`, `<- len++[bool]`: whether the acceptor's listing has exactly each span.
+pub const CONFIRM_SPANS: u8 = 226;
 
 /// `-> FIN`, `<- CustodyStatus`.
 pub const GET_CUSTODY_STATUS: u8 = 230;

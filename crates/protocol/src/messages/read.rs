@@ -2,9 +2,11 @@
 
 use std::fmt;
 
+use jam_std_common::hash_raw_concat;
+
 use super::ListPosition;
 use crate::{
-    ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
+    ErasureRoot, Hash, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
     WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
     hex::to_hex,
@@ -26,10 +28,10 @@ pub const MAX_GUARANTEES_PER_KEY: usize = 4;
 pub const MAX_HOLDINGS: usize = 256;
 
 /// A bound on that reply.
-pub const MAX_HOLDINGS_LEN: usize = MAX_HOLDINGS * 37 + 2;
+pub const MAX_HOLDINGS_LEN: usize = MAX_HOLDINGS * 36 + 2;
 
 /// A bound on any encoded request of this module.
-pub const MAX_READ_REQUEST_LEN: usize = MAX_REQUESTED_SEGMENT_SHARDS * 37;
+pub const MAX_READ_REQUEST_LEN: usize = MAX_REQUESTED_SEGMENT_SHARDS * 36;
 
 /// Names one shard of one package.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -113,11 +115,27 @@ pub struct SurveyRequest {
     pub after: ListPosition,
 }
 
-/// A report whose shard a validator holds.
+/// The most spans in one CE 226 request, and the most entries in one span.
+pub const MAX_SPANS: usize = 1_024;
+
+/// A bound on an encoded CE 226 request.
+pub const MAX_SPANS_LEN: usize = MAX_SPANS * 100;
+
+/// Consecutive entries of one anchor slot's listing, named in constant space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Holding {
-    /// The report's anchor slot and hash.
-    pub position: ListPosition,
-    /// Whether the validator received the guarantee in its distribution window.
-    pub is_witnessed: bool,
+pub struct ListSpan {
+    /// The first entry.
+    pub first: ListPosition,
+    /// The report hash of the last entry.
+    pub last: WorkReportHash,
+    /// The hash of all the entries' report hashes.
+    pub digest: Hash,
+}
+
+impl ListSpan {
+    /// Returns the span of `entries`, which are in ascending order, unless there are none.
+    pub fn new(entries: &[ListPosition]) -> Option<Self> {
+        let digest = hash_raw_concat(entries.iter().map(|entry| &entry.report_hash.0[..]));
+        Some(Self { first: *entries.first()?, last: entries.last()?.report_hash, digest })
+    }
 }

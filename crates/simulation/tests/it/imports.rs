@@ -8,6 +8,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, ShareHeader, kind},
 };
 
+use coreguard_simulation::{FaultyPeer, RepeatedKey, Route};
 use tokio::sync::Notify;
 
 use crate::support::*;
@@ -41,14 +42,13 @@ fn false_missing_and_surplus_mappings_are_refused() {
 fn disputed_package_no_longer_resolves_but_its_root_does() {
     run(async |cluster| {
         let exporter = certify_small(cluster, 0).await;
-        let mut report = exporter.report.clone();
-        report.package_spec.exports_root = [7; 32].into();
-        let (guarantee, colluder) = (sign_guarantee(cluster, report), cluster.get_guarantors(0)[0]);
-        let endpoint = cluster.impersonate(colluder);
-        for host in cluster.list_hosts().filter(|&host| host != colluder) {
-            let messages: [&[u8]; 1] = [&guarantee.encode()];
-            exchange(&endpoint, host, kind::ANNOUNCE_GUARANTEE, &messages).await.unwrap();
-        }
+        // Only a certified report from the package's own core disputes it.
+        let (pair, slot) = (cluster.get_pair(0), exporter.signed.anchor_slot);
+        let forgery = cluster.forge(&exporter, RepeatedKey::PackageHash, pair, slot);
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        assert!(
+            peer.distribute(Route::Push, &[forgery]).await.len() >= cluster.parameters().quorum()
+        );
 
         let (client, lead) = (cluster.create_client(), cluster.get_guarantors(1)[0]);
         let by_hash = cluster.sign(1, PackageBuilder::compute(1).import(exporter.hash(), 0));

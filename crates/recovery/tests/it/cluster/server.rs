@@ -9,7 +9,7 @@ use coreguard_protocol::{
     Assurance, ChainView, ErasureRoot, Reason, Refusal, Schedule, SegmentTreeRoot, ValIndex,
     VerifiedGuarantee, codec, development,
     messages::{
-        GuaranteeKey, GuaranteeLookup, Holding, MAX_READ_REQUEST_LEN, SegmentShardsRequest,
+        GuaranteeKey, GuaranteeLookup, ListPosition, MAX_READ_REQUEST_LEN, SegmentShardsRequest,
         SegmentsRequest, ShardRequest, SurveyRequest, kind,
     },
 };
@@ -180,12 +180,9 @@ impl Server {
             }
             kind::SURVEY_KEY => {
                 let SurveyRequest { key, .. } = codec::decode(request)?;
-                let mut page: Vec<_> = self
-                    .find_guarantees(key)
-                    .iter()
-                    .map(|guarantee| Holding { position: guarantee.into(), is_witnessed: true })
-                    .collect();
-                page.sort_by_key(|holding| holding.position);
+                let mut page: Vec<_> =
+                    self.find_guarantees(key).iter().map(ListPosition::from).collect();
+                page.sort();
                 vec![codec::encode(&page)]
             }
             kind::GET_ASSURANCE => {
