@@ -46,7 +46,7 @@ pub use allocator::{Allocator, configure_allocator};
 pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;
-pub use package::{EncodedPackage, verify_encoding};
+pub use package::{EncodedPackage, ErasureTree, verify_encoding};
 pub use segments::{
     Exports, ProofPage, SEGMENTS_PER_PAGE, SegmentClaim, count_proof_pages, get_segment_proof_len,
     verify_segments,

@@ -8,14 +8,44 @@ use crate::justification::append_entry;
 use crate::merkle::{Tree, compute_roots};
 use crate::reed_solomon::encode_parity;
 use crate::shard::ERASURE_LEAF_LEN;
-use crate::{Code, Commitment, Error, Exports, HASH_LEN, Hash, SEGMENT_LEN, Shard, ZERO_HASH};
+use crate::{
+    Code, Commitment, Error, Exports, HASH_LEN, Hash, SEGMENT_LEN, Shard, ShardDigest, ZERO_HASH,
+};
 
 /// Every shard of one package, with the erasure tree.
 pub struct EncodedPackage {
     code: Code,
     bundle_shards: ShardMatrix,
     segment_shards: ShardMatrix,
-    erasure_tree: Tree<Vec<u8>>,
+    erasure_tree: ErasureTree,
+}
+
+/// The Merkle tree over the digests of a package's shards.
+pub struct ErasureTree(Tree<Vec<u8>>);
+
+impl ErasureTree {
+    /// Builds the tree over two or more `digests`, which are in the order of their shard indices.
+    pub fn new(digests: impl IntoIterator<Item = ShardDigest>) -> Self {
+        let leaves: Vec<[Hash; 2]> = (digests.into_iter())
+            .map(|digest| [digest.bundle_shard_hash, digest.segment_shards_root])
+            .collect();
+        Self(Tree::new(leaves.into_flattened().into_flattened(), ERASURE_LEAF_LEN))
+    }
+
+    /// The erasure root.
+    pub fn root(&self) -> Hash {
+        self.0.root()
+    }
+
+    /// Returns the CE 137 justification of shard `index`, which must be below the shard count.
+    pub fn get_justification(&self, index: usize) -> Bytes {
+        let max_entry_count = (self.0.leaves().len() / ERASURE_LEAF_LEN).ilog2() as usize + 1;
+        let mut justification = Vec::with_capacity(max_entry_count * (1 + HASH_LEN) + HASH_LEN);
+        for sibling in self.0.get_co_path(index) {
+            append_entry(&mut justification, sibling);
+        }
+        justification.into()
+    }
 }
 
 impl EncodedPackage {
@@ -33,9 +63,12 @@ impl EncodedPackage {
             leaf_count => compute_roots(&segment_shards.tail, leaf_len, leaf_count),
         };
 
-        let leaves: Vec<[Hash; 2]> =
-            bundle_hashes.into_iter().zip(segment_roots).map(Into::into).collect();
-        let erasure_tree = Tree::new(leaves.into_flattened().into_flattened(), ERASURE_LEAF_LEN);
+        let to_digest = |(bundle_shard_hash, segment_shards_root)| ShardDigest {
+            bundle_shard_hash,
+            segment_shards_root,
+        };
+        let erasure_tree =
+            ErasureTree::new(bundle_hashes.into_iter().zip(segment_roots).map(to_digest));
         Self { code, bundle_shards, segment_shards, erasure_tree }
     }
 
@@ -47,15 +80,10 @@ impl EncodedPackage {
     /// Returns shard `index`. Its data is not copied, so it keeps the package's buffers allocated.
     pub fn get_shard(&self, index: u16) -> Option<Shard> {
         let index = self.code.check_index(index).ok()?;
-        let max_entry_count = self.code.shard_count().ilog2() as usize + 1;
-        let mut justification = Vec::with_capacity(max_entry_count * (1 + HASH_LEN) + HASH_LEN);
-        for sibling in self.erasure_tree.get_co_path(index) {
-            append_entry(&mut justification, sibling);
-        }
         Some(Shard {
             bundle_shard: self.bundle_shards.share_row(index),
             segment_shards: self.segment_shards.share_row(index),
-            justification: justification.into(),
+            justification: self.erasure_tree.get_justification(index),
         })
     }
 

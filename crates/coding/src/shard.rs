@@ -95,15 +95,26 @@ impl Shard {
     pub fn verify(&self, commitment: &Commitment, index: u16) -> Result<ShardDigest, Error> {
         let (path, reader) = commitment.read_erasure_path(index, &self.justification)?;
         reader.finish()?;
-        let shard_len = commitment.code.segment_shard_len();
-        let expected_len = commitment.get_segment_shards_len();
-        check_len("segment shards", &self.segment_shards, expected_len)?;
-        let bundle_shard_hash = commitment.hash_bundle_shard(&self.bundle_shard)?;
-        let segment_shards_root = match commitment.export_count {
-            0 => ZERO_HASH,
-            _ => Tree::new(&self.segment_shards[..], shard_len).root(),
+        let code = commitment.code;
+        check_len("segment shards", &self.segment_shards, commitment.get_segment_shards_len())?;
+        check_len(
+            "bundle shard",
+            &self.bundle_shard,
+            code.bundle_shard_len(commitment.bundle_len),
+        )?;
+        commitment.check_root(index, &path, self.compute_digest(code))
+    }
+
+    /// Hashes the shard without verifying it.
+    ///
+    /// # Panics
+    /// Unless `segment_shards` is empty or holds two or more whole segment shards of `code`.
+    pub fn compute_digest(&self, code: Code) -> ShardDigest {
+        let segment_shards_root = match &self.segment_shards[..] {
+            [] => ZERO_HASH,
+            shards => Tree::new(shards, code.segment_shard_len()).root(),
         };
-        commitment.check_root(index, &path, ShardDigest { bundle_shard_hash, segment_shards_root })
+        ShardDigest { bundle_shard_hash: hash_one(None, &self.bundle_shard), segment_shards_root }
     }
 }
 
