@@ -12,6 +12,7 @@ pub mod link;
 pub mod report;
 mod run;
 pub mod scenario;
+pub mod stand_ins;
 pub mod summary;
 pub mod tickets;
 pub mod timebase;

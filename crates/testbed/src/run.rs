@@ -7,12 +7,15 @@ use std::{
 };
 
 use anyhow::Context;
+use futures::future::OptionFuture;
+use tokio::task::block_in_place;
 
 use crate::{
     NotRunnable,
     checker::{ValidatorHistory, check_host},
     cluster::{Cluster, Deployment, Layout, Outcome},
     scenario::{Hardware, Overrides, Scenario},
+    stand_ins::SamplePlan,
     summary::{HostDescription, RunIdentity, Summary, add_counters},
     tickets::TicketSummary,
     timebase::{Timestamp, get_time_until, get_timestamp},
@@ -44,19 +47,35 @@ pub async fn run_scenario(scenario_text: &str, options: &RunOptions) -> anyhow::
     let scenario = Scenario::parse(scenario_text)?.apply_overrides(overrides)?;
     check_support(&scenario, deployment)?;
     let workload = Workload::new(&scenario)?;
+    let sample_plan = match deployment.sample_groups {
+        Some(_) => {
+            let layout = Layout::new_provisional(&scenario, deployment)?;
+            Some(block_in_place(|| SamplePlan::new(&scenario, &layout, &workload))?)
+        }
+        None => None,
+    };
     eprintln!("starting {} validators in {}", scenario.cluster.validators, directory.display());
-    let mut cluster = Cluster::start(&scenario, deployment, directory).await?;
+    let mut cluster = Cluster::start(&scenario, deployment, directory, sample_plan).await?;
     let layout = cluster.layout().clone();
     let time_left = get_time_until(layout.timebase.start_time);
     eprintln!("the validators are ready; slot 0 starts in {time_left:.1?}");
 
-    let clients = workload.run(&cluster, directory.join("receipts")).await?;
+    let stand_in_failure =
+        OptionFuture::from(cluster.stand_ins().map(|all| all.wait_for_failure()));
+    let mut clients = tokio::select! {
+        clients = workload.run(&cluster, directory.join("receipts")) => clients?,
+        Some(failure) = stand_in_failure => return Err(failure.into()),
+    };
     tokio::time::sleep(DRAIN_TIME).await;
     let outcome = cluster.stop().await;
+    if let Some(stand_ins) = cluster.stand_ins() {
+        add_counters(&mut clients.counters, stand_ins.list_counters());
+    }
     let run = RunIdentity {
         scenario_text: scenario_text.into(),
         overrides: overrides.clone(),
         is_hedging_enabled: !deployment.no_hedging,
+        sample_groups: deployment.sample_groups.map(usize::from),
         timebase: layout.timebase,
         host_count: layout.host_count,
     };
@@ -70,8 +89,11 @@ pub async fn run_scenario(scenario_text: &str, options: &RunOptions) -> anyhow::
 }
 
 fn check_support(scenario: &Scenario, deployment: &Deployment) -> Result<(), NotRunnable> {
-    if scenario.hardware == Hardware::Cluster && deployment.hosts.is_empty() {
-        return Err(NotRunnable("hardware = \"cluster\" needs --hosts".into()));
+    if scenario.hardware == Hardware::Cluster
+        && deployment.hosts.is_empty()
+        && deployment.sample_groups.is_none()
+    {
+        return Err(NotRunnable("hardware = \"cluster\" needs --hosts or --sample-groups".into()));
     }
     if scenario.cluster.bottleneck.is_some() && deployment.hosts.len() > 1 {
         return Err(NotRunnable(
@@ -102,7 +124,7 @@ fn summarize_host(
     let tickets = TicketSummary::read(scenario, layout, &outcome.plan)?;
     add_counters(&mut counters, tickets.counters.clone());
     let mut injections = outcome.plan.injections;
-    injections.retain(|injection| layout.nodes[injection.node].is_local);
+    injections.retain(|injection| layout.is_hosted(injection.node));
     Ok(Summary {
         run,
         host_index: layout.host_index,

@@ -55,6 +55,7 @@ pub struct RunIdentity {
     pub scenario_text: String,
     pub overrides: Overrides,
     pub is_hedging_enabled: bool,
+    pub sample_groups: Option<usize>,
     pub timebase: Timebase,
     pub host_count: usize,
 }

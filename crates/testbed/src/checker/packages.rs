@@ -13,6 +13,7 @@ use coreguard_refine::{BuiltinRefiner, Program, compute_report};
 
 use crate::{
     cluster::Layout,
+    stand_ins::{SYNTHETIC_CODE_HASH, derive_synthetic_exports},
     summary::LocalTallies,
     workload::{Content, PackageRecord, ReadDigests, ReadRecord, Rejection},
 };
@@ -140,7 +141,11 @@ fn append_imports(content: &Content, bundle: &mut Vec<u8>) -> anyhow::Result<Map
         let output = source.report().results[0].result.as_ref();
         let output =
             output.map_err(|error| anyhow!("an imported package failed with {error:?}"))?;
-        let exports = Exports::new(Program::derive_exports(output, source.export_count()).into())?;
+        let derive_exports = match source.report().results[0].code_hash {
+            SYNTHETIC_CODE_HASH => derive_synthetic_exports,
+            _ => Program::derive_exports,
+        };
+        let exports = Exports::new(derive_exports(output, source.export_count()).into())?;
         for &index in &import.indices {
             let (segment, proof) =
                 (exports.get_segment(index.into()).zip(exports.get_proof(index.into())))

@@ -23,6 +23,7 @@ fn create_summaries(expectation: &str) -> [Summary; 2] {
         ),
         overrides: Overrides::default(),
         is_hedging_enabled: true,
+        sample_groups: None,
         timebase: Timebase { start_time: 1 << 40, first_slot: 12, slot_ms: 1_000 },
         host_count: 2,
     };

@@ -3,13 +3,14 @@
 use std::{fs, io, time::Duration};
 
 use coreguard_protocol::{ChainView, SEGMENT_LEN};
+use jam_types::VALS_PER_CORE;
 use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
     thread::{CpuSet, sched_getaffinity},
 };
 
 use super::{Deployment, Layout};
-use crate::{NotRunnable, scenario::Scenario};
+use crate::{NotRunnable, scenario::Scenario, validator::set_process_affinity};
 
 /// Covers process start and the nodes' first synchronization.
 const MIN_STARTUP: Duration = Duration::from_secs(4);
@@ -28,6 +29,8 @@ const DESCRIPTORS_PER_NODE: u64 = 3;
 #[derive(Debug)]
 pub(super) struct CpuPlan {
     cpus: Vec<usize>,
+    /// In a sample, the CPUs that no validator has. Builders and stand-ins run on them.
+    runner_cpus: Vec<usize>,
     /// The scenario's `cpu_cores`.
     cap: Option<usize>,
     /// The number of validator indices on this host.
@@ -37,17 +40,29 @@ pub(super) struct CpuPlan {
 
 impl CpuPlan {
     pub fn new(scenario: &Scenario, deployment: &Deployment) -> Result<Self, NotRunnable> {
-        let host_count = deployment.hosts.len().max(1);
+        let validator_count = match deployment.sample_groups {
+            Some(group_count) => group_count.get() * VALS_PER_CORE,
+            None => {
+                usize::from(scenario.cluster.validators).div_ceil(deployment.hosts.len().max(1))
+            }
+        };
         let allowed = sched_getaffinity(None)
             .map_err(|error| NotRunnable(format!("cannot read the CPU affinity: {error}")))?;
         let cap = scenario.cluster.cpu_cores;
         if let Some(cap) = cap.filter(|cap| cap.fract() != 0.0) {
             return Err(NotRunnable(format!("CPU affinity cannot enforce cpu_cores = {cap}")));
         }
+        let cap = cap.map(|cap| cap as usize);
+        let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+        let runner_cpus = match cap.filter(|_| deployment.sample_groups.is_some()) {
+            Some(cap) => cpus.split_off(cpus.len().min(cap * validator_count)),
+            None => Vec::new(),
+        };
         Ok(Self {
-            cpus: (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect(),
-            cap: cap.map(|cap| cap as usize),
-            validator_count: usize::from(scenario.cluster.validators).div_ceil(host_count),
+            cpus,
+            runner_cpus,
+            cap,
+            validator_count,
             is_rotated: deployment.rotate_cpus && cap.is_some(),
         })
     }
@@ -62,6 +77,20 @@ impl CpuPlan {
     pub fn list_affinity_cycle(&self, ordinal: usize) -> Vec<Vec<usize>> {
         let step_count = if self.is_rotated { self.cpus.len() } else { 0 };
         (0..step_count).map(|step| self.get_affinity(ordinal + step)).collect()
+    }
+
+    /// Moves every thread of this process to `runner_cpus`, if there are any.
+    pub fn confine_runner(&self) {
+        if !self.runner_cpus.is_empty() {
+            set_process_affinity(&self.runner_cpus);
+        }
+    }
+
+    /// Undoes [`Self::confine_runner`].
+    pub fn release_runner(&self) {
+        if !self.runner_cpus.is_empty() {
+            set_process_affinity(&[&self.cpus[..], &self.runner_cpus].concat());
+        }
     }
 
     /// Returns the number of executor threads of each validator.
@@ -80,7 +109,7 @@ impl CpuPlan {
     /// Says how `cpu_cores` is enforced.
     pub fn describe(&self) -> String {
         let (validator_count, cpu_count) = (self.validator_count, self.cpus.len());
-        let description = match self.cap {
+        let mut description = match self.cap {
             None => format!("no cap; {validator_count} validators share {cpu_count} CPUs"),
             Some(cap) if cap * validator_count <= cpu_count => {
                 format!("affinity to {cap} of {cpu_count} CPUs, not shared between validators")
@@ -90,6 +119,10 @@ impl CpuPlan {
                  {cpu_count} CPUs"
             ),
         };
+        if !self.runner_cpus.is_empty() {
+            description +=
+                &format!("; builders and stand-ins have {} others", self.runner_cpus.len());
+        }
         if self.is_rotated { description + "; the CPUs rotate" } else { description }
     }
 }
@@ -115,19 +148,26 @@ pub(super) fn describe_links(scenario: &Scenario) -> String {
 /// Refuses a run that this machine cannot hold, and raises the limit on open files.
 pub(super) fn check_capacity(scenario: &Scenario, layout: &Layout) -> io::Result<()> {
     let validator_count = u64::from(scenario.cluster.validators);
-    let local_count = validator_count.div_ceil(layout.host_count as u64);
-    check_limit("machines", scenario.vms.unwrap_or(1) as u64, layout.host_count as u64)?;
+    let stand_in_count =
+        (0..layout.nodes.len()).filter(|&node| layout.is_stand_in(node)).count() as u64;
+    let local_count = (validator_count - stand_in_count).div_ceil(layout.host_count as u64);
+    if stand_in_count == 0 {
+        check_limit("machines", scenario.vms.unwrap_or(1) as u64, layout.host_count as u64)?;
+    }
+    let disk_bytes = local_count * estimate_disk_bytes(scenario, layout);
 
-    let memory_bytes = local_count * (MEMORY_PER_NODE + validator_count * MEMORY_PER_CONNECTION);
+    // Stand-ins keep the shards that real validators push, which are as many as those receive.
+    let memory_bytes = local_count * (MEMORY_PER_NODE + validator_count * MEMORY_PER_CONNECTION)
+        + disk_bytes * stand_in_count / validator_count;
     let available_kib = read_field(&fs::read_to_string("/proc/meminfo")?, "MemAvailable:");
     check_limit("MiB of memory", memory_bytes >> 20, available_kib.unwrap_or(0) >> 10)?;
 
-    let disk_bytes = local_count * estimate_disk_bytes(scenario, layout);
     let disk = rustix::fs::statvfs(layout.get_scratch_directory())?;
     check_limit("MiB of disk space", disk_bytes >> 20, (disk.f_bavail * disk.f_frsize) >> 20)?;
 
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    let descriptor_count = DESCRIPTORS_PER_NODE * local_count + layout.rollups.len() as u64 + 128;
+    let descriptor_count =
+        DESCRIPTORS_PER_NODE * local_count + stand_in_count + layout.rollups.len() as u64 + 128;
     check_limit("open files", descriptor_count, maximum.unwrap_or(u64::MAX))?;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
@@ -170,7 +210,13 @@ mod tests {
     #[test]
     fn rotated_validators_visit_every_cpu_and_never_share_one() {
         let cpus = vec![1, 2, 5, 7];
-        let plan = CpuPlan { cpus, cap: Some(1), validator_count: 2, is_rotated: true };
+        let plan = CpuPlan {
+            cpus,
+            runner_cpus: Vec::new(),
+            cap: Some(1),
+            validator_count: 2,
+            is_rotated: true,
+        };
         assert_eq!(plan.list_affinity_cycle(0), [[1], [2], [5], [7]]);
         assert_eq!(plan.list_affinity_cycle(1), [[2], [5], [7], [1]]);
         assert!(CpuPlan { is_rotated: false, ..plan }.list_affinity_cycle(0).is_empty());

@@ -2,23 +2,25 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use coreguard_protocol::{
-    ChainView, Network, PeerDetails, Schedule, Seed, ValIndex, development::get_seed,
+    ChainView, CoreIndex, Group, Network, PeerDetails, Schedule, Seed, Slot, ValIndex,
+    development::get_seed,
 };
 use rand::seq::SliceRandom;
 
-use super::schedule;
+use super::{sample::choose_sampled_validators, schedule};
 use crate::{
     NotRunnable,
     faults::{FaultPlan, NodeId},
     link::{self, LinkProfile},
     scenario::{Rollup, Scenario},
-    timebase::{Timebase, Timestamp},
+    timebase::{Timebase, Timestamp, get_timestamp},
     validator::Sabotage,
 };
 
@@ -53,6 +55,9 @@ pub struct Deployment {
     // than `cpu_cores`. It is off because it costs cache refills (`journal/target-tail.md`).
     #[arg(long)]
     pub rotate_cpus: bool,
+    /// Runs only N guarantor groups as processes, and replaces the other validators with stand-ins
+    #[arg(long, value_name = "N", conflicts_with = "hosts", help_heading = "Experiments")]
+    pub sample_groups: Option<NonZero<usize>>,
     /// A deliberate defect, for tests of the checker.
     #[arg(skip)]
     pub sabotage: Option<Sabotage>,
@@ -71,6 +76,7 @@ impl Default for Deployment {
             mtu: None,
             no_hedging: false,
             rotate_cpus: false,
+            sample_groups: None,
             sabotage: None,
             executable: None,
         }
@@ -86,7 +92,7 @@ pub struct NodeSpec {
     pub seed: Seed,
     /// Where it listens.
     pub address: SocketAddr,
-    /// Whether it runs on this host.
+    /// Whether it runs as a process of this host.
     pub is_local: bool,
 }
 
@@ -114,6 +120,8 @@ pub struct Layout {
     pub host_index: usize,
     /// The number of hosts.
     pub host_count: usize,
+    /// Whether stand-ins replace the nodes that are not local.
+    is_sample: bool,
     directory: PathBuf,
     addresses: AddressPlan,
     /// The region of each port from the base port on: nodes, then builders, then readers.
@@ -183,6 +191,16 @@ impl Layout {
         let rollups = scenario.list_rollups();
         let mut nodes: Vec<_> = (0..).zip(0..cluster.validators).map(describe_node).collect();
         let base_schedule = schedule::build_base_schedule(scenario, timebase, &nodes, &rollups)?;
+        if let Some(group_count) = deployment.sample_groups {
+            let sampled = choose_sampled_validators(
+                scenario,
+                &base_schedule,
+                timebase.first_slot,
+                &rollups,
+                group_count.get(),
+            )?;
+            nodes.iter_mut().for_each(|node| node.is_local = sampled.contains(&node.index));
+        }
         let plan = FaultPlan::draw(scenario, &base_schedule, timebase.first_slot)?;
         let successor_indices = plan.list_replacements().map(|injection| injection.index);
         nodes.extend((nodes.len()..).zip(successor_indices).map(describe_node));
@@ -210,10 +228,20 @@ impl Layout {
             nodes,
             host_index,
             host_count,
+            is_sample: deployment.sample_groups.is_some(),
             directory,
             addresses,
             regions,
         })
+    }
+
+    /// Derives the layout of a run whose start time is not chosen yet. Keys, groups and faults are
+    /// final; addresses and the network ID are not.
+    pub(crate) fn new_provisional(
+        scenario: &Scenario,
+        deployment: &Deployment,
+    ) -> Result<Self, NotRunnable> {
+        Self::new(scenario, deployment, Path::new(""), get_timestamp() / 1_000 * 1_000)
     }
 
     /// Returns the network's specification.
@@ -224,6 +252,42 @@ impl Layout {
     /// Iterates over the nodes of this host.
     pub fn list_local_nodes(&self) -> impl Iterator<Item = NodeId> {
         (0..self.nodes.len()).filter(|&node| self.nodes[node].is_local)
+    }
+
+    /// Returns whether a stand-in replaces `node`.
+    pub fn is_stand_in(&self, node: NodeId) -> bool {
+        self.is_sample && !self.nodes[node].is_local
+    }
+
+    /// Returns whether `node` runs on this host, as a process or as a stand-in.
+    pub fn is_hosted(&self, node: NodeId) -> bool {
+        self.is_sample || self.nodes[node].is_local
+    }
+
+    /// Returns the position of the index of `node` among the indices of this host's processes.
+    pub(super) fn get_local_ordinal(&self, node: NodeId) -> usize {
+        self.list_local_nodes().take_while(|&other| other < self.nodes[node].index.into()).count()
+    }
+
+    /// Returns the guarantors of `core` in the network's `slot`.
+    pub fn get_guarantors(&self, core: CoreIndex, slot: Slot) -> Group {
+        let epoch = self.schedule.get_epoch_at(slot);
+        epoch
+            .and_then(|epoch| epoch.get_guarantors(core, slot))
+            .expect("the schedule covers the run")
+    }
+
+    /// Returns the scenario's `rtt_ms` between the validators `left` and `right`.
+    pub(crate) fn get_round_trip_time(
+        &self,
+        scenario: &Scenario,
+        left: ValIndex,
+        right: ValIndex,
+    ) -> Duration {
+        let [row, column] =
+            [left, right].map(|index| usize::from(self.regions[usize::from(index)]));
+        let rtt_ms = scenario.cluster.rtt_ms.get(row).map_or(0.0, |row| row[column]);
+        Duration::from_secs_f64(rtt_ms / 1e3)
     }
 
     /// Returns whether the builder of `rollup` runs on this host.
@@ -274,7 +338,7 @@ impl Layout {
     }
 
     /// Returns the link of `endpoint`. A node's endpoint is its [`NodeId`].
-    pub(super) fn get_link_profile(&self, scenario: &Scenario, endpoint: usize) -> LinkProfile {
+    pub(crate) fn get_link_profile(&self, scenario: &Scenario, endpoint: usize) -> LinkProfile {
         let (cluster, own_region) = (&scenario.cluster, usize::from(self.regions[endpoint]));
         let region_count = cluster.region_shares.len().max(1);
         let describe_path = |region: usize| {

@@ -6,6 +6,7 @@
 mod cleanup;
 mod host;
 mod layout;
+mod sample;
 mod schedule;
 mod supervisor;
 mod usage;
@@ -41,6 +42,7 @@ use crate::{
     history::{DiskSample, ResourceSample},
     link::{Link, LinkProfile},
     scenario::{FaultKind, Scenario},
+    stand_ins::{SamplePlan, StandIns},
     tickets::{Submission, prove_submissions},
     timebase::{get_time_until, get_timestamp},
 };
@@ -91,6 +93,7 @@ pub struct Cluster {
     // Fields drop in this order: the cleanup process waits for everything before it.
     _stop_on_drop: DropGuard,
     shared: Arc<Shared>,
+    stand_ins: Option<Arc<StandIns>>,
     supervision: oneshot::Receiver<(Vec<Injection>, Samples)>,
     _cleanup_process: CleanupProcess,
 }
@@ -98,14 +101,29 @@ pub struct Cluster {
 impl Cluster {
     /// Starts this host's validators, and returns before slot 0 with all of them synced and
     /// connected. It creates `data/`, `history/`, `logs/` and `network.json` in `directory`.
+    /// `sample_plan` must be present exactly if `deployment.sample_groups` is.
     pub async fn start(
         scenario: &Scenario,
         deployment: &Deployment,
         directory: &Path,
+        sample_plan: Option<SamplePlan>,
     ) -> Result<Self, NotRunnable> {
         let start = async {
-            let tickets = Self::prove_tickets(scenario, deployment, directory).await?;
-            let cluster = Self::launch(scenario, deployment, directory, tickets)?;
+            let tickets = Self::prove_tickets(scenario, deployment).await?;
+            let mut cluster = Self::launch(scenario, deployment, directory, tickets)?;
+            if let Some(plan) = sample_plan {
+                let Shared { layout, cpus, tickets, stopped, .. } = &*cluster.shared;
+                cpus.confine_runner();
+                let (layout, stopped) = (layout.clone(), stopped.clone());
+                cluster.stand_ins = Some(StandIns::start(
+                    scenario,
+                    layout,
+                    plan,
+                    tickets,
+                    deployment.mtu,
+                    stopped,
+                )?);
+            }
             cluster.wait_until_ready().await?;
             anyhow::Ok(cluster)
         };
@@ -116,12 +134,11 @@ impl Cluster {
     async fn prove_tickets(
         scenario: &Scenario,
         deployment: &Deployment,
-        directory: &Path,
     ) -> anyhow::Result<BTreeMap<NodeId, Vec<Submission>>> {
         if scenario.tickets.is_none() {
             return Ok(BTreeMap::new());
         }
-        let layout = Layout::new(scenario, deployment, directory, get_timestamp() / 1_000 * 1_000)?;
+        let layout = Layout::new_provisional(scenario, deployment)?;
         let scenario = scenario.clone();
         Ok(spawn_blocking(move || prove_submissions(&scenario, &layout)).await?)
     }
@@ -177,7 +194,13 @@ impl Cluster {
             runtime.map(|runtime| sender.send(runtime.block_on(supervise)))
         })?;
         let _stop_on_drop = shared.stopped.clone().drop_guard();
-        Ok(Self { _stop_on_drop, shared, supervision, _cleanup_process: cleanup_process })
+        Ok(Self {
+            _stop_on_drop,
+            shared,
+            stand_ins: None,
+            supervision,
+            _cleanup_process: cleanup_process,
+        })
     }
 
     async fn wait_until_ready(&self) -> anyhow::Result<()> {
@@ -216,6 +239,11 @@ impl Cluster {
         &self.shared.layout
     }
 
+    /// Returns the stand-ins, if the run is a sample.
+    pub fn stand_ins(&self) -> Option<&Arc<StandIns>> {
+        self.stand_ins.as_ref()
+    }
+
     /// Returns the faults as planned.
     pub fn plan(&self) -> &FaultPlan {
         &self.layout().plan
@@ -246,6 +274,7 @@ impl Cluster {
         self.shared.stopped.cancel();
         let (applied, samples) = (&mut self.supervision).await.expect("supervision does not panic");
         let Shared { scenario, layout, cpus, progress, .. } = &*self.shared;
+        cpus.release_runner();
         let mut plan = layout.plan.clone();
         // The order of the replacements numbers their successors, so they keep their positions.
         let is_replacement = |injection: &Injection| injection.kind == FaultKind::Replace;

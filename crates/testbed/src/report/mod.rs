@@ -25,6 +25,8 @@ pub struct Report {
     pub seed: u64,
     pub overrides: Overrides,
     pub is_hedging_enabled: bool,
+    /// In a sample, the number of real guarantor groups. Every figure is then theirs alone.
+    pub sample_groups: Option<usize>,
     pub validator_count: u16,
     pub slots: f64,
     pub slot_ms: u32,
@@ -169,6 +171,7 @@ impl Report {
             seed: scenario.seed,
             overrides: records.run.overrides.clone(),
             is_hedging_enabled: records.run.is_hedging_enabled,
+            sample_groups: records.run.sample_groups,
             validator_count: scenario.cluster.validators,
             slots: scenario.slots,
             slot_ms: scenario.cluster.slot_ms,

@@ -5,6 +5,8 @@ use std::{
     fmt::{Display, Formatter, Result},
 };
 
+use jam_types::VALS_PER_CORE;
+
 use super::{Distribution, PackageTrace, Report, is_mtu};
 use crate::{
     checker::{Bound, Check, Violation},
@@ -40,6 +42,14 @@ impl Report {
             "scenario {scenario}, seed {seed}: {validator_count} validators, {slots} slots of \
              {slot_ms} ms, {host_count} host(s)"
         )?;
+        if let Some(group_count) = self.sample_groups {
+            let real_count = group_count * VALS_PER_CORE;
+            writeln!(
+                output,
+                "  SAMPLE: {real_count} of the {validator_count} validators are real, and the rest \
+                 are stand-ins. These are not the full network's figures."
+            )?;
+        }
         if self.overrides != Overrides::default() {
             writeln!(output, "  not the scenario as written: {:?}", self.overrides)?;
         }

@@ -105,7 +105,7 @@ pub(crate) fn prove_submissions(
     let Some(table) = &scenario.tickets else { return submissions };
     for PlannedLottery { lottery, mut tickets, .. } in plan_lotteries(scenario, layout) {
         tickets.retain(|ticket| {
-            layout.nodes[ticket.sender].is_local && ticket.submit_slot < scenario.slots
+            layout.is_hosted(ticket.sender) && ticket.submit_slot < scenario.slots
         });
         eprintln!("proving {} tickets for epoch {}", tickets.len(), lottery.epoch());
         let prover = RingProver::new(&lottery.get_ring());

@@ -23,7 +23,7 @@ pub(super) struct FaultState {
 }
 
 /// Returns the effect of `injection` on its node's link.
-pub(super) fn get_impairment(injection: &Injection) -> Option<Impairment> {
+pub(crate) fn get_impairment(injection: &Injection) -> Option<Impairment> {
     match injection.kind {
         FaultKind::Delay => Some(Impairment::Delay(Duration::from_secs_f64(injection.value / 1e3))),
         FaultKind::Throttle => Some(Impairment::Throttle(injection.value)),

@@ -25,18 +25,22 @@ pub(super) struct FaultyInterceptor {
 
 /// Returns whether the message is part of a reply with shards, segments or a bundle.
 fn is_served_data(context: &MessageContext) -> bool {
+    !context.is_initiator && is_data_request(context.kind)
+}
+
+/// Returns whether `stream_kind` requests shards, segments or a bundle.
+pub(crate) fn is_data_request(stream_kind: u8) -> bool {
     use kind::*;
-    !context.is_initiator
-        && matches!(
-            context.kind,
-            GET_SHARD
-                | GET_BUNDLE_SHARD
-                | GET_SEGMENT_SHARDS
-                | GET_JUSTIFIED_SEGMENT_SHARDS
-                | GET_HELD_SEGMENT_SHARDS
-                | GET_BUNDLE
-                | GET_SEGMENTS
-        )
+    matches!(
+        stream_kind,
+        GET_SHARD
+            | GET_BUNDLE_SHARD
+            | GET_SEGMENT_SHARDS
+            | GET_JUSTIFIED_SEGMENT_SHARDS
+            | GET_HELD_SEGMENT_SHARDS
+            | GET_BUNDLE
+            | GET_SEGMENTS
+    )
 }
 
 fn is_share_header(context: &MessageContext) -> bool {

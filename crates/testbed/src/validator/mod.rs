@@ -33,10 +33,15 @@ use tokio::{
 };
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-pub(crate) use self::config::{Notice, ValidatorConfig};
 pub use self::sabotage::Sabotage;
+pub(crate) use self::{
+    affinity::set_process_affinity,
+    config::{Notice, ValidatorConfig},
+    fault_state::get_impairment,
+    messages::is_data_request,
+};
 use self::{
-    fault_state::{FaultState, get_impairment},
+    fault_state::FaultState,
     messages::FaultyInterceptor,
     meter::{EXECUTOR_POOL, Meter},
     recorder::Recorder,

@@ -100,7 +100,7 @@ impl Builder {
         let give_up_slot = slot + GIVE_UP_SLOTS as Slot + 1;
         let request = ImportRequest {
             load,
-            rollups: &context.list_exporters(self.rollup, load),
+            rollups: &context.select_exporters(planned),
             segment_count: planned
                 .import_count
                 .min(jam_types::max_imports() as usize - added_count),
@@ -109,13 +109,9 @@ impl Builder {
             oldest_anchor: self.client.parameters().get_oldest_retained_anchor(give_up_slot),
         };
         let mut content = Content {
-            id: planned.id,
             seed: rng.random(),
-            round_count: context.calibration.count_rounds(planned.refine_ms),
-            refine_us: (planned.refine_ms * 1e3).ceil() as u32,
-            input_len: 0,
             imports: context.catalog.lock().pick_imports(&request, &mut rng),
-            export_count: planned.export_count,
+            ..Content::new(planned, context.calibration)
         };
         content.input_len =
             clip_input_len(planned.input_len, content.count_imports() + added_count);
@@ -130,7 +126,7 @@ impl Builder {
                 Submission::Invalid(package)
             }
         };
-        let guarantors = [slot, slot + 1].map(|slot| context.get_guarantors(core, slot));
+        let guarantors = [slot, slot + 1].map(|slot| context.layout.get_guarantors(core, slot));
         (PackageRecord::new(planned, content, defect, guarantors), submission)
     }
 
@@ -164,6 +160,6 @@ impl Builder {
     /// Returns the core that `validator` guarantees in `slot`.
     pub fn find_assigned_core(&self, validator: u16, slot: Slot) -> Option<CoreIndex> {
         (0..self.client.parameters().core_count())
-            .find(|&core| self.context.get_guarantors(core, slot).contains(&validator))
+            .find(|&core| self.context.layout.get_guarantors(core, slot).contains(&validator))
     }
 }

@@ -15,7 +15,7 @@ use coreguard_refine::{BuilderAuthorizer, Program};
 use jam_std_common::{hash_raw, max_import_footprint_in_bundle};
 use jam_types::ExtrinsicSpec;
 
-use super::imports::Import;
+use super::{imports::Import, plan::PlannedPackage};
 
 /// The round count, the refine time in microseconds and the package ID.
 const PAYLOAD_LEN: usize = 16;
@@ -81,6 +81,19 @@ pub fn clip_input_len(input_len: usize, import_count: usize) -> usize {
 }
 
 impl Content {
+    /// Returns the content of `planned` with its final payload, before its input is chosen.
+    pub(super) fn new(planned: &PlannedPackage, calibration: Calibration) -> Self {
+        Self {
+            id: planned.id,
+            seed: [0; 32],
+            round_count: calibration.count_rounds(planned.refine_ms),
+            refine_us: (planned.refine_ms * 1e3).ceil() as u32,
+            input_len: 0,
+            imports: Vec::new(),
+            export_count: planned.export_count,
+        }
+    }
+
     /// Returns the payload. It is unique, so its hash in a report identifies the package.
     pub fn get_payload(&self) -> Vec<u8> {
         (self.round_count, self.refine_us, self.id).encode()
@@ -157,7 +170,8 @@ impl Alteration {
     }
 }
 
-fn generate_bytes(seed: &[u8; 32], len: usize) -> Bytes {
+/// Derives `len` incompressible bytes from `seed`.
+pub fn generate_bytes(seed: &[u8; 32], len: usize) -> Bytes {
     let mut bytes = vec![0; len];
     blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
     bytes.into()

@@ -15,11 +15,16 @@ mod resend;
 mod tests;
 mod trace;
 
-use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use coreguard_client::{Client, ClientConfig, LOOPBACK_MBIT};
 use coreguard_network::quinn::AsyncUdpSocket;
-use coreguard_protocol::{ChainView, CoreIndex, Group, Seed, Slot, VerifiedGuarantee};
+use coreguard_protocol::{Seed, Slot, VerifiedGuarantee};
 use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::SystemClock;
 use parking_lot::Mutex;
@@ -29,7 +34,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use self::{
     builder::Builder,
     imports::{Catalog, UnreadShare},
-    plan::{PlannedPackage, PlannedRead, plan_packages, plan_reads},
+    plan::{PlannedRead, plan_packages, plan_reads},
     reader::{AvailablePackage, Reader},
     remote::{Follower, list_remote_exporters},
 };
@@ -38,16 +43,21 @@ pub use self::{
     reader::{ReadDigests, ReadRecord},
     trace::{PackageRecord, Rejection},
 };
+pub(crate) use self::{
+    content::{clip_input_len, generate_bytes},
+    plan::PlannedPackage,
+};
 use crate::{
     NotRunnable,
     cluster::{Cluster, Layout},
-    scenario::{ImportPick, Load, Scenario},
+    scenario::{ImportPick, Load, Rollup, Scenario},
+    stand_ins::StandIns,
     summary::PackageOutcome,
     timebase::{get_time_until, get_timestamp},
 };
 
 /// A builder or reader gives up this many slots after the due time.
-const GIVE_UP_SLOTS: f64 = 5.0;
+pub(crate) const GIVE_UP_SLOTS: f64 = 5.0;
 
 /// The load of a whole run, before it starts.
 pub struct Workload {
@@ -69,6 +79,8 @@ pub struct ClientHistory {
 struct Context {
     scenario: Scenario,
     layout: Arc<Layout>,
+    /// Present in a sample.
+    stand_ins: Option<Arc<StandIns>>,
     calibration: Calibration,
     receipt_directory: PathBuf,
     catalog: Mutex<Catalog>,
@@ -94,6 +106,16 @@ impl Workload {
         Ok(Self { scenario: scenario.clone(), calibration, packages, reads })
     }
 
+    /// Returns every package of the run, in the order of their IDs.
+    pub(crate) fn packages(&self) -> &[PlannedPackage] {
+        &self.packages
+    }
+
+    /// Returns the payload that a builder gives `planned`.
+    pub(crate) fn get_payload(&self, planned: &PlannedPackage) -> Vec<u8> {
+        Content::new(planned, self.calibration).get_payload()
+    }
+
     /// Offers this host's share to `cluster`, and returns once the last slot and every submission
     /// and read have ended. Receipts are saved in `receipt_directory`.
     pub async fn run(
@@ -101,11 +123,15 @@ impl Workload {
         cluster: &Cluster,
         receipt_directory: PathBuf,
     ) -> anyhow::Result<ClientHistory> {
-        let Self { scenario, calibration, packages, reads } = self;
+        let Self { scenario, calibration, mut packages, reads } = self;
         fs::create_dir_all(&receipt_directory)?;
         let layout = cluster.layout();
-        let context =
-            Arc::new(Context::new(scenario, layout.clone(), calibration, receipt_directory));
+        let stand_ins = cluster.stand_ins().cloned();
+        if let Some(stand_ins) = &stand_ins {
+            packages.retain(|package| stand_ins.is_sampled(package.id));
+        }
+        let context = Context::new(scenario, layout.clone(), calibration, receipt_directory);
+        let context = Arc::new(Context { stand_ins, ..context });
         let _end_on_drop = context.ended.clone().drop_guard();
 
         let mut submissions = JoinSet::new();
@@ -157,6 +183,22 @@ impl Workload {
     }
 }
 
+/// Returns, in ascending order, the positions in `rollups` that `importer` imports from under `load`.
+pub(crate) fn list_exporters(
+    scenario: &Scenario,
+    rollups: &[Rollup],
+    importer: usize,
+    load: &Load,
+) -> Vec<usize> {
+    let is_exporter = |&rollup: &usize| {
+        let class = &scenario.rollups[rollups[rollup].class];
+        (load.import_from.iter()).any(|name| {
+            name == "any" || *name == class.name || (name == "self" && rollup == importer)
+        })
+    };
+    (0..rollups.len()).filter(is_exporter).collect()
+}
+
 impl Context {
     fn new(
         scenario: Scenario,
@@ -185,6 +227,7 @@ impl Context {
             layout,
             calibration,
             receipt_directory,
+            stand_ins: None,
             available_packages: Mutex::default(),
             counters: Mutex::default(),
             background_tasks: TaskTracker::new(),
@@ -237,27 +280,26 @@ impl Context {
         self.layout.timebase.get_network_slot(self.layout.timebase.get_time(run_slot))
     }
 
-    fn get_guarantors(&self, core: CoreIndex, slot: Slot) -> Group {
-        let epoch = self.layout.schedule.get_epoch_at(slot);
-        epoch
-            .and_then(|epoch| epoch.get_guarantors(core, slot))
-            .expect("the schedule covers the run")
-    }
-
     fn get_load(&self, package: &PlannedPackage) -> &Load {
         let class = self.layout.rollups[package.rollup].class;
         self.scenario.rollups[class].get_load(package.slot.into())
     }
 
-    /// Returns the rollups that `importer` imports from under `load`.
-    fn list_exporters(&self, importer: usize, load: &Load) -> Vec<usize> {
-        let is_exporter = |&rollup: &usize| {
-            let class = &self.scenario.rollups[self.layout.rollups[rollup].class];
-            (load.import_from.iter()).any(|name| {
-                name == "any" || *name == class.name || (name == "self" && rollup == importer)
-            })
+    /// Returns the rollups that `package` may import from. In a sample those were drawn before the
+    /// run, and the sources that stand-ins signed enter the catalog here.
+    fn select_exporters(&self, package: &PlannedPackage) -> Vec<usize> {
+        let Some(stand_ins) = &self.stand_ins else {
+            let load = self.get_load(package);
+            return list_exporters(&self.scenario, &self.layout.rollups, package.rollup, load);
         };
-        (0..self.layout.rollups.len()).filter(is_exporter).collect()
+        let mut rollups = BTreeSet::new();
+        for (rollup, guarantee) in stand_ins.list_sources(package.id) {
+            rollups.insert(rollup);
+            if let Some(guarantee) = guarantee {
+                self.catalog.lock().insert(rollup, &guarantee, true);
+            }
+        }
+        rollups.into_iter().collect()
     }
 
     /// Offers a local package to importers and, once it is available, to readers.

@@ -18,7 +18,7 @@ use coreguard_recovery::{Recovery, exchange};
 use rand::Rng;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{Context, GIVE_UP_SLOTS};
+use super::{Context, GIVE_UP_SLOTS, list_exporters};
 
 const POLLS_PER_SLOT: u32 = 8;
 
@@ -39,7 +39,9 @@ pub(super) fn list_remote_exporters(context: &Context) -> BTreeSet<usize> {
         .filter(|&importer| layout.is_local_rollup(importer))
         .flat_map(|importer| {
             let loads = context.scenario.rollups[layout.rollups[importer].class].iterate_loads();
-            loads.flat_map(move |load| context.list_exporters(importer, load))
+            loads.flat_map(move |load| {
+                list_exporters(&context.scenario, &layout.rollups, importer, load)
+            })
         })
         .filter(|&exporter| !layout.is_local_rollup(exporter))
         .collect()

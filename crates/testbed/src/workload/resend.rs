@@ -47,9 +47,10 @@ impl Builder {
                 let result = self.client.submit(package, self.get_options(trace)).await;
                 return trace.save_result(Some(package.hash()), result).await;
             }
-            Resend::AllGuarantors => {
-                (self.context.get_guarantors(package.core, slot).to_vec(), Some(package.core))
-            }
+            Resend::AllGuarantors => (
+                self.context.layout.get_guarantors(package.core, slot).to_vec(),
+                Some(package.core),
+            ),
             Resend::OtherCore => (self.list_first_signers(package, trace), None),
         };
         let resends = validators.into_iter().map(|validator| async move {
@@ -65,7 +66,7 @@ impl Builder {
     fn list_first_signers(&self, package: &SignedPackage, trace: &Trace) -> Vec<ValIndex> {
         match trace.get_first_guarantee() {
             Some(guarantee) => guarantee.signers().collect(),
-            None => self.context.get_guarantors(package.core, package.anchor_slot).to_vec(),
+            None => self.context.layout.get_guarantors(package.core, package.anchor_slot).to_vec(),
         }
     }
 
@@ -81,8 +82,9 @@ impl Builder {
         context.layout.plan.injections.iter().filter(move |injection| {
             let slots = injection.slots;
             let kill_slot = if injection.awaits_signature { slots.end } else { slots.start };
-            let was_assigned =
-                |slot: Slot| context.get_guarantors(package.core, slot).contains(&injection.index);
+            let was_assigned = |slot: Slot| {
+                context.layout.get_guarantors(package.core, slot).contains(&injection.index)
+            };
             injection.kind.causes_restart()
                 && due_slot < kill_slot
                 && window.contains(&context.get_network_slot(slots.end))

@@ -11,14 +11,14 @@ use serde_json::Value;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 
-fn create_command(directory: &Path, arguments: &[&str]) -> Command {
+pub fn create_command(directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_coreguard-testbed"));
     command.current_dir(directory).env("TMPDIR", directory).args(arguments);
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     command
 }
 
-fn describe_output(output: &Output) -> String {
+pub fn describe_output(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
 }
 

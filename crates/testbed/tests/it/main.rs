@@ -5,3 +5,4 @@
 mod command;
 mod processes;
 mod sabotage;
+mod sample;

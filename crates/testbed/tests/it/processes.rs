@@ -57,7 +57,7 @@ async fn crash_restarts_pause_stops_and_wipe_empties() {
     let directory = tempfile::tempdir().unwrap();
     let deployment = Deployment { executable: Some(EXECUTABLE.into()), ..Deployment::default() };
     let mut cluster =
-        Cluster::start(&scenario.unwrap(), &deployment, directory.path()).await.unwrap();
+        Cluster::start(&scenario.unwrap(), &deployment, directory.path(), None).await.unwrap();
     let layout = cluster.layout().clone();
     let [crashed, paused, wiped] = [0, 1, 2].map(|position| layout.plan.injections[position].node);
 

@@ -1,0 +1,285 @@
+//! The other cores' packages as real validators see them: requests for imports, then shards.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::PackageBuilder;
+use coreguard_coding::{SEGMENTS_PER_PAGE, Shard};
+use coreguard_network::{TrafficClass, get_transfer_time};
+use coreguard_node::{ImportPath, Settings};
+use coreguard_protocol::{
+    ChainView, Mappings, Package, Reason, ReportGuarantee, Seed, ValIndex, ValSignature,
+    VerifiedBundle, VerifiedGuarantee, WorkReport, codec, get_guarantee_message,
+    messages::{MAX_SMALL_MESSAGE_LEN, SegmentShardsRequest, ShardRequest, kind},
+};
+use coreguard_recovery::{
+    FetchOptions, Recovery, RecoveryConfig, SegmentSelection, Source, exchange, find_refusal,
+};
+use coreguard_refine::{BuiltinRefiner, compute_report};
+use coreguard_runtime::SystemClock;
+use futures::future::join_all;
+use jam_std_common::GUARANTEE_MIN_SIGNATURES;
+use rand::{Rng, seq::index::sample};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    StandIn, StandIns,
+    plan::{Origin, SamplePackage},
+};
+use crate::{
+    scenario::ImportPick,
+    timebase::{Timestamp, get_time_until, get_timestamp},
+};
+
+/// The share of all assurers that a fetch from shards asks. The first wave is 549 of 1,023, and a
+/// large fetch ends before all of it is sent.
+const ASKED_ASSURER_SHARE: f64 = 0.5;
+/// A real package that was due less than this many slots ago may still be scattering.
+const MIN_REPLAY_AGE_SLOTS: f64 = 0.75;
+/// A push that starts this much after its time shows that the stand-ins lack CPU time.
+const MAX_PUSH_LATENESS_US: u64 = 50_000;
+/// Longer than the node's, so that a slow assurer is measured and keeps its load.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl StandIns {
+    /// Starts one task for each package of the stand-ins.
+    pub(super) fn spawn_packages(self: &Arc<Self>) -> anyhow::Result<()> {
+        let template = Arc::new(self.compute_template_report()?);
+        for &package_id in self.plan.data.keys() {
+            let (this, template) = (self.clone(), template.clone());
+            self.spawn(async move {
+                if let Err(error) = this.run_package(package_id, &template).await {
+                    this.report_failure(format!(
+                        "package {package_id} of the stand-ins: {error:#}"
+                    ));
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Its authorizer is no rollup's, so the checker does not recompute the reports made from it.
+    fn compute_template_report(&self) -> anyhow::Result<WorkReport> {
+        let network = self.layout.network();
+        let key = Seed::from(self.scenario.derive_seed("template")).derive_signing_key();
+        let encoded = PackageBuilder::compute(0).build()?.sign(network, 0, 0, &key).encoded;
+        let bundle = VerifiedBundle::verify(Package::decode(&encoded)?, Mappings::new(), encoded)?;
+        Ok(compute_report(&BuiltinRefiner, network.parameters().code(), &bundle)?.report)
+    }
+
+    async fn run_package(&self, package_id: u32, template: &WorkReport) -> anyhow::Result<()> {
+        let package = self.plan.get_package(package_id);
+        let Origin::StandIns { ref guarantors, start_slot } = package.origin else { return Ok(()) };
+        let start_time = self.layout.timebase.get_time(start_slot);
+        sleep(get_time_until(start_time)).await;
+        let guarantee = &self.sign_guarantee(package, guarantors, start_time, template.clone())?;
+        let mut rng = self.scenario.derive_rng(("stand-in", package_id));
+        let lead = &self.members[&guarantors[rng.random_range(0..guarantors.len())]];
+
+        let refined_time = start_time + (package.planned.refine_ms * 1e3) as u64;
+        let due_limit = self.layout.timebase.get_time(start_slot - MIN_REPLAY_AGE_SLOTS);
+        let mut pushes = Vec::new();
+        for &assurer in self.real_validators.keys() {
+            let delays = (self.measurements.draw_arrivals(package.class, due_limit, &mut rng))
+                .unwrap_or_else(|| vec![self.estimate_arrival(package, &mut rng)]);
+            // An assurer stays in one guarantor's third, and a duplicate comes from the next.
+            let senders = guarantors.iter().cycle().skip(usize::from(assurer) % guarantors.len());
+            pushes.extend(senders.zip(delays).map(|(sender, delay)| {
+                let time = refined_time + delay.as_micros() as u64;
+                self.push_shard(&self.members[sender], assurer, package_id, guarantee, time)
+            }));
+        }
+        let imports = self.draw_imports(package, &mut rng);
+        let fetch = async {
+            match self.scenario.cluster.import_path {
+                ImportPath::Any => self.fetch_from_signers(lead, imports).await,
+                ImportPath::Shards => self.fetch_from_assurers(lead, imports, &mut rng).await,
+            }
+        };
+        tokio::join!(Box::pin(fetch), join_all(pushes));
+        Ok(())
+    }
+
+    fn sign_guarantee(
+        &self,
+        package: &SamplePackage,
+        guarantors: &[ValIndex],
+        start_time: Timestamp,
+        mut report: WorkReport,
+    ) -> anyhow::Result<VerifiedGuarantee> {
+        let (timebase, id) = (self.layout.timebase, package.planned.id);
+        report.core_index = package.core;
+        report.context.anchor_slot = timebase.first_slot + package.planned.due_slot as u32;
+        report.package_spec.hash = self.scenario.derive_seed(("package hash", id)).into();
+        self.plan.data[&id].write_commitments(&mut report);
+
+        let message = get_guarantee_message(report.hash());
+        let signatures: Vec<_> = (guarantors.iter().take(GUARANTEE_MIN_SIGNATURES))
+            .map(|&val_index| ValSignature {
+                val_index,
+                signature: self.members[&val_index].key.sign(&message),
+            })
+            .collect();
+        let signatures = signatures.try_into().expect("a guarantee holds up to three signatures");
+        let slot = timebase.get_network_slot(start_time);
+        let guarantee = ReportGuarantee { report, slot, signatures };
+        Ok(VerifiedGuarantee::verify(&*self.layout.schedule, guarantee)?)
+    }
+
+    /// Until a class has been measured, a push follows the upload and a random part of one third.
+    fn estimate_arrival(&self, package: &SamplePackage, rng: &mut impl Rng) -> Duration {
+        let commitment = self.plan.data[&package.planned.id].commitment;
+        let third_len = commitment.get_shard_len() * commitment.code.shard_count() / 3;
+        let link_mbit = (self.scenario.cluster.link_mbit)
+            .map_or(Settings::default().link_mbit.get(), |rate| rate as u32);
+        get_transfer_time(commitment.bundle_len + rng.random_range(0..=third_len), link_mbit)
+    }
+
+    /// Performs CE 204 at `time`.
+    async fn push_shard(
+        &self,
+        sender: &StandIn,
+        assurer: ValIndex,
+        package_id: u32,
+        guarantee: &VerifiedGuarantee,
+        time: Timestamp,
+    ) {
+        sleep(get_time_until(time)).await;
+        self.ledger.write().insert_guarantee(package_id, guarantee);
+        if !self.is_reachable(sender.index) || !self.is_reachable(assurer) {
+            return;
+        }
+        self.add_to_counter("pushes_sent", 1);
+        self.add_to_counter("pushes_late", (get_timestamp() > time + MAX_PUSH_LATENESS_US).into());
+        let shard_index =
+            self.layout.schedule.parameters().get_shard_index(guarantee.core(), assurer);
+        let shard = self.plan.data[&package_id].get_shard(shard_index);
+        let Shard { bundle_shard, segment_shards, justification } =
+            shard.expect("the plan has the shard of every real validator");
+        // A fault's delay belongs to the validator that has it, and must not be copied to others.
+        let has_no_fault = |index| self.list_faults(index, 1.0).next().is_none();
+        let measurement = (has_no_fault(sender.index) && has_no_fault(assurer))
+            .then(|| self.measurements.register_push());
+        let (peer, start) = (&self.real_validators[&assurer], Instant::now());
+        let push = async {
+            let mut stream =
+                sender.endpoint.open(peer, kind::PUSH_SHARD, TrafficClass::Shards).await?;
+            stream
+                .send_all([guarantee.encode(), bundle_shard, segment_shards, justification])
+                .await?;
+            stream.finish();
+            stream.receive(MAX_SMALL_MESSAGE_LEN).await?;
+            stream.receive_end().await
+        };
+        if self.complete_request(kind::PUSH_SHARD, push).await.is_some() {
+            let round_trip_time =
+                self.layout.get_round_trip_time(&self.scenario, sender.index, assurer);
+            let reply_time = start.elapsed().saturating_sub(round_trip_time);
+            self.add_to_counter("pushes_assured", 1);
+            self.add_to_counter("pushes_assured_total_us", reply_time.as_micros() as u64);
+            // The receiver is gone once newer pushes have replaced this one.
+            let _ = measurement.map(|measurement| measurement.send(reply_time));
+        }
+    }
+
+    /// Awaits a `request` to a real validator. A refusal that blames the request ends the run,
+    /// because the validator would otherwise be measured without that part of its load.
+    pub(super) async fn complete_request<T>(
+        &self,
+        stream_kind: u8,
+        request: impl Future<Output = coreguard_network::Result<T>>,
+    ) -> Option<T> {
+        use Reason::{LateTicket, LocalFailure, Overloaded, Syncing, Timeout};
+        let result = timeout(REQUEST_TIMEOUT, request).await.ok()?;
+        if let Some(refusal) = result.as_ref().err().and_then(find_refusal) {
+            self.add_to_counter("requests_refused", 1);
+            if !matches!(refusal.reason, LateTicket | LocalFailure | Overloaded | Syncing | Timeout)
+            {
+                self.report_failure(format!(
+                    "a validator refused CE {stream_kind} of a stand-in: {refusal}"
+                ));
+            }
+        }
+        result.ok()
+    }
+
+    /// Returns the ID of each source of `package` that exists by now, and the segments to import.
+    fn draw_imports(
+        &self,
+        package: &SamplePackage,
+        rng: &mut impl Rng,
+    ) -> Vec<(u32, SegmentSelection)> {
+        let load = self.scenario.rollups[package.class].get_load(package.planned.slot.into());
+        let draw_selection = |&source_id: &u32| {
+            let guarantee = self.ledger.read().get_guarantee(source_id)?;
+            let export_count = usize::from(guarantee.export_count());
+            let count = (package.import_count / package.source_ids.len()).min(export_count);
+            let mut indices: Vec<u16> = match load.import_pick {
+                ImportPick::Contiguous => {
+                    (rng.random_range(0..=export_count - count) as u16..).take(count).collect()
+                }
+                _ => sample(rng, export_count, count).iter().map(|index| index as u16).collect(),
+            };
+            indices.sort_unstable();
+            Some((source_id, SegmentSelection { guarantees: vec![guarantee], indices }))
+        };
+        package.source_ids.iter().filter_map(draw_selection).collect()
+    }
+
+    /// Fetches the `imports` that real validators signed, as a node does.
+    async fn fetch_from_signers(&self, lead: &StandIn, imports: Vec<(u32, SegmentSelection)>) {
+        let sampled = imports.into_iter().filter(|&(source_id, _)| self.is_sampled(source_id));
+        let selections: Vec<_> = sampled.map(|(_, selection)| selection).collect();
+        if selections.is_empty() {
+            return;
+        }
+        let (endpoint, schedule) = (lead.endpoint.clone(), self.layout.schedule.clone());
+        let recovery = Recovery::new(
+            endpoint,
+            schedule,
+            Arc::new(SystemClock),
+            None,
+            RecoveryConfig::default(),
+        );
+        let options = FetchOptions {
+            source: Source::Any,
+            class: TrafficClass::Critical,
+            timeout: REQUEST_TIMEOUT,
+        };
+        let segments = recovery.fetch_segments(&selections, options).await.unwrap_or_default();
+        self.add_to_counter("segments_imported", segments.iter().flatten().count() as u64);
+    }
+
+    /// Sends real validators their part of a fetch of `imports` from shards (CE 207).
+    async fn fetch_from_assurers(
+        &self,
+        lead: &StandIn,
+        mut imports: Vec<(u32, SegmentSelection)>,
+        rng: &mut impl Rng,
+    ) {
+        for (_, SegmentSelection { guarantees, indices }) in &mut imports {
+            let to_page = |index| guarantees[0].export_count() + index / SEGMENTS_PER_PAGE as u16;
+            let mut pages: Vec<u16> = indices.iter().copied().map(to_page).collect();
+            pages.dedup();
+            indices.extend(pages);
+        }
+        let parameters = self.layout.schedule.parameters();
+        let asked = (self.real_validators.iter())
+            .filter(|_| !imports.is_empty() && rng.random_bool(ASKED_ASSURER_SHARE));
+        let mut requests = Vec::new();
+        for (&assurer, peer) in asked {
+            let message = codec::encode_sequence(imports.iter().map(|(_, selection)| {
+                let guarantee = &selection.guarantees[0];
+                let shard = ShardRequest {
+                    erasure_root: guarantee.erasure_root(),
+                    shard_index: parameters.get_shard_index(guarantee.core(), assurer),
+                };
+                SegmentShardsRequest { shard, segment_indices: selection.indices.clone() }
+            }));
+            let (kind, class) = (kind::GET_HELD_SEGMENT_SHARDS, TrafficClass::Critical);
+            let request = exchange(&lead.endpoint, peer, kind, class, message, usize::MAX);
+            requests.push(self.complete_request(kind, request));
+        }
+        let reply_count = join_all(requests).await.iter().flatten().count();
+        self.add_to_counter("shard_requests_answered", reply_count as u64);
+    }
+}

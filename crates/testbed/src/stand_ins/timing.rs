@@ -1,0 +1,108 @@
+//! When stand-ins push shards and how fast they assure, both copied from the real validators.
+//!
+//! Constants would hide the cost of a change: a node that holds back other cores' shards while it
+//! refines would gain from that, and never wait for assurers that do the same.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use coreguard_protocol::ValIndex;
+use futures::{FutureExt, channel::oneshot, future::Shared};
+use parking_lot::Mutex;
+use rand::{Rng, seq::IteratorRandom};
+use tokio::time::{Instant, sleep_until};
+
+use crate::timebase::Timestamp;
+
+/// Arrivals are drawn from this many of a class's most recent real packages.
+const REPLAYED_PACKAGE_COUNT: usize = 3;
+/// Reply times are drawn from this many of the most recent pushes to real validators.
+const REPLAYED_PUSH_COUNT: usize = 32;
+
+/// By stand-in, the time from a package's due time to each push of it, less its `refine_ms`.
+type Arrivals = BTreeMap<ValIndex, Vec<Duration>>;
+
+/// The class, due time and ID of a real package.
+type PackageKey = (usize, Timestamp, u32);
+
+#[derive(Default)]
+pub(super) struct Measurements {
+    arrivals: Mutex<BTreeMap<PackageKey, Arrivals>>,
+    /// Newest push first. Some are still unanswered.
+    reply_times: Mutex<VecDeque<Shared<oneshot::Receiver<Duration>>>>,
+}
+
+impl Measurements {
+    /// Records that a push of the real `package` reached `assurer`.
+    pub fn record_arrival(&self, package: PackageKey, assurer: ValIndex, delay: Duration) {
+        let mut arrivals = self.arrivals.lock();
+        arrivals.entry(package).or_default().entry(assurer).or_default().push(delay);
+    }
+
+    /// Returns the arrivals at one stand-in, duplicates included, of a recent real package of
+    /// `class` that was due before `due_limit`.
+    pub fn draw_arrivals(
+        &self,
+        class: usize,
+        due_limit: Timestamp,
+        rng: &mut impl Rng,
+    ) -> Option<Vec<Duration>> {
+        let arrivals = self.arrivals.lock();
+        let recent = arrivals.range((class, 0, 0)..(class, due_limit, 0)).rev();
+        let (_, package) = recent.take(REPLAYED_PACKAGE_COUNT).choose(rng)?;
+        package.values().choose(rng).cloned()
+    }
+
+    /// Registers a push to a real validator that starts now. Its reply time goes to the result.
+    pub fn register_push(&self) -> oneshot::Sender<Duration> {
+        let (sender, receiver) = oneshot::channel();
+        let mut reply_times = self.reply_times.lock();
+        reply_times.push_front(receiver.shared());
+        reply_times.truncate(REPLAYED_PUSH_COUNT);
+        sender
+    }
+
+    /// Waits, from `arrival`, as long as a real validator takes for a push of about the same time.
+    pub async fn wait_for_reply_time(&self, arrival: Instant) {
+        let push = self.reply_times.lock().iter().choose(&mut rand::rng()).cloned();
+        if let Some(push) = push
+            && let Ok(reply_time) = push.await
+        {
+            sleep_until(arrival + reply_time).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn arrivals_come_from_the_same_class_before_the_limit_and_keep_duplicates() {
+        let (measurements, rng) = (Measurements::default(), &mut rand::rng());
+        for (class, due_time, seconds) in [(0, 10, 1), (1, 10, 2), (1, 10, 3), (1, 20, 4)] {
+            // Two packages that are due together are not duplicates of each other.
+            for id in 0..2 {
+                measurements.record_arrival((class, due_time, id), 7, SECOND * seconds);
+            }
+        }
+        assert_eq!(measurements.draw_arrivals(1, 20, rng), Some(vec![SECOND * 2, SECOND * 3]));
+        assert_eq!(measurements.draw_arrivals(1, 10, rng), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_waits_for_a_real_validator_that_has_not_answered_yet() {
+        let (measurements, arrival) = (Measurements::default(), Instant::now());
+        let sender = measurements.register_push();
+        let answer_push = async {
+            tokio::time::sleep(SECOND).await;
+            sender.send(SECOND * 2).unwrap();
+        };
+        tokio::join!(measurements.wait_for_reply_time(arrival), answer_push);
+        assert_eq!(arrival.elapsed(), SECOND * 2);
+    }
+}
