@@ -43,7 +43,7 @@ pub use client::{Client, ClientConfig, LOOPBACK_MBIT};
 pub use coreguard_recovery::Source;
 pub use error::{Error, RequestError};
 pub use read::is_published_file;
-pub use status::{NetworkStatus, ValidatorStatus};
+pub use status::{NetworkStatus, ReplacedValidator, ValidatorStatus};
 pub use submit::{
     AttemptError, Cause, ClockOffset, EventHandler, EventKind, Journal, JournalEntry, JournalError,
     Lateness, SubmitError, SubmitEvent, SubmitOptions,

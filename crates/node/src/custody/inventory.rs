@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     ops::Range,
 };
 
@@ -43,6 +44,8 @@ pub struct Inventory {
 /// The counting for one validator index.
 struct Scan {
     own_index: Option<ValIndex>,
+    /// Earlier anchor slots have expired by the local clock, and are not counted.
+    first_anchor: Slot,
     stale_slots: BTreeSet<Slot>,
 }
 
@@ -85,14 +88,12 @@ impl State {
         removed
     }
 
-    fn summarize(&self, oldest_anchor: Slot, verdicts: &Verdicts) -> Summary {
-        let expired_count: usize =
-            self.missing_counts.range(..oldest_anchor).map(|(_, count)| count).sum();
-        let unrecoverable_count = verdicts.count_unrecoverable(oldest_anchor..Slot::MAX);
-        let first_missing = (self.missing_counts.range(oldest_anchor..))
+    fn summarize(&self, verdicts: &Verdicts) -> Summary {
+        let unrecoverable_count = verdicts.count_unrecoverable(0..Slot::MAX);
+        let first_missing = (self.missing_counts.iter())
             .find(|&(&slot, &count)| count > verdicts.count_unrecoverable(slot..slot + 1));
         Summary {
-            missing_count: (self.total_count - expired_count).saturating_sub(unrecoverable_count),
+            missing_count: self.total_count.saturating_sub(unrecoverable_count),
             unrecoverable_count,
             first_missing_anchor: first_missing.map_or(Slot::MAX, |(&slot, _)| slot),
         }
@@ -111,8 +112,7 @@ impl Inventory {
         self.state.lock().summary.is_some_and(|summary| summary.first_missing_anchor < slot)
     }
 
-    /// Forgets the anchor slots before `anchor_end`, which the store has been told to expire.
-    pub(super) fn expire(&self, anchor_end: Slot) {
+    fn expire(&self, anchor_end: Slot) {
         self.verdicts.lock().retain_missing(0..anchor_end, &[]);
         let mut state = self.state.lock();
         state.remove_counts(0..anchor_end);
@@ -152,14 +152,18 @@ impl Synchronizer {
         // A key that returns at another index holds the wrong shards.
         let own_index = self.chain.get_own_index();
         scan.take_if(|scan| own_index.is_some() && own_index != scan.own_index);
-        let Scan { stale_slots, .. } = scan.get_or_insert_with(|| {
+        let Scan { first_anchor, stale_slots, .. } = scan.get_or_insert_with(|| {
             inventory.state.lock().summary = None;
-            let Range { start, end } = store.get_anchor_slots();
-            let oldest = self.chain.parameters().get_oldest_retained_anchor(end.saturating_sub(1));
-            Scan { own_index, stale_slots: (start.max(oldest)..end).collect() }
+            Scan { own_index, first_anchor: Slot::MAX, stale_slots: BTreeSet::new() }
         });
+        // The range is empty except in a new scan, and after the clock went back.
+        let (oldest, stored) = (self.get_oldest_anchor(), store.get_anchor_slots());
+        stale_slots
+            .extend(oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end));
         stale_slots.extend(store.take_changed_slots());
-        stale_slots.append(&mut inventory.verdicts.lock().new_slots);
+        stale_slots.extend(mem::take(&mut inventory.verdicts.lock().new_slots));
+        *stale_slots = stale_slots.split_off(&oldest);
+        inventory.expire(oldest);
         while let Some(&last) = stale_slots.last() {
             let limit = last.saturating_sub(SLOTS_PER_SCAN - 1);
             let first = *stale_slots.range(limit..).next().unwrap_or(&last);
@@ -169,7 +173,7 @@ impl Synchronizer {
             stale_slots.split_off(&first);
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
-        state.summary = Some(state.summarize(self.get_oldest_anchor(), &verdicts));
+        state.summary = Some(state.summarize(&verdicts));
         if !state.queues[Queue::Repair as usize].is_empty() {
             inventory.slot_queued.notify_one();
         }

@@ -24,7 +24,6 @@ impl Synchronizer {
             sleep(slot_duration).await;
             self.custody.cache.release_encoding();
             let anchor_end = self.get_expired_anchor_end();
-            self.inventory.expire(anchor_end);
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
             let job = move || maintain(&store, chain.parameters(), anchor_end, is_save_due);

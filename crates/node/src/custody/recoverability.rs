@@ -9,6 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use coreguard_protocol::{
@@ -16,7 +17,7 @@ use coreguard_protocol::{
     messages::{ListPosition, MAX_POSITIONS_LEN, MAX_REQUESTED_POSITIONS, kind},
 };
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Synchronizer;
 use crate::request::RequestError;
@@ -40,11 +41,11 @@ pub enum Verdict {
 
 impl Verdict {
     /// Returns the slots after which the poll is repeated. An old disk may have come back.
-    fn get_validity_slots(self) -> Slot {
+    fn get_validity_slots(self) -> Option<Slot> {
         match self {
-            Self::Undecided => 4,
-            Self::TooFewHolders => 32,
-            Self::Recoverable | Self::InvalidEncoding => Slot::MAX,
+            Self::Undecided => Some(4),
+            Self::TooFewHolders => Some(32),
+            Self::Recoverable | Self::InvalidEncoding => None,
         }
     }
 
@@ -56,8 +57,8 @@ impl Verdict {
 /// The missing shards whose repair has failed.
 #[derive(Default)]
 pub struct Verdicts {
-    /// Each verdict, with the slot in which its next poll is due.
-    entries: BTreeMap<ListPosition, (Verdict, Slot)>,
+    /// Each verdict, with the time at which its next poll is due.
+    entries: BTreeMap<ListPosition, (Verdict, Option<Instant>)>,
     /// The anchor slots of new entries. The inventory recounts them, in case a push has won a race.
     pub new_slots: BTreeSet<Slot>,
 }
@@ -70,8 +71,8 @@ impl Verdicts {
     /// Records the `verdict` of a failed repair. An undecided shard is polled at once.
     pub fn insert(&mut self, position: ListPosition, verdict: Verdict) {
         if self.entries.len() < MAX_VERDICT_COUNT || self.entries.contains_key(&position) {
-            let due_slot = if verdict == Verdict::Undecided { 0 } else { Slot::MAX };
-            self.entries.insert(position, (verdict, due_slot));
+            let due_time = (verdict == Verdict::Undecided).then(Instant::now);
+            self.entries.insert(position, (verdict, due_time));
             self.new_slots.insert(position.anchor_slot);
         }
     }
@@ -89,17 +90,21 @@ impl Verdicts {
         verdicts.filter(|(_, (verdict, _))| verdict.is_unrecoverable()).count()
     }
 
-    /// Returns the most overdue positions in `slot`, in ascending order.
-    fn select_due(&self, slot: Slot) -> Vec<ListPosition> {
-        let due_times = self.entries.iter().map(|(&position, &(_, due_slot))| (due_slot, position));
-        let due: BTreeSet<_> = due_times.filter(|&(due_slot, _)| due_slot <= slot).collect();
+    /// Returns the most overdue positions, in ascending order.
+    fn select_due(&self) -> Vec<ListPosition> {
+        let now = Instant::now();
+        let due: BTreeSet<_> = (self.entries.iter())
+            .filter_map(|(&position, &(_, due_time))| Some((due_time?, position)))
+            .filter(|&(due_time, _)| due_time <= now)
+            .collect();
         let positions = due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, position)| position);
         Vec::from_iter(BTreeSet::from_iter(positions))
     }
 
-    fn update(&mut self, position: ListPosition, verdict: Verdict, slot: Slot) {
-        let due_slot = slot.saturating_add(verdict.get_validity_slots());
-        self.entries.entry(position).and_modify(|entry| *entry = (verdict, due_slot));
+    fn update(&mut self, position: ListPosition, verdict: Verdict, slot_duration: Duration) {
+        let due_time =
+            verdict.get_validity_slots().map(|count| Instant::now() + slot_duration * count);
+        self.entries.entry(position).and_modify(|entry| *entry = (verdict, due_time));
     }
 }
 
@@ -118,7 +123,7 @@ impl Synchronizer {
         loop {
             sleep(parameters.slot_duration()).await;
             let slot = self.chain.get_current_slot();
-            let positions = self.inventory.verdicts.lock().select_due(slot);
+            let positions = self.inventory.verdicts.lock().select_due();
             if let Some(own_index) = self.chain.get_own_index().filter(|_| !positions.is_empty()) {
                 self.update_verdicts(&positions, own_index, slot).await;
                 sleep(self.get_request_interval() * request_count).await;
@@ -148,7 +153,7 @@ impl Synchronizer {
             } else {
                 Verdict::TooFewHolders
             };
-            verdicts.update(position, verdict, slot);
+            verdicts.update(position, verdict, parameters.slot_duration());
         }
     }
 

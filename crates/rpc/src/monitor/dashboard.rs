@@ -120,7 +120,7 @@ impl Backend {
             connected_count: status.network.connected_validators,
             unreachable_count: status.network.unreachable_validators,
             schedule_end_slot: parameters.get_epoch_start(status.sync.schedule_end_epoch),
-            unsynced_slot_count: self.count_unsynced_slots(&status),
+            unsynced_slot_count: status.custody.unsynced_slot_count,
             missing_shard_count: status.missing_shard_count,
             damaged_record_count: status.store.damaged_count,
             store_bytes: status.store.section_bytes + status.store.index_bytes,
@@ -160,12 +160,6 @@ impl Backend {
                 TimelineView::new(self.parameters(), timeline, is_finished)
             })
             .collect()
-    }
-
-    /// Returns how many of the retained anchor slots remain to be backfilled.
-    pub(super) fn count_unsynced_slots(&self, status: &Status) -> Slot {
-        let oldest_anchor = self.parameters().get_oldest_retained_anchor(status.slot);
-        status.sync.first_synced_anchor.saturating_sub(oldest_anchor)
     }
 
     pub(super) async fn measure_disk(&self) -> Option<Disk> {

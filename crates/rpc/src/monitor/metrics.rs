@@ -150,7 +150,7 @@ impl Backend {
 
     #[rustfmt::skip]
     fn list_gauges(&self, status: &Status) -> Vec<(&'static str, &'static str, u64)> {
-        let (parameters, Status { network, store, .. }) = (self.parameters(), status);
+        let (parameters, Status { custody, network, store, .. }) = (self.parameters(), status);
         let schedule_end = parameters.get_slot_start(parameters.get_epoch_start(status.sync.schedule_end_epoch));
         vec![
             ("ready", "1 if /ready succeeds", self.check_readiness(status).is_ok().into()),
@@ -165,8 +165,9 @@ impl Backend {
             ("unreachable_validators", "Other validators that do not answer", network.unreachable_validators as u64),
             ("client_connections", "Connections from builders and readers", network.outsider_connections as u64),
             ("send_rate_bytes_per_second", "The current limit on sending", network.send_rate_mbit * 125_000),
-            ("unsynced_slots", "Retained slots that remain to be backfilled", self.count_unsynced_slots(status).into()),
-            ("missing_shards", "Shards queued for repair", status.missing_shard_count as u64),
+            ("unsynced_slots", "Retained slots that remain to be backfilled", custody.unsynced_slot_count.into()),
+            ("missing_shards", "Retained guarantees whose shard remains to be restored", custody.missing_shard_count),
+            ("unrecoverable_shards", "Retained guarantees whose shard no peers can supply", custody.unrecoverable_shard_count),
             ("store_records", "Records on disk", store.record_count),
             ("store_damaged_records", "Damaged records not yet repaired", store.damaged_count),
             ("store_bytes", "Size of records and index", store.section_bytes + store.index_bytes),
@@ -182,6 +183,7 @@ impl Backend {
             ("lost_bytes", "UDP payload sent and declared lost", network.lost_bytes),
             ("dials", "Handshakes started", network.dial_count),
             ("failed_writes", "Writes to the data directory that failed", status.store.failed_write_count),
+            ("restored_bytes", "Shards and proofs stored by handover and repair", status.restored_bytes),
             ("cache_segments", "Segments taken from the local cache", recovery.cache_segment_count),
             ("signer_segments", "Segments received from their guarantors", recovery.signer_segment_count),
             ("shard_segments", "Segments decoded from shards", recovery.shard_segment_count),

@@ -2,17 +2,21 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
+use bytes::Bytes;
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
-    EpochIndex, ValIndex,
-    messages::{CustodyStatus, kind},
+    ChainView, EpochIndex, ValIndex, codec,
+    messages::{CustodyStatus, ListRequest, MAX_LISTED_GUARANTEES, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route, TestPackage,
 };
-use coreguard_store::{Fault, FaultKind};
+use coreguard_store::{Entry, Fault, FaultKind, Identity, Record, ShardData, Store, StoreConfig};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -97,6 +101,7 @@ fn restarted_successor_counts_its_missing_shards_without_peers_and_resumes() {
         cluster.wait_slots(1).await;
         let missing = packages.chunks(1).filter(|package| !cluster.has_shards(successor, package));
         assert_eq!((count_missing(cluster, successor), missing.count()), (2, 2));
+        assert_eq!(get_custody(cluster, successor).unsynced_slot_count, cluster.get_slot() + 1);
         cluster.isolate(&[]);
         wait_for_shards(cluster, successor, &packages, 3).await;
     });
@@ -202,7 +207,7 @@ fn guarantees_without_shards_neither_starve_repair_nor_keep_a_successor_incomple
         let successor = add_successor(cluster, 2, 100).await;
         cluster.restart(0..6).await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
-        // One more validator is down, so only R holders of the certified packages remain.
+        // Neither a validator that is down nor a predecessor that has left prevents the verdict.
         cluster.kill([0, 2]);
         cluster.restart([successor]).await;
         wait_for_shards(cluster, successor, &packages, 3).await;
@@ -249,4 +254,78 @@ fn status_shows_a_failing_disk_until_it_accepts_writes_again() {
         cluster.wait_slots(1).await;
         assert_eq!(list_failing().await, [0; 0]);
     });
+}
+
+#[test]
+fn predecessor_that_corrupts_or_withholds_shards_does_not_keep_them_from_its_successor() {
+    for is_mute in [false, true] {
+        run_until_replacement(3, async |cluster| {
+            let packages = certify_series(cluster, 6).await;
+            let successor = add_successor(cluster, 2, 100).await;
+            cluster.restart(0..6).await;
+            cluster.get_host(2).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    if ![kind::COPY_SHARDS, kind::GET_SHARD].contains(&context.kind) {
+                        return Some(message);
+                    }
+                    let mut corrupted = message.to_vec();
+                    corrupted[message.len() / 2] ^= 1;
+                    (!is_mute).then(|| corrupted.into())
+                }));
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+            cluster.restart([successor]).await;
+            wait_for_shards(cluster, successor, &packages, 10).await;
+        });
+    }
+}
+
+#[test]
+fn sweep_resumes_after_a_restart() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.wait_slots(60).await;
+        cluster.kill(0..6);
+        cluster.wait_slots(1).await;
+        (0..6).for_each(|host| append_opaque_records(cluster, host, MAX_LISTED_GUARANTEES + 1));
+        cluster.restart(0..6).await;
+        cluster.wait_slots(2).await;
+
+        let (sender, receiver) = mpsc::channel();
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            if (context.kind, context.is_initiator) == (kind::LIST_GUARANTEES, true) {
+                let _ = sender.send(codec::decode::<ListRequest>(&message).unwrap());
+            }
+            Some(message)
+        }));
+        cluster.restart([0]).await;
+        cluster.wait_slots(1).await;
+        assert!(receiver.try_iter().any(|request| request.after.is_some()));
+    });
+}
+
+/// Gives the stopped `host` records that every listing has, and that nothing decodes.
+fn append_opaque_records(cluster: &Cluster, host: HostIndex, count: usize) {
+    let to_record = |number: usize| {
+        let mut hash = [1; 32];
+        hash[..8].copy_from_slice(&number.to_be_bytes());
+        let entry = Entry {
+            report_hash: hash,
+            package_hash: hash,
+            erasure_root: hash,
+            segments_root: hash,
+            core: 0,
+            anchor_slot: 1,
+            guarantee: Bytes::new(),
+        };
+        let [bundle_shard, segment_shards, proof] = Default::default();
+        let shard =
+            ShardData { index: host, bundle_shard, segment_shards, segment_shard_len: 0, proof };
+        Record { entry, shard: Some(shard) }
+    };
+    let (machine, network) = (cluster.get_host(host), cluster.schedule.network());
+    let identity =
+        Identity { network_id: network.id(), validator_key: machine.get_key().public().to_bytes() };
+    let retention_slots = cluster.parameters().retention_slots;
+    let config = StoreConfig { directory: "/data".into(), identity, retention_slots };
+    let store = Store::open(Arc::new(machine.disk.clone()), config).unwrap();
+    store.append(&Vec::from_iter((0..count).map(to_record))).unwrap();
 }
