@@ -8,7 +8,7 @@ use std::{
     net::{SocketAddr, UdpSocket},
     path::{Path, PathBuf},
     process::{Child, Command},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
@@ -29,7 +29,7 @@ use tokio::time::{sleep, timeout};
 const VALIDATOR_COUNT: ValIndex = 6;
 /// The key number of the successor. It takes index 0.
 const SUCCESSOR: u16 = VALIDATOR_COUNT;
-const BUILDER: u16 = 1_000;
+const BUILDER: u16 = SUCCESSOR + 1;
 const HISTORY_PACKAGES_PER_SLOT: u32 = 4;
 /// Two of these in each 2 s slot bring a validator 32 Mbit/s of shards, as full load does at 1,023.
 const LOAD_PACKAGE_LEN: usize = 12_000_000;
@@ -105,8 +105,11 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-fn get_key(key: u16) -> SigningKey {
-    development::get_seed(key.into()).derive_signing_key()
+fn get_key(key: u16) -> &'static SigningKey {
+    static KEYS: LazyLock<Vec<SigningKey>> = LazyLock::new(|| {
+        (0..=BUILDER).map(|key| development::get_seed(key.into()).derive_signing_key()).collect()
+    });
+    &KEYS[usize::from(key)]
 }
 
 /// Returns a network whose first record covers `history_slots`, and has just ended.
@@ -169,7 +172,7 @@ fn build_records(schedule: &Schedule, number: u32, shard_bytes: usize) -> Result
     let sign = |extrinsic_len| -> Result<_> {
         let builder = PackageBuilder::compute(1).payload(&number.to_le_bytes());
         let work = builder.extrinsic(vec![1; extrinsic_len].into()).build()?;
-        Ok(work.sign(schedule.network(), core, slot, &get_key(BUILDER)))
+        Ok(work.sign(schedule.network(), core, slot, get_key(BUILDER)))
     };
     let bundle_len = shard_bytes * parameters.recovery_threshold();
     let signed = sign(bundle_len.saturating_sub(sign(0)?.encoded.len()))?;
@@ -233,9 +236,7 @@ async fn wait_until_synced(client: &Client) -> Result<()> {
         sleep(Duration::from_secs(1)).await;
         client.exchange_records().await?;
         let validators = client.fetch_network_status().await?.validators;
-        let synced =
-            validators.iter().flatten().filter(|status| status.node.first_synced_anchor == 0);
-        if synced.count() == validators.len() {
+        if validators.iter().flatten().all(|status| status.node.first_synced_anchor == 0) {
             return Ok(());
         }
     }
@@ -257,7 +258,7 @@ async fn submit_load(client: &Client, latencies_ms: &mut Vec<u128>) -> Result<()
     let (work, key) = (PackageBuilder::compute(1).extrinsic(extrinsic).build()?, get_key(BUILDER));
     let submit = async |core| -> Result<u128> {
         let start_time = Instant::now();
-        client.submit_work(&work, &key, core, &[], SubmitOptions::default()).await?;
+        client.submit_work(&work, key, core, &[], SubmitOptions::default()).await?;
         Ok(start_time.elapsed().as_millis())
     };
     loop {
