@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use coreguard_coding::Shard;
 use coreguard_protocol::{
     Assurance, Reason, ReportGuarantee, WorkReportHash, codec, get_commitment, is_within_limits,
@@ -14,7 +13,7 @@ use coreguard_protocol::{
 use crate::{
     chain::Chain,
     custody::{Arrival, Custody, Origin},
-    limits::MemoryBudget,
+    limits::{MemoryBudget, PeerTurns},
     request::{Request, RequestError},
     signer::Signer,
 };
@@ -27,12 +26,14 @@ pub struct Assurer {
     custody: Arc<Custody>,
     signer: Arc<Signer>,
     shard_memory: MemoryBudget,
+    /// A batch has hundreds of signatures to verify, in little memory.
+    batch_turns: PeerTurns,
 }
 
 impl Assurer {
     pub fn new(chain: Arc<Chain>, custody: Arc<Custody>, signer: Arc<Signer>) -> Arc<Self> {
         let shard_memory = MemoryBudget::for_validators(SHARD_MEMORY_BYTES, chain.parameters());
-        Arc::new(Self { chain, custody, signer, shard_memory })
+        Arc::new(Self { chain, custody, signer, shard_memory, batch_turns: PeerTurns::default() })
     }
 
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
@@ -67,13 +68,14 @@ impl Assurer {
         let (message, _memory) =
             request.receive_reserved(&self.shard_memory, MAX_BATCH_LEN).await?;
         request.receive_end().await?;
-        request.reply(&self.assure_batch(&message).await?).await
+        let assurances = self.batch_turns.run(request.peer, || self.assure_batch(&message)).await?;
+        request.reply(&assurances).await
     }
 
     /// Stores the guarantees and shards of a CE 213 message, and returns the assurances of the valid ones.
     pub async fn assure_batch(
         &self,
-        message: &Bytes,
+        message: &[u8],
     ) -> Result<Vec<(WorkReportHash, Assurance)>, RequestError> {
         let batch: Vec<(ReportGuarantee, ShardParts)> = codec::decode_sequence(message)?;
         if batch.len() > MAX_BATCHED_SHARDS {

@@ -6,7 +6,7 @@ use coreguard_protocol::{
     Package, Parameters, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
     messages::GuaranteeKey,
 };
-use coreguard_refine::BuilderAuthorizer;
+use coreguard_refine::is_report_of;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
 
@@ -56,7 +56,7 @@ impl Recovery {
         };
         match race_candidates(guarantees, read_package).await {
             Ok(package) => {
-                candidates.retain(|(guarantee, _)| is_report_of(&package, guarantee));
+                candidates.retain(|(guarantee, _)| is_report_of(&package, guarantee.report()));
                 Ok(select_certified(self.parameters(), candidates))
             }
             Err(_) if !expired.is_empty() => Ok(expired.into_iter().take(1).collect()),
@@ -121,15 +121,6 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
             Ok(Some(Err(_))) | Err(_) => {}
         }
     }
-}
-
-/// Checks the fields of a report that `package` determines without refine.
-fn is_report_of(package: &Package, guarantee: &VerifiedGuarantee) -> bool {
-    let (contents, report) = (package.contents(), guarantee.report());
-    BuilderAuthorizer::parse(contents).is_ok_and(|authorizer| {
-        (authorizer.core, authorizer.hash()) == (report.core_index, report.authorizer_hash)
-    }) && report.context == contents.context
-        && usize::from(guarantee.export_count()) == package.export_count()
 }
 
 /// Keeps the candidates that a quorum may hold. If none is, lost disks hide which was certified, so

@@ -13,4 +13,6 @@ pub use authorizer::BuilderAuthorizer;
 pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
 pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
-pub use report::{ComputedReport, RefinedBundle, ReportError, compute_report, refine_bundle};
+pub use report::{
+    ComputedReport, RefinedBundle, ReportError, compute_report, is_report_of, refine_bundle,
+};

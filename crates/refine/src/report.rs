@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coreguard_coding::{Code, EncodedPackage, Exports};
-use coreguard_protocol::{Reason, SEGMENT_LEN, VerifiedBundle, WorkReport};
+use coreguard_protocol::{Package, Reason, SEGMENT_LEN, VerifiedBundle, WorkReport};
 use jam_std_common::{WorkPackageSpec, hash_raw};
 use jam_types::{RefineLoad, WorkDigest, WorkItem};
 
@@ -125,4 +125,16 @@ impl RefinedBundle {
         };
         ComputedReport { report, exports, shards }
     }
+}
+
+/// Returns whether `report` has the fields that `package` determines without refine.
+pub fn is_report_of(package: &Package, report: &WorkReport) -> bool {
+    let (contents, spec) = (package.contents(), &report.package_spec);
+    let is_authorized = BuilderAuthorizer::parse(contents).is_ok_and(|authorizer| {
+        (authorizer.core, authorizer.hash()) == (report.core_index, report.authorizer_hash)
+    });
+    is_authorized
+        && spec.hash == package.hash()
+        && usize::from(spec.exports_count) == package.export_count()
+        && report.context == contents.context
 }

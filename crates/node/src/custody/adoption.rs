@@ -16,7 +16,7 @@ impl Synchronizer {
         let arrival = Arrival::from_unverified(guarantee, None);
         let guarantee = self.custody.ingest.store(Origin::Live, arrival).await?.guarantee;
         request.sender.finish();
-        self.pull_announced_shard(guarantee).await;
+        self.transfers.pulls.run(request.peer, || self.pull_announced_shard(guarantee)).await;
         Ok(())
     }
 

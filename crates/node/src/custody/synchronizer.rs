@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `history` | Finds the guarantees that peers hold and this validator lacks |
 //! | `comparison` | Copies those of one page from the peers that list them |
+//! | `confirmation` | Stores them if enough validators hold them |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Copies those shards in bulk from the index's earlier holders |

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Arrival, Origin, Synchronizer, record::decode_guarantee};
-use crate::request::RequestError;
+use crate::{limits::PeerTurns, request::RequestError};
 
 #[derive(Default)]
 pub struct Transfers {
@@ -22,6 +22,8 @@ pub struct Transfers {
     pub(super) claims: Claims,
     /// Enforces `repair_requests_per_slot`.
     pub(super) requests: Pacer,
+    /// A pull reserves memory that imports share, and its announcer may never answer.
+    pub(super) pulls: PeerTurns,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
     restored_bytes: AtomicU64,

@@ -9,6 +9,7 @@ use coreguard_protocol::{
     Reason, ValIndex, VerifiedGuarantee, codec,
     messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, kind},
 };
+use coreguard_refine::is_report_of;
 use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -115,7 +116,7 @@ impl Guarantor {
                 GroupUpdate::Guaranteed(_) if job.state.borrow().guarantee.is_some() => {}
                 GroupUpdate::Guaranteed(guarantee) => {
                     let guarantee = VerifiedGuarantee::verify(&*self.chain, *guarantee)?;
-                    if guarantee.package_hash() != package_hash {
+                    if !is_report_of(&job.package, guarantee.report()) {
                         return Err(Reason::BadGuarantee.into());
                     }
                     job.set_guarantee(guarantee);

@@ -3,7 +3,7 @@
 use coreguard_protocol::{Parameters, PeerId};
 use coreguard_runtime::{ByteBudget, BytePermit};
 
-use super::{PeerEntry, PerPeer};
+use super::per_peer::{PeerEntry, PerPeer};
 
 pub struct MemoryBudget {
     total: ByteBudget,

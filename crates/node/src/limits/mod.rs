@@ -3,9 +3,10 @@
 mod load;
 mod memory;
 mod per_peer;
+mod turns;
 
 pub use self::{
     load::LoadMonitor,
     memory::{MemoryBudget, MemoryPermit},
-    per_peer::{PeerEntry, PerPeer},
+    turns::PeerTurns,
 };

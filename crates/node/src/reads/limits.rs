@@ -8,7 +8,7 @@ use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
-use crate::limits::{MemoryBudget, MemoryPermit, PeerEntry, PerPeer};
+use crate::limits::{MemoryBudget, MemoryPermit, PeerTurns};
 
 /// The replies of one lane that are being built or sent.
 const LANE_MEMORY_BYTES: usize = 128 << 20;
@@ -24,8 +24,7 @@ const CACHE_RATE_DIVISOR: u32 = 2;
 pub struct Lane {
     threads: Semaphore,
     memory: MemoryBudget,
-    /// Held while a job of the peer waits for a thread or runs, so that peers take turns.
-    turns: PerPeer<tokio::sync::Mutex<()>>,
+    turns: PeerTurns,
     link_mbit: u32,
     max_cache_backlog: Duration,
     /// When the replies from the cache so far would end at their allowed rate.
@@ -36,7 +35,6 @@ pub struct Lane {
 pub struct Quota<'a> {
     lane: &'a Lane,
     peer: PeerId,
-    turn: PeerEntry<tokio::sync::Mutex<()>>,
     memory: Option<MemoryPermit>,
 }
 
@@ -45,7 +43,7 @@ impl Lane {
         Self {
             threads: Semaphore::new(thread_count),
             memory: MemoryBudget::new(LANE_MEMORY_BYTES, PEER_MEMORY_BYTES),
-            turns: PerPeer::default(),
+            turns: PeerTurns::default(),
             link_mbit,
             max_cache_backlog,
             cache_backlog_end: Mutex::new(Instant::now()),
@@ -53,17 +51,18 @@ impl Lane {
     }
 
     pub fn enter(&self, peer: PeerId) -> Quota<'_> {
-        let turn = self.turns.get_or_insert_with(peer, Default::default);
-        Quota { lane: self, peer, turn, memory: None }
+        Quota { lane: self, peer, memory: None }
     }
 }
 
 impl Quota<'_> {
     /// Runs `job` off the executor, after at most one job of each other peer.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let _turn = self.turn.lock().await;
-        let _thread = self.lane.threads.acquire().await;
-        run_blocking(Pool::Short, job).await
+        let run = async || {
+            let _thread = self.lane.threads.acquire().await;
+            run_blocking(Pool::Short, job).await
+        };
+        self.lane.turns.run(self.peer, run).await
     }
 
     /// Holds the memory for a reply of `len` bytes, in place of the previous reservation. It waits
