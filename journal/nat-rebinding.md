@@ -34,3 +34,9 @@ These were compared by reasoning; only the last was built.
 
 A rebinding during a handshake stalls it until the 15 s handshake timeout. A validator without a
 working published address is reached again only once it sends.
+
+## On processes
+
+Six validators on one host, each behind a UDP proxy on loopback that replaced all its upstream
+sockets 0.1 s before a submission of 50 KB (development build). Before, both submissions timed out
+after 12 s. Now four took 25 to 128 ms over IPv4, and four took 62 to 101 ms over IPv6.

@@ -2,10 +2,10 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use coreguard_client::Client;
+use coreguard_client::{Client, ClientConfig};
 use coreguard_node::Node;
 use coreguard_protocol::{
-    ChainView, CoreIndex, EpochIndex, Parameters, Refusal, VerifiedGuarantee,
+    ChainView, CoreIndex, EpochIndex, Parameters, Refusal, Schedule, VerifiedGuarantee,
     messages::{GuaranteeKey, LotteryStatus},
 };
 use tokio::{runtime::Handle, sync::OnceCell};
@@ -41,7 +41,11 @@ impl Backend {
     /// Returns the client through which every submission and read goes, creating it on first use.
     /// To the validators, this one included, it is an ordinary builder with a builder's limits.
     pub async fn get_client(&self) -> Result<&Client, Error> {
-        let connect = async || Client::connect(self.node.schedule().network().clone());
+        let connect = async || {
+            let schedule = Arc::new(Schedule::clone(self.node.schedule()));
+            let defaults = ClientConfig::bind(schedule.network().clone())?;
+            Client::new(ClientConfig { schedule, ..defaults })
+        };
         let client = self.client.get_or_try_init(connect).await?;
         // The validators that the client knows of may all have been replaced.
         let records = self.node.schedule().get_records(client.schedule().end_epoch(), usize::MAX);

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, MAX_REQUESTED_SEGMENTS},
 };
 use jam_std_common::{SyncState, SyncStatus, VersionedParameters};
-use jam_types::{AnyBytes, ProtocolParameters};
+use jam_types::AnyBytes;
 use jsonrpsee::{
     Extensions, PendingSubscriptionSink,
     core::{SubscriptionResult, async_trait},
@@ -85,17 +85,7 @@ pub trait Jip2 {
 #[async_trait]
 impl Jip2Server for Arc<Backend> {
     fn get_parameters(&self) -> Result<VersionedParameters, Error> {
-        let parameters = self.parameters();
-        let saturate = |value: u32| u16::try_from(value).unwrap_or(u16::MAX);
-        Ok(VersionedParameters::V1(ProtocolParameters {
-            core_count: parameters.core_count(),
-            epoch_period: parameters.epoch_slots,
-            epoch_tail_start: (u64::from(parameters.epoch_slots) * 5 / 6) as u32,
-            rotation_period: saturate(parameters.rotation_slots),
-            slot_period_sec: saturate(parameters.slot_ms.div_ceil(1_000)),
-            recent_block_count: saturate(parameters.window_slots()),
-            ..ProtocolParameters::full()
-        }))
+        Ok(VersionedParameters::V1(self.parameters().to_protocol_parameters()))
     }
 
     fn get_sync_state(&self) -> Result<SyncState, Error> {

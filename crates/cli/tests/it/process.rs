@@ -5,6 +5,8 @@ use std::{
     io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     process::{Command, Stdio},
+    thread::sleep,
+    time::Duration,
 };
 
 use rustix::{io::ioctl_fionbio, process::Signal};
@@ -50,6 +52,8 @@ fn idle_validators_detect_the_loss_of_the_quorum() {
         wait_for_response(address, "/metrics", "\ncoreguard_connected_validators 5\n");
         wait_for_response(address, "/metrics", "\ncoreguard_syncing 0\n");
     }
+    // Requests that follow a start would reveal the dead validators too.
+    sleep(Duration::from_secs(3));
     nodes.truncate(3);
     for &address in &addresses[..3] {
         wait_for_response(address, "/ready", "3 validators are connected");
