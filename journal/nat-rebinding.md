@@ -30,6 +30,13 @@ These were compared by reasoning; only the last was built.
   from RFC 9000, which has a client discard packets from an unknown server address. Ours accepts them
   only after the handshake, when they are authenticated, and never changes where it sends.
 
+## A stale timer in quinn
+
+quinn-proto 0.11.19 keeps the former path's loss timer when it migrates, or reverts after a failed path
+validation. If that timer fires before the next ack-eliciting packet, a debug assertion fails. The first
+tests missed this; an unrelated change of timing exposed it. Random rebindings at 20% loss reproduce it at
+seed 42. The engine now pings after every change of path, and 5,000 seeds pass.
+
 ## Limits
 
 A rebinding during a handshake stalls it until the 15 s handshake timeout. A validator without a

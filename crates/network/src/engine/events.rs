@@ -40,6 +40,7 @@ impl Engine {
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let key = *self.connection_keys.get(&handle)?;
                 let connection = &mut self.connections[key];
+                let previous_address = connection.quic.remote_address();
                 connection.quic.handle_event(event);
                 let feedback = connection.path.take_feedback();
                 if let Some(feedback) = &feedback {
@@ -47,6 +48,7 @@ impl Engine {
                     self.pacer.record_feedback(key, feedback, now);
                 }
                 self.record_reception(key, feedback.as_ref(), now);
+                self.check_migration(key, previous_address, now);
                 self.charge_unread(key, len, now);
                 self.mark_dirty(key);
                 None
@@ -88,7 +90,9 @@ impl Engine {
             self.deadlines.pop_first();
             let connection = &mut self.connections[key];
             connection.deadline = None;
+            let previous_address = connection.quic.remote_address();
             connection.quic.handle_timeout(now);
+            self.check_migration(key, previous_address, now);
             self.check_liveness(key, now);
             self.mark_dirty(key);
         }

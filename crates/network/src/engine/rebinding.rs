@@ -3,13 +3,32 @@
 //! QUIC's migration covers one case: the dialing side was rebound, and it sends first. This module
 //! covers the other two, without keep-alives or handshakes. See `journal/nat-rebinding.md`.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Instant};
 
 use quinn_proto::DatagramEvent;
 
 use super::{ConnectionKey, Engine};
 
 impl Engine {
+    /// If the connection has left `previous_address`, sends a ping before any of its timers runs.
+    ///
+    /// quinn keeps the former path's loss timer until it sends an ack-eliciting packet. If that
+    /// timer fires first, a debug assertion fails.
+    pub(super) fn check_migration(
+        &mut self,
+        key: ConnectionKey,
+        previous_address: SocketAddr,
+        now: Instant,
+    ) {
+        let connection = &mut self.connections[key];
+        if connection.quic.remote_address() != previous_address {
+            connection.send_ping(now);
+            if let Some(deadline) = connection.deadline.take() {
+                self.deadlines.remove(&(deadline, key));
+            }
+        }
+    }
+
     /// Returns the dialed address, if `event` belongs to an established connection that this
     /// endpoint dialed.
     ///

@@ -1,12 +1,14 @@
 //! A NAT gives established flows new source ports. All times are virtual.
 
 use coreguard_network::{Role, TrafficClass};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     echo::{Request, get_details},
     fixtures::*,
-    simulation::Network,
+    simulation::{Link, Network},
 };
 
 #[tokio::test(start_paused = true)]
@@ -45,6 +47,30 @@ async fn idle_validators_keep_their_connection_whichever_is_rebound_and_sends_fi
                 sleep(millis(6_000)).await;
             }
             assert_eq!(mesh[0].get_stats().dial_count + mesh[1].get_stats().dial_count, 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_recover_from_rebindings_during_migration_on_a_lossy_link() {
+    for seed in 0..100 {
+        let (network, mut rng) = (Network::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        let mesh = start_mesh(&network, 2).await;
+        network.set_link(0, Link { loss: 0.2, ..create_link() });
+        for _ in 0..50 {
+            let sender = rng.random_range(0..2);
+            let (from, to) = (mesh[sender].clone(), mesh[1 - sender].clone());
+            tokio::spawn(async move { send_small_request(&from, &to).await });
+            let max_delay_ms = if rng.random() { 30 } else { 3_000 };
+            sleep(millis(rng.random_range(0..max_delay_ms))).await;
+            network.rebind_flows(rng.random_range(0..2));
+        }
+        network.set_link(0, create_link());
+        sleep(millis(4_000)).await;
+        for sender in [0, 1] {
+            let result =
+                timeout(millis(2_000), send_small_request(&mesh[sender], &mesh[1 - sender]));
+            assert_eq!(result.await, Ok(Ok(())), "seed {seed}, sender {sender}");
         }
     }
 }
