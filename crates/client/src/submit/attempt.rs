@@ -4,7 +4,7 @@ use std::{future::pending, time::Duration};
 
 use coreguard_network::{ReceiveHalf, SendHalf, TrafficClass};
 use coreguard_protocol::{
-    Certificate, ReportGuarantee, Validator, VerifiedGuarantee, VerifiedReceipt, codec,
+    Certificate, ChainView, ReportGuarantee, Validator, VerifiedGuarantee, VerifiedReceipt, codec,
     messages::{MAX_STATUS_LEN, Progress, Status, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -116,8 +116,8 @@ impl Client {
     ) -> Result<VerifiedReceipt, AttemptError> {
         // Signers may hold their indices from the next epoch on. That is rare, so its record is
         // fetched only after a failure.
-        let next_epoch = certificate.epoch.saturating_add(1);
-        let lacks_next_epoch = next_epoch >= self.schedule.end_epoch();
+        let epochs = [certificate.epoch, certificate.epoch.saturating_add(1)];
+        let lacks_epoch = epochs.iter().any(|&index| self.schedule.get_epoch(index).is_none());
         let verify = || async {
             report_update(Update::Verifying(true)).await;
             let _guard = verification_lock.lock().await;
@@ -129,10 +129,11 @@ impl Client {
             .await
         };
         let mut result = verify().await;
-        if result.is_err() && lacks_next_epoch {
+        if result.is_err() && lacks_epoch {
             report_update(Update::Verifying(false)).await;
-            // Even a search that fails may have found the certificate's own epoch.
-            let _ = self.fetch_epoch(next_epoch).await;
+            for index in epochs {
+                let _ = self.fetch_epoch(index).await;
+            }
             result = verify().await;
         }
         result.map_err(AttemptError::from_invalid_status)
