@@ -15,3 +15,19 @@ up the burst, and the next two new ones waited 1.7 s each.
 
 An exempt package still counts towards the backlog. A builder gains at most one package per slot at each of its three
 guarantors, because only the current and the previous slot have an exemption.
+
+## Bounding the wait
+Those three exempt packages per slot exceed the two that drain, so a builder that submitted in sequence grew the backlog
+to its limit of 12 intervals, and a refused package waited two slots. Builders and shares now have a backlog each. That
+of builders is capped at their burst, so the retry time is at most half a slot. That of shares omits exempt packages, or
+it would fill up and refuse what a lead had admitted.
+
+Thirty runs of `coreguard submit` in sequence, on a devnet of 6 validators with 6 s slots. Three devnets of each version
+ran at the same time, as development builds on one shared 32-core host with a load average above 30.
+
+| | Longest wait | All 30 | Median |
+|---|---|---|---|
+| One backlog | 11.9 s in each run | 54 s in each run | 20 to 25 ms |
+| Two backlogs | 3.0 s in each run | 31 to 34 s | 37 to 43 ms |
+
+The second version also has the [journal](outcomes.md) and other changes, so its median is not due to admission alone.
