@@ -72,7 +72,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let shard_request = (guarantee.erasure_root(), shard_index).encode();
     let segment_shards_request = [shard_request.clone(), vec![0_u16, 2].encode()].concat();
     let (package_hash, report_hash) = (package.hash().encode(), guarantee.report_hash().encode());
-    let requests: [(&[u8], &[&[u8]]); 18] = [
+    let requests: [(&[u8], &[&[u8]]); 19] = [
         (&[kind::RELAY_SHARDS], &[&guarantee.encode(), &vec![(group[0], &shard_parts)].encode()]),
         (&[kind::PUSH_SHARDS], &[&(guarantee.guarantee(), &shard_parts).encode()]),
         (&[kind::SUBMIT_PACKAGE, kind::SUBMIT_AND_WATCH], &[&submission, b"extrinsic"]),
