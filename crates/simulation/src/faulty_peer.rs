@@ -9,8 +9,9 @@ use coreguard_protocol::{
     Assurance, ChainView, Reason, Refusal, Schedule, SigningKey, ValIndex, VerifiedGuarantee,
     codec,
     messages::{
-        GuaranteeKey, GuaranteeLookup, ListPosition, ListRequest, ListResponse,
-        MAX_GUARANTEES_PER_KEY, NodeStatus, ShardParts, ShardRequest, kind,
+        GuaranteeKey, GuaranteeLookup, ListPosition, ListRequest, ListResponse, ListSpan,
+        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, NodeStatus, ShardParts, ShardRequest, SurveyRequest,
+        kind,
     },
 };
 use coreguard_runtime::Clock;
@@ -43,8 +44,8 @@ impl Route {
         [Self::Push, Self::BatchedPush, Self::RelayedPush, Self::Announcement, Self::Listing];
 }
 
-/// An endpoint with a validator's key. It claims to be synced, and lists, serves and assures the
-/// forgeries that it has distributed and nothing else.
+/// An endpoint with a validator's key. It claims to be synced and to hold every shard, but lists,
+/// serves and assures only the forgeries that it has distributed.
 pub struct FaultyPeer {
     endpoint: Endpoint,
     /// Every other host, with its validator index.
@@ -234,6 +235,22 @@ impl Responder {
                     })
                 })
                 .collect(),
+            kind::SURVEY_KEY => {
+                let SurveyRequest { key, after } = codec::decode(request).ok()?;
+                let positions = BTreeSet::from_iter(find_guarantees(key).map(ListPosition::from));
+                let holdings: Vec<_> = (positions.into_iter().filter(|&position| position > after))
+                    .take(MAX_HOLDINGS)
+                    .collect();
+                vec![codec::encode(&holdings)]
+            }
+            kind::CONFIRM_SPANS => {
+                let spans: Vec<ListSpan> = codec::decode_sequence(request).ok()?;
+                vec![codec::encode(&vec![true; spans.len()])]
+            }
+            kind::CHECK_SHARDS => {
+                let positions: Vec<ListPosition> = codec::decode_sequence(request).ok()?;
+                vec![codec::encode(&vec![true; positions.len()])]
+            }
             kind::GET_ASSURANCE => {
                 let key = GuaranteeKey::Report(codec::decode(request).ok()?);
                 let (network, guarantee) = (self.schedule.network(), find_guarantees(key).next()?);

@@ -38,6 +38,8 @@ struct State {
     guaranteed: BTreeSet<WorkPackageHash>,
     /// False while a fault that damaged the shard releases the host from its assurance.
     assurances: BTreeMap<(HostIndex, WorkPackageHash), bool>,
+    /// The validator indices that have ever replied with an assurance of each package.
+    assurers: BTreeMap<WorkPackageHash, BTreeSet<ValIndex>>,
     violations: Vec<Violation>,
     messages: blake3::Hasher,
 }
@@ -76,6 +78,11 @@ impl Observer {
     /// Returns whether a guarantee of `package` has left any host.
     pub fn is_guaranteed(&self, package: &TestPackage) -> bool {
         self.state.lock().guaranteed.contains(&package.hash())
+    }
+
+    /// Returns the number of validator indices that have ever replied with an assurance of `package`.
+    pub fn count_assurers(&self, package: &TestPackage) -> usize {
+        self.state.lock().assurers.get(&package.hash()).map_or(0, BTreeSet::len)
     }
 
     /// Returns the packages that `host` has assured since it last lost data.
@@ -179,7 +186,9 @@ impl Probe {
     }
 
     fn record_assurance(&self, package: WorkPackageHash) {
-        self.observer.state.lock().assurances.insert((self.host, package), true);
+        let mut state = self.observer.state.lock();
+        state.assurances.insert((self.host, package), true);
+        state.assurers.entry(package).or_default().insert(self.validator);
     }
 
     /// A package has one correct report, so signing only correct ones implies signing only one.

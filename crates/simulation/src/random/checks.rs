@@ -24,11 +24,13 @@ pub async fn check_gauges(cluster: &Cluster) {
     wait_until_satisfied(cluster, MAX_GAUGE_LAG_SLOTS, |host| {
         let Some(status) = cluster.get_host(host).get_status() else { return Vec::new() };
         let disk = cluster.measure_disk(host);
-        let absent_count =
-            status.custody.missing_shard_count + status.custody.unrecoverable_shard_count;
+        let custody = status.custody;
+        let shardless_count = custody.missing_shard_count + custody.unrecoverable_shard_count;
         let exactly = |value| value..=value;
         [
-            ("missing_shard_count", absent_count, disk.missing_shard_counts),
+            ("missing and unrecoverable shards", shardless_count, disk.missing_shard_counts),
+            ("unsynced_slot_count", custody.unsynced_slot_count.into(), exactly(0)),
+            ("is_disk_failing", custody.is_disk_failing.into(), exactly(0)),
             ("record_count", status.store.record_count, exactly(disk.stats.record_count)),
             ("section_bytes", status.store.section_bytes, exactly(disk.stats.section_bytes)),
         ]
@@ -41,6 +43,18 @@ pub async fn check_gauges(cluster: &Cluster) {
         .collect()
     })
     .await;
+}
+
+/// Requires that `host`, whose disk must be undamaged, has each shard that it claims to have.
+pub fn check_completeness_claim(cluster: &Cluster, workload: &Workload, host: HostIndex) {
+    let Some(status) = cluster.get_host(host).get_status() else { return };
+    let (end, mut packages) =
+        (status.custody.complete_anchor_end, workload.list_retained(cluster, 0));
+    packages.retain(|package| package.signed.anchor_slot < end);
+    if let Some(missing) = cluster.find_missing_shards(host, &packages).first() {
+        let cause = format!("complete_anchor_end is {end}, but {missing}");
+        cluster.observer.report(Violation::FalseGauge { host, cause });
+    }
 }
 
 /// Polls each current validator until `find_violations` is empty for it, and reports the violations

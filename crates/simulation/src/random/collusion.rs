@@ -57,17 +57,16 @@ impl Collusion {
         forgeries
     }
 
-    /// Reports each late guarantee for which the colluding hosts could complete a certificate, and
+    /// Reports each late guarantee for which the colluding hosts could obtain a certificate, and
     /// returns the number checked.
     pub async fn check_late_guarantees(&self, cluster: &mut Cluster) -> usize {
         let (client, cluster) = (&cluster.create_client(), &*cluster);
         let checks = self.late_guarantees.iter().map(|guarantee| async move {
-            let has_receipt = client.collect_receipt(guarantee).await.is_ok();
             let assurers = cluster.list_assurers(client, guarantee).await;
             let validators: BTreeSet<_> = (assurers.iter().chain(&self.hosts))
                 .map(|&host| cluster.get_host(host).validator)
                 .collect();
-            if has_receipt || validators.len() >= cluster.parameters().quorum() {
+            if validators.len() >= cluster.parameters().quorum() {
                 let report = guarantee.report_hash();
                 cluster.observer.report(Violation::LateCertificate { report, assurers });
             }

@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
     Reason, codec,
-    messages::{GuaranteeLookup, ListPosition, ListResponse, NodeStatus, Status, kind},
+    messages::{GuaranteeLookup, ListPosition, ListResponse, NodeStatus, ShardParts, Status, kind},
 };
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -68,6 +68,16 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
                 first_synced_anchor: 0,
             })
         }
+        kind::SURVEY_KEY => {
+            let mut holdings: Vec<ListPosition> = codec::decode(message).ok()?;
+            holdings.retain(|_| rng.random());
+            codec::encode(&holdings)
+        }
+        kind::CHECK_SHARDS | kind::CONFIRM_SPANS => {
+            let answers: Vec<bool> = codec::decode(message).ok()?;
+            codec::encode(&vec![rng.random::<bool>(); answers.len()])
+        }
+        kind::COPY_SHARDS => codec::encode(&None::<ShardParts>),
         _ => return None,
     })
 }

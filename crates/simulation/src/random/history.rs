@@ -34,6 +34,7 @@ pub async fn run(cluster: &mut Cluster, workload: &mut Workload) -> usize {
             cluster.get_host(successor).disk.set_fault(Some(fault));
         }
         workload.run(cluster, 1.0).await;
+        checks::check_completeness_claim(cluster, workload, successor);
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch)).await;
         workload.collect_finished(cluster);
         stop_former_holders(cluster, workload);
@@ -71,7 +72,11 @@ fn stop_former_holders(cluster: &mut Cluster, workload: &Workload) {
     let packages = workload.list_retained(cluster, 0);
     for host in cluster.list_running_hosts() {
         let holder = cluster.get_holder(cluster.get_host(host).validator, cluster.get_slot());
-        if holder > host && cluster.has_shards(holder, &packages) {
+        if holder <= host {
+            continue;
+        }
+        checks::check_completeness_claim(cluster, workload, holder);
+        if cluster.has_shards(holder, &packages) {
             tracing::info!(host, "stopping a former holder");
             cluster.kill([host]);
         }

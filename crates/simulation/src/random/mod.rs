@@ -60,6 +60,9 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             let slot_count = cluster.rng.random_range(1.0..6.0);
             workload.run(cluster, 1.0).await;
             injector.inject(cluster, &mut workload).await;
+            if cluster.rng.random_ratio(1, 4) {
+                workload.submit_unauthorized(cluster);
+            }
             workload.run(cluster, slot_count).await;
             workload.read_sample(cluster, injector.is_within_read_bound(cluster)).await;
             injector.heal(cluster, 0.7).await;
@@ -114,5 +117,5 @@ async fn check_recovery(cluster: &mut Cluster, workload: &mut Workload) {
     checks::check_gauges(cluster).await;
     workload.read_all(cluster).await;
     workload.audit_importers(cluster).await;
-    workload.check_rejections(cluster);
+    workload.check_final_failures(cluster);
 }

@@ -6,8 +6,8 @@ use coreguard_client::{
     Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions,
 };
 use coreguard_protocol::{
-    ChainView, CoreIndex, Reason, Receipt, RootIdentifier, SegmentTreeRoot, Slot, VerifiedReceipt,
-    WorkPackageHash,
+    ChainView, CoreIndex, Receipt, RootIdentifier, SegmentTreeRoot, SigningKey, Slot,
+    VerifiedReceipt, WorkPackageHash,
 };
 use rand::{
     Rng,
@@ -33,9 +33,11 @@ type Submission = (Arc<TestPackage>, Result<VerifiedReceipt, SubmitError>);
 pub struct Workload {
     pub counters: Counters,
     builder: Client,
+    /// Every valid package.
     submitted: Vec<Arc<TestPackage>>,
     certified: Vec<Arc<TestPackage>>,
-    rejected: Vec<(Arc<TestPackage>, String)>,
+    /// The submissions that ended as `Rejected` or `Expired`.
+    final_failures: Vec<(Arc<TestPackage>, SubmitError)>,
     /// The certified packages whose keys forgeries repeat.
     targets: Vec<WorkPackageHash>,
     /// The share of packages that export the same segment.
@@ -50,7 +52,7 @@ impl Workload {
             builder: cluster.create_client(),
             submitted: Vec::new(),
             certified: Vec::new(),
-            rejected: Vec::new(),
+            final_failures: Vec::new(),
             targets: Vec::new(),
             repeated_root_ratio: *[0.0, 0.1, 0.6]
                 .choose(&mut cluster.rng)
@@ -108,15 +110,31 @@ impl Workload {
         }
     }
 
-    /// Requires that no package was guaranteed before or after it was reported as rejected.
-    pub fn check_rejections(&mut self, cluster: &Cluster) {
-        self.counters.insert("rejections", self.rejected.len() as u64);
-        for (package, error) in &self.rejected {
-            if cluster.observer.is_guaranteed(package) {
-                let cause = format!("it was guaranteed, but {error}");
-                cluster.observer.report(Violation::FalseStatus { package: package.hash(), cause });
+    /// Requires that no rejected package was ever guaranteed, and no expired one assured by a quorum.
+    pub fn check_final_failures(&mut self, cluster: &Cluster) {
+        for (package, error) in &self.final_failures {
+            let (name, is_false) = match error {
+                SubmitError::Rejected(_) => ("rejections", cluster.observer.is_guaranteed(package)),
+                _ => (
+                    "expiries",
+                    cluster.observer.count_assurers(package) >= cluster.parameters().quorum()
+                        || self.is_certified(package),
+                ),
+            };
+            *self.counters.entry(name).or_default() += 1;
+            if is_false {
+                let (package, cause) = (package.hash(), error.to_string());
+                cluster.observer.report(Violation::FalseStatus { package, cause });
             }
         }
+    }
+
+    /// Submits a package of a builder that no core authorizes.
+    pub fn submit_unauthorized(&mut self, cluster: &Cluster) {
+        let work = PackageBuilder::compute(1).build().expect("the work is within limits");
+        let key = SigningKey::new([1; 32]);
+        let signed = work.sign(cluster.schedule.network(), 0, cluster.get_slot(), &key);
+        self.submit(cluster, cluster.observer.register(signed));
     }
 
     /// Waits for all submissions, then requires a receipt from every core.
@@ -175,6 +193,10 @@ impl Workload {
         let name = if must_succeed { "reads within P2's bound" } else { "reads past P2's bound" };
         *self.counters.entry(name).or_default() += packages.len() as u64;
         reads::read_packages(cluster, packages, must_succeed)
+    }
+
+    fn is_certified(&self, package: &TestPackage) -> bool {
+        self.certified.iter().any(|other| other.hash() == package.hash())
     }
 
     fn choose_exporter(&self, cluster: &mut Cluster) -> Option<Arc<TestPackage>> {
@@ -242,10 +264,12 @@ impl Workload {
 
     fn check_submission(&mut self, cluster: &Cluster, (package, result): Submission) {
         *self.counters.entry("submissions").or_default() += 1;
+        let is_valid = self.submitted.iter().any(|other| other.hash() == package.hash());
         let cause = match result {
+            Ok(_) if !is_valid => "an unauthorized package got a receipt".into(),
             Ok(receipt) => {
                 *self.counters.entry("receipts").or_default() += 1;
-                if self.certified.iter().all(|other| other.hash() != package.hash()) {
+                if !self.is_certified(&package) {
                     self.certified.push(package.clone());
                 }
                 let verified = Receipt::from_bytes(&receipt.to_receipt().to_bytes())
@@ -256,14 +280,9 @@ impl Workload {
                     Err(error) => error.to_string(),
                 }
             }
-            // Every package is valid, so only time can make a refusal permanent.
-            Err(SubmitError::Rejected(refusal))
-                if refusal.reason.is_permanent() && refusal.reason != Reason::StaleAnchor =>
-            {
-                refusal.to_string()
-            }
-            Err(error @ SubmitError::Rejected(_)) => {
-                return self.rejected.push((package, error.to_string()));
+            Err(error @ SubmitError::Rejected(_)) if is_valid => error.to_string(),
+            Err(error @ (SubmitError::Rejected(_) | SubmitError::Expired(_))) => {
+                return self.final_failures.push((package, error));
             }
             Err(_) => return,
         };

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use coreguard_protocol::Slot;
-use coreguard_simulation::{Cluster, FaultyPeer, Forgery, HostIndex, Pair, RepeatedKey, Route};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Pair, RepeatedKey, Route,
+};
 
 use crate::{repeated_keys::Exporter, support::*};
 
@@ -48,13 +50,10 @@ impl LateGuarantee {
         self.assurers.extend(cluster.list_assurers(&client, &self.forgery.guarantee).await);
     }
 
-    /// Requires that a faulty third could not complete a certificate, and that the honest package
-    /// is unaffected.
+    /// Requires that the honest package is unaffected, and that no honest host assured the report.
     async fn check_uncertified(mut self, cluster: &mut Cluster) {
         self.collect_assurances(cluster).await;
-        let (parameters, assurers) = (cluster.parameters(), &self.assurers);
-        let faulty_count = usize::from(parameters.validator_count / 3);
-        assert!(assurers.len() + faulty_count < parameters.quorum(), "hosts {assurers:?} assured");
+        assert!(self.assurers.is_empty(), "hosts {:?} assured", self.assurers);
         self.exporter.check_usable(cluster).await;
     }
 }
@@ -110,6 +109,17 @@ fn late_guarantee_gets_no_certificate_by_announcement() {
 #[test]
 fn late_guarantee_gets_no_certificate_by_the_sweep() {
     check_route(Route::Listing, SYNC_SLOTS);
+}
+
+/// The pair is a third of six validators, which is P2's bound.
+#[test]
+fn late_guarantee_gets_no_certificate_when_a_third_of_the_validators_confirm_it() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let mut late = LateGuarantee::sign(cluster, RepeatedKey::PackageHash).await;
+        late.distribute(Route::Listing).await;
+        cluster.wait_slots(SYNC_SLOTS).await;
+        late.check_uncertified(cluster).await;
+    });
 }
 
 /// A validator with an empty disk cannot tell by itself which guarantees were timely.

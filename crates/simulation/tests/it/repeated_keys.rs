@@ -76,7 +76,7 @@ impl Exporter {
             ("package hash", self.package.hash().into()),
             ("segments root", SegmentTreeRoot::from(self.package.exports.root()).into()),
         ];
-        for (core, (name, root)) in (1..).zip(roots) {
+        for (core, (name, root)) in (0..cluster.parameters().core_count()).rev().zip(roots) {
             let importer = cluster.prepare(core, PackageBuilder::compute(1).import(root, 0));
             match client.submit(&importer.signed, SubmitOptions::default()).await {
                 Ok(receipt) => self.guarantees.push(receipt.guarantee().clone()),
