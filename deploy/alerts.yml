@@ -76,7 +76,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: Backfill or repair has run for an hour. Consider a higher repair_mbit.
+          summary: Backfill, handover or repair has run for an hour. Consider a higher repair_mbit.
       - alert: CoreguardTicketsFailing
         expr: increase(coreguard_failed_tickets_total[2h]) > 0
         labels: { severity: warning }

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, net::SocketAddr, time::Duration};
 
-use coreguard_node::{Milestone, Status, Timeline};
+use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{ChainView, CoreIndex, Epoch, EpochIndex, Parameters, Slot, ValIndex};
 use coreguard_runtime::{Clock, Pool, SystemClock, run_blocking};
 use coreguard_tickets::Timing;
