@@ -8,7 +8,14 @@ from functools import partial
 import pytest
 from harness import build_command
 
-from coreguard import InvalidDataError, WorkError, load_key, verify_receipt
+from coreguard import (
+    Client,
+    InvalidDataError,
+    UnavailableError,
+    WorkError,
+    load_key,
+    verify_receipt,
+)
 from coreguard.codec import encode_blob, encode_compact, encode_int, encode_list
 from coreguard.crypto import compute_hash
 
@@ -125,3 +132,12 @@ async def test_failed_program_is_visible_in_its_receipt(devnet, client, receipt,
     assert report.digests[0].result is WorkError.OUT_OF_GAS
     with pytest.raises(InvalidDataError, match="failed with OUT_OF_GAS"):
         await client.fetch_file(failed_receipt.guarantee)
+
+
+async def test_lookup_returns_neither_of_two_conflicting_reports(devnet, receipt):
+    contents = sign_report(devnet, receipt, encode_report(receipt.report))
+    guarantees = [verify_receipt(devnet.network, contents).guarantee, receipt.guarantee]
+    replies = {205: [b"\0" + encode_list(guarantee.encode() for guarantee in guarantees)]}
+    async with devnet.mock_validators(range(9), replies) as (network, _), Client(network) as client:
+        with pytest.raises(UnavailableError, match="conflicting reports"):
+            await client.find_guarantee(receipt.report.package_hash)

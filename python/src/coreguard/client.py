@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .errors import ExpiredError, InvalidDataError, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback, wait_for_signable_slot
 from .journal import Journal, JournalEntry
-from .lookup import request_guarantee
+from .lookup import request_guarantees
 from .merkle import SEGMENT_SIZE, Segment
 from .network import Network, Validator
 from .outcome import submit_package
@@ -112,10 +112,12 @@ class Client:
         """Returns the verified guarantee of a retained package (CE 205)."""
 
         async def require_guarantee(connection: Connection, _: Validator) -> Guarantee:
-            guarantee = await request_guarantee(self._peers, connection, package_hash)
-            if guarantee is None:
+            guarantees = await request_guarantees(self._peers, connection, package_hash)
+            if not guarantees:
                 raise UnavailableError(f"package 0x{package_hash.hex()} is unknown")
-            return guarantee
+            if len({guarantee.report.hash for guarantee in guarantees}) > 1:
+                raise UnavailableError(f"package 0x{package_hash.hex()} has conflicting reports")
+            return guarantees[0]
 
         validators = self._peers.sort_validators(await self._peers.fetch_current_validators())
         return (await self._peers.query_validators(validators, require_guarantee))[0]

@@ -4,7 +4,7 @@ from contextlib import aclosing
 from dataclasses import dataclass
 
 from .codec import Reader, decode_exact
-from .errors import InvalidDataError, UnavailableError
+from .errors import UnavailableError
 from .network import Validator, get_time_ms
 from .peers import Peers
 from .receipt import Certificate, Guarantee, Receipt, read_signature, verify_assurance
@@ -41,25 +41,25 @@ async def request_node_status(connection: Connection, _: Validator) -> NodeStatu
     return decode_exact(reply, read_status)
 
 
-async def request_guarantee(
+async def request_guarantees(
     peers: Peers, connection: Connection, package_hash: bytes
-) -> Guarantee | None:
-    """Returns a verified guarantee (CE 205), or `None` if the validator is synced and has none."""
+) -> tuple[Guarantee, ...]:
+    """Returns verified guarantees (CE 205). There are none only if the validator is synced."""
 
-    def read_lookup(reader: Reader) -> Guarantee | None:
+    def read_lookup(reader: Reader) -> tuple[Guarantee, ...]:
         match reader.read_tag(3):
+            case 0:
+                return reader.read_list(Guarantee.read)
             case 1:
-                return None
-            case 2:
+                return ()
+            case _:
                 raise UnavailableError("the validator has not synced the retention window")
-        if not (guarantees := reader.read_list(Guarantee.read)):
-            raise InvalidDataError("CE 205 sent an empty list of guarantees")
-        return guarantees[0]
 
     [reply] = await connection.send_request(205, [b"\1" + package_hash], 1, _MAX_LOOKUP_SIZE)
-    if guarantee := decode_exact(reply, read_lookup):
+    guarantees = decode_exact(reply, read_lookup)
+    for guarantee in guarantees:
         await peers.verify_guarantee(guarantee, package_hash)
-    return guarantee
+    return guarantees
 
 
 async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:

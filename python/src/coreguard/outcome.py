@@ -6,7 +6,7 @@ from contextlib import aclosing, suppress
 from .codec import encode_int
 from .errors import ExpiredError, OutcomeUnknownError, Reason, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback
-from .lookup import collect_receipt, request_guarantee, request_node_status
+from .lookup import collect_receipt, request_guarantees, request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .package import Package, PackageHeader, verify_package
 from .peers import Peers
@@ -104,14 +104,14 @@ class _Resolver:
         async def look_up_package(connection: Connection, validator: Validator) -> Guarantee | None:
             # The status comes first, so that its time is a lower bound for that of the lookup.
             status = await request_node_status(connection, validator)
-            guarantee = await request_guarantee(self._peers, connection, self._package_hash)
-            if not guarantee and self._parameters.get_slot(status.time_ms) in self._denial_slots:
+            guarantees = await request_guarantees(self._peers, connection, self._package_hash)
+            if not guarantees and self._parameters.get_slot(status.time_ms) in self._denial_slots:
                 self._denying_indices.add(indices[validator])
-            return guarantee
+            return next(filter(self._failover.is_expected, guarantees), None)
 
         async with aclosing(self._peers.poll_validators(indices, look_up_package)) as guarantees:
             async for guarantee in guarantees:
-                if guarantee and self._failover.is_expected(guarantee):
+                if guarantee:
                     return guarantee
         return None
 

@@ -133,7 +133,7 @@ impl Report {
             writeln!(output, " | {:>7.1}", path.sign_ms)?;
         }
         writeln!(output, "\nthe second signer's process during that refine")?;
-        self.critical_paths.iter().try_for_each(|path| {
+        self.critical_paths.iter().filter(|path| path.traced_count > 0).try_for_each(|path| {
             let name = format!("{} {}", path.class, path.band);
             let (shards, pools) =
                 (path.shards_during_refine, format_pools(&path.cpu_ms_during_refine));

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{AttemptError, SignedPackage, SubmitError, SubmitOptions};
-use coreguard_protocol::{Reason, Slot, ValIndex, VerifiedReceipt};
+use coreguard_protocol::{Reason, Slot, ValIndex};
 use futures::future::join_all;
 
 use super::{GIVE_UP_SLOTS, builder::Builder, plan::PlannedPackage, trace::Trace};
@@ -57,7 +57,7 @@ impl Builder {
             if let Some(core) = core.or_else(|| self.find_assigned_core(validator, slot)) {
                 let package = SignedPackage { core, ..package.clone() };
                 let result = self.client.submit_to(validator, &package, self.get_options(trace));
-                save_result(trace, result.await).await;
+                trace.save_result(Some(package.hash()), result.await).await;
             }
         });
         join_all(resends).await;
@@ -117,7 +117,7 @@ impl Builder {
                 }
             };
             self.context.add_to_counter(&counter, 1);
-            return save_result(trace, result).await;
+            return trace.save_result(Some(package.hash()), result).await;
         }
     }
 
@@ -131,10 +131,4 @@ impl Builder {
 
 fn is_transient(reason: Reason) -> bool {
     matches!(reason, Reason::Syncing | Reason::RateLimited | Reason::Overloaded)
-}
-
-async fn save_result(trace: &Trace, result: Result<VerifiedReceipt, SubmitError>) {
-    if let Ok(receipt) = result {
-        trace.save_receipt(receipt).await;
-    }
 }

@@ -193,7 +193,7 @@ impl Trace {
     }
 
     /// Writes `receipt` to a file: at 1,023 validators, one takes 45 KB.
-    pub async fn save_receipt(&self, receipt: VerifiedReceipt) {
+    async fn save_receipt(&self, receipt: VerifiedReceipt) {
         let path = {
             let record = &mut self.state.lock().record;
             record.add_guarantee(receipt.guarantee());
