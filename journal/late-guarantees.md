@@ -26,7 +26,7 @@ replacements. The flag, the second stream and the second quota are gone, and the
 The same rule lets a report past its group's quota, so a pair that fills the quota cannot crowd out a
 certified report.
 
-The cost is a poll of at least 341 validators. I had rejected it at first on this calculation: 36 bytes per
+The cost is a poll of at least 342 validators. I had rejected it at first on this calculation: 36 bytes per
 guarantee to each of them is 12 KB, twelve times a small shard. But listings of settled slots are almost
 always equal, so a request names a slot's run of entries by its ends and a digest, in 100 bytes. A batch of
 1,024 guarantees at full load is four such spans, so the poll is about 130 bytes of payload and a third of a
@@ -34,11 +34,14 @@ request per guarantee, and the peers read only their index. Only a span that fai
 entry. These figures are calculated, not measured.
 
 Earlier keys of an index count as holders. Otherwise successors that all start late would see no holders, drop
-the history, and call themselves complete. The price is that "fewer than a third are faulty" must hold for the
+the history, and call themselves complete. The price is that "at most a third are faulty" must hold for the
 indices over a retention window, not only for the keys of one epoch.
 
 A validator whose clock is unconfirmed now refuses pushes, where it used to store them unsigned: by a clock
 that is far behind, every old window is open.
+
+The threshold was first V minus the quorum plus one, which is exactly a third. At six validators the signing
+pair then confirmed its own forgery, in 39 of 3,600 seeds.
 
 ## The disk
 

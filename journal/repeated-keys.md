@@ -32,14 +32,17 @@ copy will do. A package hash does not, but the package does, and it names its co
   proof depth from the exporter's report. With conflicting reports it now fetches one segment first.
 - **A wrong guess:** that conflicts were the only danger. The simulation showed one faulty validator that
   answered CE 205 first with only the false report, so there was no conflict to see and the reader got wrong
-  data. Clients now wait for 16 answers where they sent 3 requests. Validators that have synced use their own
-  store, so imports cost no further request.
+  data. Clients now wait for 16 answers where they sent 3 requests.
+- **A second wrong guess:** that a synced validator could trust its own store, and spare imports the round
+  trip. Seed 736 of the simulation had a guarantor whose fsync had failed until three slots earlier sign a
+  false mapping. A package hash now always needs peers' answers. A segments root does not, since its data
+  verifies itself. The cost to an import by hash is one round trip on each guarantor, not measured at scale.
 
 ## What remains
 
 - A false report for a package hash of which no other report is retained is believed until someone fetches
   the bundle. That is the trust in two guarantors that every report needs.
-- A validator that has the false report, and has not yet received the real one of the last few slots, maps
-  the hash falsely. The mapping is signed only if a second guarantor is in the same state.
+- Above 45 validators, 16 answers are a sample and not a proof, and readers prefer near peers. It misleads
+  if all 16 lie or lack the certified report.
 - Conflicts cost time: a survey of V requests and one bundle for each read by package hash. Nothing caches
   the result.

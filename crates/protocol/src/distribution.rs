@@ -21,8 +21,8 @@ impl VerifiedGuarantee {
 }
 
 impl Parameters {
-    /// Returns the fewest validators that must include an honest one.
+    /// Returns the fewest validators that must include an honest one: more than a third.
     pub fn confirmation_threshold(&self) -> usize {
-        usize::from(self.validator_count) - self.quorum() + 1
+        usize::from(self.validator_count) / 3 + 1
     }
 }

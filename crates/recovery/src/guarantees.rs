@@ -8,7 +8,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    EpochIndex, GuaranteeError, PeerDetails, ValIndex, VerifiedGuarantee, WorkReportHash, codec,
+    EpochIndex, GuaranteeError, PeerDetails, ValIndex, VerifiedGuarantee, WorkReport,
+    WorkReportHash, codec,
     messages::{
         GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_KEYS, MAX_GUARANTEE_LEN,
         MAX_GUARANTEES_PER_KEY, kind,
@@ -55,7 +56,8 @@ struct Search {
 
 impl Recovery {
     /// Returns the verified guarantees that match each of `keys`; none means that the key is
-    /// unknown. It returns at once if all are stored locally, and after a second if one is unknown.
+    /// unknown. It takes a round trip for a package hash or a key that is not stored locally, and a
+    /// second for an unknown key.
     ///
     /// A segments root may have more guarantees than the few that are returned. A package hash has
     /// several only if it is disputed: see [`Self::authenticate_reports`].
@@ -140,17 +142,17 @@ impl Recovery {
         let job = move || keys.into_iter().map(find).collect::<Vec<_>>();
         for (position, guarantees) in run_blocking(Pool::Short, job).await {
             let search: &mut Search = &mut searches[position];
-            search.is_corroborated |= is_synced && !guarantees.is_empty();
+            // A synced store can lack the last few slots. For a root that costs a retry, but for a
+            // package hash it could give a false mapping.
+            let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
+            search.is_corroborated |= is_root && is_synced && !guarantees.is_empty();
             guarantees.into_iter().for_each(|found| self.add_found(search, found));
         }
     }
 
     /// Returns how many peers must answer for a key that is not unique.
     fn get_corroboration_count(&self) -> usize {
-        let parameters = self.parameters();
-        MAX_CORROBORATION_COUNT
-            .min(parameters.confirmation_threshold())
-            .min(parameters.recovery_threshold())
+        MAX_CORROBORATION_COUNT.min(self.parameters().confirmation_threshold())
     }
 
     async fn search_peers(
@@ -195,7 +197,8 @@ impl Recovery {
                 self.search_locally(searches).await;
             }
             if searches.iter().any(|search| !search.is_corroborated) {
-                peer_count = peer_count.max(self.get_corroboration_count());
+                // Enough answer even if a third is silent.
+                peer_count = peer_count.max(self.get_corroboration_count() * 3 / 2);
             }
             if offset_ms >= WIDE_WAVE_OFFSET_MS {
                 peer_count = peer_count.max(required_denial_count);
@@ -207,6 +210,10 @@ impl Recovery {
                 let keys = keys.clone();
                 async move { (holder, self.request_lookups(&holder.to_peer(), keys, class).await) }
             }));
+        }
+        // R can be a third or less, and reads must work when only R validators are left.
+        for search in searches.iter_mut() {
+            search.is_corroborated |= search.responders.len() >= parameters.recovery_threshold();
         }
         for search in searches.iter().filter(|search| !search.has_final_answer()) {
             match search.unknown_epoch {
@@ -258,6 +265,12 @@ impl Recovery {
                 GuaranteeLookup::Found(found) if found.len() > MAX_GUARANTEES_PER_KEY => {
                     return Err(Failure::Invalid);
                 }
+                GuaranteeLookup::Found(found)
+                    if !found.is_empty()
+                        && found.iter().all(|other| search.contains(&other.report)) =>
+                {
+                    self.add_responder(search, holder)
+                }
                 GuaranteeLookup::Found(found) => {
                     positions.extend(found.iter().map(|_| position));
                     unverified.extend(found);
@@ -296,7 +309,7 @@ impl Recovery {
 
     fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {
         search.has_retained |= self.check_retention(&guarantee).is_ok();
-        if search.guarantees.iter().all(|known| known.report_hash() != guarantee.report_hash()) {
+        if !search.contains(guarantee.report()) {
             search.guarantees.push(guarantee);
         }
     }
@@ -313,6 +326,10 @@ impl Search {
             has_unsynced_reply: false,
             unknown_epoch: None,
         }
+    }
+
+    fn contains(&self, report: &WorkReport) -> bool {
+        self.guarantees.iter().any(|known| known.report() == report)
     }
 
     fn is_resolved(&self) -> bool {

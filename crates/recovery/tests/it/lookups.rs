@@ -32,9 +32,12 @@ async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
         GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
     ];
     let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
-    for (reader, request_count) in [(&validator, 0), (&client, 16)] {
+    assert_eq!(find_reports(&validator, &[keys[0], keys[2]]).await, Ok(vec![vec![report]; 2]));
+    assert_eq!(validator.get_stats().request_count, 0);
+    // A package hash needs one wave of requests, also if it is stored locally.
+    for reader in [&validator, &client] {
         assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
-        assert_eq!(reader.get_stats().request_count, request_count);
+        assert_eq!(reader.get_stats().request_count, 24);
     }
     let many_keys = [vec![keys[0]; 1_500], vec![get_unknown_key()]].concat();
     let (result, elapsed) = measure(find_reports(&client, &many_keys)).await;
