@@ -125,3 +125,27 @@ Rejected:
   Requiring both would let one late crash of the second proxy fail a ticket that was delivered.
 - **Proving is spread over slots 10 to 30** by validator index. A 1,023-process devnet needs over
   1,000 CPU-seconds for it, and forms its mesh in the slots before.
+
+## `Delivered` said too much
+
+The first release told a sender `Delivered` once two proxies had tried the missing validators. It did
+not ask why they were missing. With a full disk, or with forwards that never completed, a connected
+validator was listed as if it were dead, and it never got the ticket. The documents had excused the
+second case with a condition on the link.
+
+| Evidence that a missing validator is down | Verdict |
+|---|---|
+| Its forwards time out | Wrong: a validator without CPU time looks the same. |
+| The transport's `is_unreachable` flag at the decision | Wrong both ways. A slow peer has the flag between its answers, and a dead one lacks it on an idle connection. |
+| It refused no forward, acknowledged no packet of a proxy or the sender in the last tenth, and the sender's own probe timed out | Chosen |
+
+Counting packets of the whole window would fail every ticket of an epoch in which one validator
+crashes. A proxy's claim that a validator answered is not verified: a lie can only turn `Delivered`
+into `Failed`, which a faulty proxy is allowed to cause. The price is that one full disk fails all
+tickets of an epoch, although every other pool has them.
+
+Catching up only after a failed commit would have missed the slow and the partitioned. Every validator
+now sends its ticket IDs to three peers after the half-lottery point, which is 196 KB per epoch at full count.
+
+The first fix for a sender that returns late kept old pools for one epoch after a *start*. That missed
+a paused process, so the period now counts from the outcome.

@@ -139,8 +139,7 @@ impl Node {
             events.clone(),
             &supervisor,
         );
-        let signer =
-            Arc::new(Signer::new(seed, signing_log, chain.clone(), custody.progress.clone()));
+        let signer = Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody));
         supervisor.spawn_service("signing log", signer.clone().prune_log());
         let recovery_config = RecoveryConfig {
             is_hedging_enabled: settings.is_hedging_enabled,

@@ -6,8 +6,8 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     Assurance, ChainView, Package, Reason, Refusal, Seed, Signature, SigningKey, Slot,
-    WorkReportHash, get_guarantee_message,
-    messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
+    WorkPackageHash, WorkReportHash, get_guarantee_message,
+    messages::{GuaranteeKey, ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::{SigningError, SigningLog};
@@ -17,51 +17,48 @@ use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
-    custody::{AssurableShard, SyncProgress},
+    custody::{AssurableShard, Catalog, Custody, SyncProgress},
     request::RequestError,
 };
 
 const SYNCING_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Over two days at the admission limit of 6 s slots. Slots that were signed by a clock that was
+/// ahead occur again, and can be signed then only if the log still has them.
+const MAX_LOGGED_REPORTS: usize = 65_536;
 
 pub struct Signer {
     key: SigningKey,
     ticket_key: Secret,
     log: Arc<SigningLog>,
     chain: Arc<Chain>,
+    catalog: Catalog,
     progress: Arc<SyncProgress>,
 }
 
 impl Signer {
-    pub fn new(
-        seed: Seed,
-        log: Arc<SigningLog>,
-        chain: Arc<Chain>,
-        progress: Arc<SyncProgress>,
-    ) -> Self {
+    pub fn new(seed: Seed, log: Arc<SigningLog>, chain: Arc<Chain>, custody: &Custody) -> Self {
         let (key, ticket_key) = (seed.derive_signing_key(), seed.derive_keyset().bandersnatch);
-        Self { key, ticket_key, log, chain, progress }
+        let (catalog, progress) = (custody.catalog.clone(), custody.progress.clone());
+        Self { key, ticket_key, log, chain, catalog, progress }
     }
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
     pub fn get_first_signable_anchor(&self) -> Result<Slot, Refusal> {
         (self.chain.agreement.get_first_signable_anchor())
-            .filter(|_| self.progress.is_caught_up())
+            .zip(self.progress.get_caught_up_from())
+            .map(|(first_new_anchor, caught_up_from)| first_new_anchor.max(caught_up_from))
             .ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 
-    /// Removes the log's entries as their packages leave the signing window.
+    /// Bounds the signing log, and keeps its compaction off the path of a package.
     pub async fn prune_log(self: Arc<Self>) {
-        let parameters = self.chain.parameters();
         loop {
-            sleep(parameters.slot_duration()).await;
-            // A wrong time only makes the log refuse more, so the agreement of R peers suffices.
-            let Some(time) = self.chain.agreement.get_agreed_time() else { continue };
-            let (log, slot) = (self.log.clone(), self.chain.get_earliest_slot(time));
-            let end_anchor = slot.saturating_sub(parameters.window_slots() + 1);
-            if let Err(error) = run_blocking(Pool::Background, move || log.prune(end_anchor)).await
-            {
+            let log = self.log.clone();
+            let prune = move || log.prune(MAX_LOGGED_REPORTS);
+            if let Err(error) = run_blocking(Pool::Background, prune).await {
                 tracing::error!(%error, "cannot prune the signing log");
             }
+            sleep(self.chain.parameters().slot_duration()).await;
         }
     }
 
@@ -81,7 +78,13 @@ impl Signer {
             (self.log.clone(), package.hash(), package.anchor_slot());
         let record =
             move || log.record(package_hash.0, report_hash.0, anchor_slot, first_signable_anchor);
-        run_blocking(Pool::Short, record).await.map_err(|error| match error {
+        let (recorded, checked) = tokio::join!(
+            biased;
+            run_blocking(Pool::Short, record),
+            self.check_stored_guarantees(package_hash, report_hash),
+        );
+        checked?;
+        recorded.map_err(|error| match error {
             SigningError::Conflict { .. } => {
                 tracing::error!(%error, "refused to sign a second report for one package");
                 Reason::ConflictingReport.into()
@@ -91,6 +94,31 @@ impl Signer {
         })?;
         let signature = self.key.sign(&get_guarantee_message(report_hash));
         Ok(ReportSignature { report_hash, signature })
+    }
+
+    /// Refuses if a group with this validator has guaranteed another report. That is the only record
+    /// of a signature if the network's time went back and the log was lost.
+    async fn check_stored_guarantees(
+        &self,
+        package_hash: WorkPackageHash,
+        report_hash: WorkReportHash,
+    ) -> Result<(), RequestError> {
+        let (catalog, key) = (self.catalog.clone(), GuaranteeKey::Package(package_hash));
+        for guarantee in run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await? {
+            if guarantee.report_hash() != report_hash
+                && let Some(epoch) = self.chain.get_epoch_at(guarantee.slot())
+                && let Some(own_index) = epoch.find_validator(&self.chain.own_key)
+                && let Some(group) = epoch.get_guarantors(guarantee.core(), guarantee.slot())
+                && group.contains(&own_index)
+            {
+                tracing::error!(
+                    ?package_hash,
+                    "refused to sign a report that contradicts a guarantee"
+                );
+                return Err(Reason::ConflictingReport.into());
+            }
+        }
+        Ok(())
     }
 
     pub fn sign_assurance(&self, shard: &AssurableShard) -> Result<Assurance, Refusal> {

@@ -13,6 +13,8 @@ use crate::{Error, Hash, Log, SigningError};
 
 /// The file is compacted once it has this many obsolete items.
 const MAX_OBSOLETE_ITEMS: usize = 4096;
+/// Pruning scans the whole history, so it frees this fraction of the limit at once.
+const PRUNED_FRACTION_DIVISOR: usize = 16;
 
 /// The durable map from package hash to signed report hash.
 pub struct SigningLog {
@@ -50,6 +52,15 @@ impl History {
             self.pruned_slot_end = self.pruned_slot_end.max(slot);
             self.reports.retain(|_, (_, anchor_slot)| *anchor_slot >= slot);
         }
+    }
+
+    /// Returns the anchor slot before which to forget, if `reports` exceeds `max_report_count`.
+    fn select_pruned_slot_end(&self, max_report_count: usize) -> Option<u32> {
+        let last_excess_index = self.reports.len().checked_sub(max_report_count + 1)?;
+        let mut slots: Vec<u32> =
+            self.reports.values().map(|&(_, anchor_slot)| anchor_slot).collect();
+        let index = last_excess_index + max_report_count / PRUNED_FRACTION_DIVISOR;
+        Some(slots.select_nth_unstable(index).1.saturating_add(1))
     }
 
     fn encode_items(&self) -> Vec<Vec<u8>> {
@@ -103,17 +114,17 @@ impl SigningLog {
         self.history.read().reports.contains_key(package_hash)
     }
 
-    /// Forgets the packages anchored before `anchor_slot_end`, and from then on refuses every
-    /// anchor up to the newest one forgotten. Thus a clock that jumps forward blocks no future slot.
-    pub fn prune(&self, anchor_slot_end: u32) -> Result<(), Error> {
+    /// Forgets the lowest anchors if there are more than `max_report_count` reports, and from then on
+    /// refuses every anchor up to the highest one forgotten. It also does any due compaction.
+    ///
+    /// No clock is involved, because pruning by one that is ahead would block the true slots.
+    pub fn prune(&self, max_report_count: usize) -> Result<(), Error> {
         let mut writer = self.writer.lock();
-        let history = self.history.read();
-        let slots = history.reports.values().map(|&(_, anchor_slot)| anchor_slot);
-        let Some(newest) = slots.filter(|&slot| slot < anchor_slot_end).max() else {
-            return Ok(());
-        };
-        drop(history);
-        self.append_item(&mut writer, &(newest + 1).to_be_bytes())
+        let pruned_slot_end = self.history.read().select_pruned_slot_end(max_report_count);
+        if let Some(slot) = pruned_slot_end {
+            self.append_item(&mut writer, &slot.to_be_bytes())?;
+        }
+        self.prepare_writer(&mut writer).map(drop)
     }
 
     fn append_item(&self, writer: &mut Option<Writer>, item: &[u8]) -> Result<(), Error> {

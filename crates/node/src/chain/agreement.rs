@@ -22,7 +22,8 @@ struct Progress {
     agreement: Option<(Duration, Instant)>,
     /// The same for two thirds of the validators, this one included.
     expiry_agreement: Option<(Duration, Instant)>,
-    /// Set once per start. The disk may lack signatures of packages anchored earlier.
+    /// Set at the start, and again if the clock was far ahead then. The disk may lack signatures of
+    /// packages anchored earlier.
     first_signable_anchor: Option<Slot>,
 }
 
@@ -62,14 +63,18 @@ impl ClockAgreement {
     }
 
     /// Notes that R peers agree with the clock reading `time`, which was taken at `instant`.
+    /// An earlier `first_signable_anchor` stays unless it is more than `max_wait_slots` above this one.
     pub(super) fn confirm_clock(
         &self,
         time: Duration,
         instant: Instant,
         first_signable_anchor: Slot,
+        max_wait_slots: Slot,
     ) {
         self.progress.send_modify(|progress| {
             progress.agreement = Some((time, instant));
+            (progress.first_signable_anchor)
+                .take_if(|anchor| anchor.saturating_sub(first_signable_anchor) > max_wait_slots);
             progress.first_signable_anchor.get_or_insert(first_signable_anchor);
         });
     }

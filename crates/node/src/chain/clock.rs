@@ -134,7 +134,14 @@ impl ClockChecker {
                 // run's clock was at most one skew ahead of the peers' as this one is behind.
                 let first_signable_anchor =
                     parameters.get_slot(time + 2 * MAX_CLOCK_SKEW).saturating_add(1);
-                self.chain.agreement.confirm_clock(time, instant, first_signable_anchor);
+                // After a correction, the other half of a signing window is left for syncing.
+                let max_wait_slots = parameters.window_slots() / 2;
+                self.chain.agreement.confirm_clock(
+                    time,
+                    instant,
+                    first_signable_anchor,
+                    max_wait_slots,
+                );
                 return;
             } else if disagreeing_count >= required_count {
                 tracing::warn!(

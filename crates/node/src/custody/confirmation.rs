@@ -63,8 +63,10 @@ impl Synchronizer {
         for (guarantee, outcome) in guarantees.into_iter().zip(outcomes) {
             match outcome.map_err(|error| error.0.reason) {
                 Ok(_) => stored.push(guarantee),
-                Err(Reason::StaleAnchor | Reason::RateLimited) => unconfirmed.push(guarantee),
-                Err(Reason::Expired | Reason::FutureAnchor) => {}
+                Err(Reason::StaleAnchor | Reason::FutureAnchor | Reason::RateLimited) => {
+                    unconfirmed.push(guarantee)
+                }
+                Err(Reason::Expired) => {}
                 Err(reason) => return Err(reason.into()),
             }
         }

@@ -15,7 +15,7 @@ use coreguard_protocol::{
 use coreguard_runtime::{Pool, run_blocking};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Synchronizer,
@@ -66,22 +66,31 @@ impl Synchronizer {
 
     async fn follow_recent(&self) {
         let mut order = self.create_peer_order("recent");
+        loop {
+            self.follow_recent_until_time_reverts(&mut order).await;
+        }
+    }
+
+    /// Catches up, runs the recent pass, and returns once the time is before what it caught up on.
+    async fn follow_recent_until_time_reverts(&self, order: &mut PeerOrder) {
         let slot = self.wait_for_agreed_slot().await;
-        // Only packages in the signing window can still be signed. Older ones can wait for spare time.
-        let window =
-            slot.saturating_sub(self.chain.parameters().window_slots())..slot.saturating_add(1);
-        self.reconcile(window, PageRequirements::STARTUP, &mut order).await;
-        self.custody.progress.set_caught_up();
+        // Packages before the signing window cannot be signed, and can wait for spare time. Future
+        // anchors exist if the network's time was ahead.
+        let first_slot = slot.saturating_sub(self.chain.parameters().window_slots());
+        self.reconcile(first_slot..Slot::MAX, PageRequirements::STARTUP, order).await;
+        self.custody.progress.set_caught_up_from(first_slot);
         tracing::info!(slot, "synced with peers");
         let start = self.get_settled_limit(slot);
         let mut end = start;
-        loop {
-            let new_end = self.wait_for_agreed_slot().await.saturating_sub(RECENT_AGE_SLOTS);
+        while let slot = self.wait_for_agreed_slot().await
+            && slot >= first_slot
+        {
+            let new_end = slot.saturating_sub(RECENT_AGE_SLOTS);
             // After an interruption, two peers may have been on the same side of a partition.
             let is_resumed = new_end > end.saturating_add(2);
             let requirements =
                 if is_resumed { PageRequirements::SETTLED } else { PageRequirements::RECENT };
-            self.reconcile(end..new_end, requirements, &mut order).await;
+            self.reconcile(end..new_end, requirements, order).await;
             // If the network's time went back, `end` follows it.
             end = new_end;
             self.wait_for_inventory().await;
@@ -92,14 +101,21 @@ impl Synchronizer {
 
     async fn follow_settled(&self) {
         let mut order = self.create_peer_order("settled");
-        let mut saved_end = self.custody.progress.get_settled_end();
+        let mut saved_end = self.custody.progress.get_settled_end(Slot::MAX);
+        let mut pass_start: Option<Instant> = None;
         loop {
             let slot = self.wait_for_agreed_slot().await;
             let (oldest, limit) = (
                 self.chain.parameters().get_oldest_retained_anchor(slot),
                 self.get_settled_limit(slot),
             );
-            let start = self.custody.progress.get_settled_end().min(limit).max(oldest);
+            // Where the previous pass would have ended by the corrected clock. A restart loses that.
+            let previous_limit = pass_start.replace(Instant::now()).map_or(0, |instant| {
+                let time = self.chain.now().saturating_sub(instant.elapsed());
+                self.get_settled_limit(self.chain.parameters().get_slot(time))
+            });
+            let cursor = self.custody.progress.find_settled_end(slot).unwrap_or(previous_limit);
+            let start = cursor.min(limit).max(oldest);
             let mut remaining = Some(build_request(start..limit.max(start)));
             while let Some(request) = remaining {
                 remaining =
@@ -121,8 +137,9 @@ impl Synchronizer {
         let (mut order, mut cursor) =
             (self.create_peer_order("sweep"), progress.saved_sweep_cursor);
         loop {
-            let oldest = parameters.get_oldest_retained_anchor(self.wait_for_agreed_slot().await);
-            let whole = build_request(oldest..progress.get_settled_end());
+            let slot = self.wait_for_agreed_slot().await;
+            let oldest = parameters.get_oldest_retained_anchor(slot);
+            let whole = build_request(oldest..progress.get_settled_end(slot));
             let request = (cursor.filter(|last| last.anchor_slot >= oldest))
                 .map_or(whole, |last| continue_after(whole, last));
             let remaining = self.reconcile_page(request, PageRequirements::SWEEP, &mut order).await;
@@ -188,7 +205,8 @@ impl Synchronizer {
             order.slow_peers.clear();
         }
         // A node signs nothing until its first pass has ended, so that one is not deferred.
-        if self.custody.progress.is_caught_up() {
+        let caught_up_from = self.custody.progress.get_caught_up_from();
+        if caught_up_from.is_some_and(|slot| slot <= self.chain.get_current_slot()) {
             self.load.defer(self.chain.parameters().slot_duration() * MAX_DEFERRAL_SLOTS).await;
         }
         let mut retry_delay = RETRY_DELAY;

@@ -199,18 +199,19 @@ impl Committer {
 
     fn admit(&mut self, origin: Origin, guarantee: &VerifiedGuarantee) -> Result<(), RequestError> {
         let (parameters, time) = (self.chain.parameters(), self.chain.now());
-        // Retention counts from the anchor, so a future anchor would be stored for too long.
-        if guarantee.slot() > parameters.get_slot(time + 2 * MAX_CLOCK_SKEW) {
-            return Err(Reason::FutureAnchor.into());
-        }
         if guarantee.is_expired(parameters, parameters.get_slot(time)) {
             return Err(Reason::Expired.into());
         }
 
+        // Its anchor is in the future if all clocks were ahead when it was signed.
         if origin == Origin::Confirmed {
             return Ok(());
         }
 
+        // Retention counts from the anchor, so a future anchor would be stored for too long.
+        if guarantee.slot() > parameters.get_slot(time + 2 * MAX_CLOCK_SKEW) {
+            return Err(Reason::FutureAnchor.into());
+        }
         // By a clock that is far behind, any old window is still open.
         self.chain.agreement.get_agreed_time().ok_or(Reason::Syncing)?;
         let earliest_slot = parameters.get_slot(time.saturating_sub(2 * MAX_CLOCK_SKEW));

@@ -132,7 +132,7 @@ impl Synchronizer {
         let oldest_anchor = self.chain.parameters().get_oldest_retained_anchor(slot);
         // A pass refreshes the inventory before it publishes its progress, so that is read first.
         let (settled_end, synced_start) =
-            (progress.get_settled_end(), progress.get_first_synced_anchor(slot));
+            (progress.get_settled_end(slot), progress.get_first_synced_anchor(slot));
         let summary = self.inventory.state.lock().summary;
         let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
         let summary = summary.unwrap_or_default();

@@ -23,8 +23,8 @@ pub struct SyncProgress {
 
 #[derive(Default)]
 struct Progress {
-    /// Whether recent guarantees were fetched from R peers, or from a few that had synced them.
-    is_caught_up: bool,
+    /// Guarantees from this anchor slot on were fetched from R peers, or from a few that had synced them.
+    caught_up_from: Option<Slot>,
     /// Anchor slots below this one were compared with peers after they stopped changing.
     settled_end: Slot,
     /// Anchor slots that were compared with peers at least once since the start.
@@ -42,16 +42,16 @@ impl SyncProgress {
         }
     }
 
-    pub fn is_caught_up(&self) -> bool {
-        self.progress.borrow().is_caught_up
+    pub fn get_caught_up_from(&self) -> Option<Slot> {
+        self.progress.borrow().caught_up_from
     }
 
     /// Returns the anchor slot from which all guarantees that peers hold are stored.
     pub fn get_first_synced_anchor(&self, current_slot: Slot) -> Slot {
-        let progress = self.progress.borrow();
-        match &progress.recent {
+        let settled_end = self.get_settled_end(current_slot);
+        match &self.progress.borrow().recent {
             Some(recent) if recent.end.saturating_add(MAX_RECENT_LAG_SLOTS) >= current_slot => {
-                if progress.settled_end >= recent.start {
+                if settled_end >= recent.start {
                     0
                 } else {
                     recent.start
@@ -63,16 +63,22 @@ impl SyncProgress {
 
     /// Returns whether a guarantee anchored in `anchors` that is not stored can be called unknown.
     pub fn is_synced(&self, anchors: Range<Slot>, current_slot: Slot) -> bool {
-        anchors.end <= self.get_settled_end()
+        anchors.end <= self.get_settled_end(current_slot)
             || anchors.start >= self.get_first_synced_anchor(current_slot)
     }
 
-    pub(super) fn get_settled_end(&self) -> Slot {
-        self.progress.borrow().settled_end
+    /// Returns 0 in place of a cursor that is ahead of `current_slot`.
+    pub(super) fn get_settled_end(&self, current_slot: Slot) -> Slot {
+        self.find_settled_end(current_slot).unwrap_or(0)
     }
 
-    pub(super) fn set_caught_up(&self) {
-        self.progress.send_modify(|progress| progress.is_caught_up = true);
+    /// Returns `None` if a clock that was ahead has moved the cursor beyond `current_slot`.
+    pub(super) fn find_settled_end(&self, current_slot: Slot) -> Option<Slot> {
+        Some(self.progress.borrow().settled_end).filter(|&end| end <= current_slot)
+    }
+
+    pub(super) fn set_caught_up_from(&self, anchor_slot: Slot) {
+        self.progress.send_modify(|progress| progress.caught_up_from = Some(anchor_slot));
     }
 
     pub(super) fn set_recent(&self, recent: Range<Slot>) {

@@ -3,6 +3,7 @@
 mod audits;
 mod authority;
 mod bad_input;
+mod clock_errors;
 mod false_listings;
 mod guarantors;
 mod handover;

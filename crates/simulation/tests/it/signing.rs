@@ -98,7 +98,7 @@ fn failure_mode_2_gap_in_the_signing_history_is_not_permission() {
 }
 
 #[test]
-fn failure_mode_2_pruned_history_is_not_permission_when_all_clocks_go_back() {
+fn failure_mode_2_ended_signing_window_is_not_permission_when_all_clocks_go_back() {
     run(async |cluster| {
         let (signer, package) = sign_package(cluster).await;
         cluster.wait_slots(16).await;
@@ -108,7 +108,7 @@ fn failure_mode_2_pruned_history_is_not_permission_when_all_clocks_go_back() {
         cluster.restart(cluster.list_hosts()).await;
         cluster.wait_slots(2).await;
         let client = cluster.create_client();
-        expect_refusal(Reason::AnchoredBeforeStart, submit_to(&client, signer, &package.signed))
+        expect_refusal(Reason::ConflictingReport, submit_to(&client, signer, &package.signed))
             .await;
     });
 }

@@ -45,7 +45,7 @@ impl Model {
         if store.signing_log().record(package_hash, [1; 32], slot, 0).is_ok() {
             self.signed.push(package_hash);
         }
-        let _ = store.signing_log().prune(self.expired_slot_end);
+        let _ = store.signing_log().prune(13);
         if step % 4 == 0 {
             let item = [step as u8; 300];
             if store.files().open_log("log").and_then(|(log, _)| log.append(&[item])).is_ok() {

@@ -96,7 +96,7 @@ fn pruned_history_is_not_permission_and_the_file_stays_small() {
     let create_hash = |slot: u32| slot.to_be_bytes().repeat(8).try_into().unwrap();
     for slot in 0..20_000 {
         store.signing_log().record(create_hash(slot), REPORT, slot, 0).unwrap();
-        store.signing_log().prune(slot.saturating_sub(9)).unwrap();
+        store.signing_log().prune(10).unwrap();
     }
     assert!(disk.get_used_bytes() < 600_000);
     disk.crash();
@@ -105,9 +105,23 @@ fn pruned_history_is_not_permission_and_the_file_stays_small() {
     assert!([0, 19_989].iter().all(|&slot| matches!(record(slot), Err(SigningError::Unrecorded))));
     assert!(matches!(record(19_990), Err(SigningError::Conflict { .. })));
 
-    store.signing_log().prune(u32::MAX).unwrap();
+    store.signing_log().prune(0).unwrap();
     assert!(matches!(record(19_999), Err(SigningError::Unrecorded)));
     record(20_000).unwrap();
+}
+
+#[test]
+fn reports_with_future_anchors_are_pruned_last_and_block_no_slot() {
+    let store = open_store(&MemoryFileSystem::new(4));
+    let log = store.signing_log();
+    log.record(PACKAGE, REPORT, 1_000, 0).unwrap();
+    for slot in 10..200 {
+        log.record([slot; 32], REPORT, slot.into(), 0).unwrap();
+        log.prune(32).unwrap();
+    }
+    assert!(!log.contains(&[160; 32]));
+    assert!(matches!(log.record(PACKAGE, OTHER, 1_000, 0), Err(SigningError::Conflict { .. })));
+    log.record(OTHER, REPORT, 1_000, 0).unwrap();
 }
 
 #[test]
