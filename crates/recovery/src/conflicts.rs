@@ -41,7 +41,7 @@ impl Recovery {
         // A package can be imported before it has holders.
         for guarantee in retained {
             if candidates.iter().all(|(other, _)| other.report_hash() != guarantee.report_hash()) {
-                self.fetch_holder_records(&guarantee).await;
+                self.fetch_holder_records(guarantee.slot()).await;
                 candidates.push((guarantee, Tally::default()));
             }
         }

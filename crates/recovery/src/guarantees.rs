@@ -17,7 +17,7 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, send_request};
 
@@ -94,7 +94,7 @@ impl Recovery {
             let _ = self.search(searches, class).await;
         }
         for guarantee in searches.iter().flat_map(|search| &search.guarantees) {
-            self.fetch_holder_records(guarantee).await;
+            self.fetch_holder_records(guarantee.slot()).await;
         }
         searches.into_iter().map(|mut search| search.guarantees.pop()).collect()
     }
@@ -196,7 +196,7 @@ impl Recovery {
             if offset_ms > 0 {
                 self.search_locally(searches).await;
             }
-            if searches.iter().any(|search| !search.is_corroborated) {
+            if offset_ms == 0 && searches.iter().any(|search| !search.is_corroborated) {
                 // Enough answer even if a third is silent.
                 peer_count = peer_count.max(self.get_corroboration_count() * 3 / 2);
             }
@@ -205,8 +205,13 @@ impl Recovery {
             }
             let keys = get_unresolved_keys(searches);
             let peer_count = if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
-            self.update_stats(|stats| stats.request_count += peer_count as u64);
-            requests.extend(rotation.by_ref().take(peer_count).map(|holder| {
+            let mut wave: Vec<_> = rotation.by_ref().take(peer_count).collect();
+            if offset_ms == WIDE_WAVE_OFFSET_MS && !can_conclude {
+                let former_holders = timeout_at(end_time, self.fetch_former_holders()).await;
+                wave.extend(former_holders.unwrap_or(Ok(Vec::new()))?);
+            }
+            self.update_stats(|stats| stats.request_count += wave.len() as u64);
+            requests.extend(wave.into_iter().map(|holder| {
                 let keys = keys.clone();
                 async move { (holder, self.request_lookups(&holder.to_peer(), keys, class).await) }
             }));
@@ -224,6 +229,15 @@ impl Recovery {
             }
         }
         Ok(())
+    }
+
+    /// Returns the keys that were replaced during the retention window.
+    async fn fetch_former_holders(&self) -> Result<Vec<Holder>, Error> {
+        let parameters = self.parameters();
+        let oldest_anchor = parameters.get_oldest_retained_anchor(self.get_slot());
+        self.fetch_holder_records(oldest_anchor).await;
+        let mut holders = self.rank_assurers(parameters.get_epoch_index(oldest_anchor))?;
+        Ok(holders.split_off(parameters.validator_count.into()))
     }
 
     async fn request_lookups(

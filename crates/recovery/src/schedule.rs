@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, VerifiedGuarantee, codec,
+    ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot, codec,
     messages::{GuaranteeLookup, MAX_RECORD_LIST_LEN, ScheduleRequest, kind},
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -85,13 +85,13 @@ impl Recovery {
         }
     }
 
-    /// Fetches the records that name the former holders of `guarantee`. Without them, only the
+    /// Fetches the records that name the holders since `first_slot`. Without them, only the
     /// current holders are asked.
-    pub(crate) async fn fetch_holder_records(&self, guarantee: &VerifiedGuarantee) {
+    pub(crate) async fn fetch_holder_records(&self, first_slot: Slot) {
         let (Some(fetcher), parameters) = (&self.schedule_fetcher, self.parameters()) else {
             return;
         };
-        let epochs = parameters.get_epoch_range(guarantee.slot()..=self.get_slot());
+        let epochs = parameters.get_epoch_range(first_slot..=self.get_slot());
         let latest = fetcher.schedule.get_latest_epoch(epochs.end - 1);
         let epochs = epochs.start..latest.index();
         let mut peers = self
