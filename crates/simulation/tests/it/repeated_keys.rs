@@ -10,6 +10,7 @@ use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, Pair, RepeatedKey, Route, TestPackage,
 };
+use coreguard_store::{Fault, FaultKind};
 
 use crate::support::*;
 
@@ -186,6 +187,27 @@ fn uncertified_report_from_its_own_guarantors_does_not_dispute_a_package() {
 #[test]
 fn certified_report_with_a_later_anchor_does_not_dispute_a_package() {
     check_second_report(20, Route::Push, |forgery| forgery);
+}
+
+/// The observer reports a refine of the forged exports.
+#[test]
+fn guarantor_that_has_only_the_forged_report_does_not_import_from_it() {
+    run_with(build_config(9), async |cluster| {
+        let (lead, pair) = (cluster.get_guarantors(1)[0], cluster.get_pair(2));
+        let disk = cluster.get_host(lead).disk.clone();
+        disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+        let exporter = certify_small(cluster, 0).await;
+        // Its guarantors would push again.
+        cluster.restart(cluster.get_guarantors(0)).await;
+        disk.set_fault(None);
+        let forgery = cluster.forge(&exporter, RepeatedKey::PackageHash, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        assert!(peer.distribute(Route::Push, &[forgery]).await.contains(&lead));
+        assert!(!cluster.has_shards(lead, std::slice::from_ref(&exporter)));
+
+        let importer = cluster.prepare(1, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        submit_to(&cluster.create_client(), lead, &importer.signed).await.unwrap();
+    });
 }
 
 /// An idle rollup exports the same state again while it and its guarantors are partitioned.
