@@ -16,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use coreguard_client::{Client, PackageBuilder, SubmitOptions};
+use coreguard_coding::ShardDigest;
 use coreguard_protocol::{
     ChainView, CoreIndex, Network, Package, Parameters, RecordList, ReportGuarantee, Schedule,
     SigningKey, Slot, ValIndex, ValSignature, Validator, VerifiedBundle, VerifiedGuarantee,
@@ -70,23 +71,23 @@ async fn main() -> Result<()> {
     let network = create_network(args.packages.div_ceil(HISTORY_PACKAGES_PER_SLOT), &addresses)?;
     fs::write(directory.path().join("network.json"), network.to_json())?;
     let client = Client::connect(network)?;
-    let shard_bytes = write_history(directory.path(), client.schedule(), &args)?;
+    let (shard_bytes, proof_bytes) = write_history(directory.path(), client.schedule(), &args)?;
     replace_first_validator(client.schedule(), addresses[usize::from(SUCCESSOR)])?;
 
     let start = |key: u16| start_node(directory.path(), key, addresses[usize::from(key)], &args);
     let _validators = (0..VALIDATOR_COUNT).map(start).collect::<Result<Vec<_>>>()?;
     timeout(TIMEOUT, wait_until_synced(&client)).await??;
     let (mut baseline_ms, mut handover_ms) = (Vec::new(), Vec::new());
-    tokio::select! {
-        result = submit_load(&client, &mut baseline_ms) => result?,
-        () = sleep(client.parameters().slot_duration() * BASELINE_SLOTS) => {}
-    }
     let (start_time, successor) = (Instant::now(), start(SUCCESSOR)?);
     tokio::select! {
         result = submit_load(&client, &mut handover_ms) => result?,
         result = timeout(TIMEOUT, wait_until_handed_over(&client)) => result??,
     }
     let seconds = start_time.elapsed().as_secs_f64();
+    tokio::select! {
+        result = submit_load(&client, &mut baseline_ms) => result?,
+        () = sleep(client.parameters().slot_duration() * BASELINE_SLOTS) => {}
+    }
 
     drop(successor);
     let store = open_store(directory.path(), client.network(), SUCCESSOR)?;
@@ -94,11 +95,11 @@ async fn main() -> Result<()> {
     let summaries = store.list(anchors, None, None, usize::MAX)?;
     let held_count = summaries.iter().filter(|summary| summary.has_shard).count();
     ensure!(held_count == args.packages as usize, "the successor holds only {held_count} shards");
-    let mbit = shard_bytes as f64 * 8e-6 / seconds;
-    let percentage = 100.0 * mbit / f64::from(args.repair_mbit);
     println!("{held_count} shards of {} bytes in {seconds:.1} s", shard_bytes / held_count);
-    println!("{mbit:.1} Mbit/s without proofs, {percentage:.0}% of repair_mbit");
-    for (phase, mut latencies) in [("before", baseline_ms), ("during", handover_ms)] {
+    let [net_mbit, gross_mbit] =
+        [shard_bytes, shard_bytes + proof_bytes].map(|len| len as f64 * 8e-6 / seconds);
+    println!("{gross_mbit:.1} Mbit/s of shards and proofs, {net_mbit:.1} Mbit/s of shards alone");
+    for (phase, mut latencies) in [("during", handover_ms), ("after", baseline_ms)] {
         latencies.sort_unstable();
         println!("receipt latencies in ms {phase} the handover: {latencies:?}");
     }
@@ -146,10 +147,11 @@ fn open_store(directory: &Path, network: &Network, key: u16) -> Result<Store> {
     Ok(Store::open(Arc::new(OsFileSystem), config)?)
 }
 
-/// Returns the total length of one validator's shards.
-fn write_history(directory: &Path, schedule: &Schedule, args: &Args) -> Result<usize> {
+/// Returns the total length of one validator's shards, and that of their proofs.
+fn write_history(directory: &Path, schedule: &Schedule, args: &Args) -> Result<(usize, usize)> {
     let stores = (0..VALIDATOR_COUNT).map(|key| open_store(directory, schedule.network(), key));
-    let (stores, mut shard_bytes) = (stores.collect::<Result<Vec<_>>>()?, 0);
+    let stores = stores.collect::<Result<Vec<_>>>()?;
+    let (mut shard_bytes, mut proof_bytes) = (0, 0);
     for numbers in Vec::from_iter(0..args.packages).chunks(256) {
         let packages =
             numbers.iter().map(|&number| build_records(schedule, number, args.shard_bytes));
@@ -158,10 +160,12 @@ fn write_history(directory: &Path, schedule: &Schedule, args: &Args) -> Result<u
             store.append(&Vec::from_iter(packages.iter().map(|records| records[index].clone())))?;
             store.maintain()?;
         }
-        let shards = packages.iter().flat_map(|records| &records[0].shard);
-        shard_bytes += shards.map(|shard| shard.bundle_shard.len()).sum::<usize>();
+        for shard in packages.iter().flat_map(|records| &records[0].shard) {
+            shard_bytes += shard.bundle_shard.len();
+            proof_bytes += shard.proof.len() - size_of::<ShardDigest>();
+        }
     }
-    Ok(shard_bytes)
+    Ok((shard_bytes, proof_bytes))
 }
 
 /// Returns each validator's record of package `number`, as its node would have stored it.
