@@ -60,10 +60,10 @@ fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
         workspace.run_json(&format!("network authority --network network.json {plan} --once"));
     assert!(advanced["schedule_end_epoch"].as_u64().unwrap() > 9);
     workspace.assert_failure(&format!("{submit} --core 0"), 1, "not authorized");
-    assert_eq!(
-        workspace.run_json("status --network network.json")["unreachable_validators"],
-        json!([])
-    );
+    let status = workspace.run_json("status --network network.json");
+    for field in ["unreachable_validators", "failing_disk_validators", "replaced_may_stop"] {
+        assert_eq!(status[field], json!([]), "{field}");
+    }
     let peer = &workspace.run_json("network peers --network network.json")["peers"][5];
     assert_eq!(
         *peer,

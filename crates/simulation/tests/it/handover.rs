@@ -224,11 +224,28 @@ fn shard_is_not_unrecoverable_while_validators_that_are_down_may_hold_it() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
         let packages = certify_series(cluster, 1).await;
         cluster.wait_slots(20).await;
+        cluster.kill([4, 5]);
+        cluster.restart(0..4).await;
+        [0, 1].into_iter().for_each(|host| cluster.damage_shard(host, &packages[0]));
+        cluster.wait_slots(10).await;
+        assert_eq!(count_missing(cluster, 0), 1);
+        cluster.restart([4]).await;
+        wait_for_shards(cluster, 0, &packages, 8).await;
+    });
+}
+
+#[test]
+fn empty_disk_is_not_whole_while_validators_that_are_down_may_hold_a_package() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let packages = certify_series(cluster, 1).await;
+        cluster.wait_slots(20).await;
         [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
         cluster.kill([4, 5]);
         cluster.restart(0..4).await;
         cluster.wait_slots(10).await;
-        assert_eq!(count_missing(cluster, 0), 1);
+        let custody = get_custody(cluster, 0);
+        assert!(custody.missing_shard_count > 0 || custody.unsynced_slot_count > 0, "{custody:?}");
+        assert!(!custody.is_complete_before(packages[0].signed.anchor_slot + 1));
         cluster.restart([4]).await;
         wait_for_shards(cluster, 0, &packages, 8).await;
     });
