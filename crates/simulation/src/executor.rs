@@ -29,7 +29,8 @@ pub struct Outcome<T> {
     pub output: T,
     /// Every broken promise, in order of detection.
     pub violations: Vec<Violation>,
-    /// Covers the time, sender, recipient and content of every message that a validator sent.
+    /// Covers the time, sender, recipient and content of every message that a validator sent,
+    /// except the content of ticket streams.
     pub digest: blake3::Hash,
 }
 

@@ -225,7 +225,8 @@ impl Probe {
 impl Interceptor for Probe {
     fn intercept(&self, context: &MessageContext, message: Bytes) -> Option<Bytes> {
         let header = (self.clock.now().as_millis(), self.host, context.peer.0, context.kind);
-        self.observer.state.lock().messages.update(&header.encode()).update(&message);
+        let content = if is_ticket_stream(context.kind) { &[] } else { &message[..] };
+        self.observer.state.lock().messages.update(&header.encode()).update(content);
         self.inspect(context, &message);
         self.observer.samples.lock().insert(context.into(), message.clone());
         match &mut self.behavior.lock().rewrite {
@@ -237,6 +238,19 @@ impl Interceptor for Probe {
     fn should_intercept_parts(&self, _: &MessageContext) -> bool {
         false
     }
+}
+
+/// Ring proofs are blinded with the system's randomness, so no seed determines their bytes.
+fn is_ticket_stream(kind: u8) -> bool {
+    use kind::*;
+    matches!(
+        kind,
+        SUBMIT_TICKET
+            | FORWARD_TICKET
+            | DELEGATE_TICKET
+            | FORWARD_ACKNOWLEDGED_TICKET
+            | FETCH_TICKETS
+    )
 }
 
 impl Refiner for Probe {

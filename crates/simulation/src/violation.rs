@@ -22,6 +22,8 @@ pub enum Violation {
     UncommittedInput { host: HostIndex, package: WorkPackageHash },
     #[error("P3: a read of package {} returned wrong bytes", to_hex(.0))]
     WrongData(WorkPackageHash),
+    #[error("P4: host {host} lacks a ticket that host {sender} reports as delivered to it")]
+    MissingTicket { sender: HostIndex, host: HostIndex },
     #[error("P5: the builder of package {} got a false status: {cause}", to_hex(.package))]
     FalseStatus { package: WorkPackageHash, cause: String },
     #[error("the audit of honest package {} failed: {cause}", to_hex(.package))]

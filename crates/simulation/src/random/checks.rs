@@ -1,6 +1,6 @@
-//! Compares the nodes' disks with the certified packages, and their gauges with their disks.
+//! Compares the nodes' disks with the certified packages, the delivered tickets and the gauges.
 
-use coreguard_protocol::Slot;
+use coreguard_protocol::{Slot, messages::TicketOutcome};
 
 use super::workload::Workload;
 use crate::{Cluster, HostIndex, Violation};
@@ -55,6 +55,37 @@ pub fn check_completeness_claim(cluster: &Cluster, workload: &Workload, host: Ho
         let cause = format!("complete_anchor_end is {end}, but {missing}");
         cluster.observer.report(Violation::FalseGauge { host, cause });
     }
+}
+
+/// Requires that each of `hosts` has the tickets that another reports as delivered to it, and
+/// returns the number of such deliveries.
+pub async fn check_ticket_deliveries(cluster: &Cluster, hosts: &[HostIndex]) -> u64 {
+    let slot = cluster.get_slot();
+    let (epoch, mut statuses) = (cluster.parameters().get_epoch_index(slot) + 1, Vec::new());
+    for validator in 0..cluster.parameters().validator_count {
+        let host = cluster.get_holder(validator, slot);
+        if hosts.contains(&host)
+            && let Some(node) = &cluster.get_host(host).node
+            && let Ok(status) = node.get_lottery_status(Some(epoch)).await
+        {
+            statuses.push((validator, host, status));
+        }
+    }
+    let mut delivery_count = 0;
+    for &(_, sender, ref status) in &statuses {
+        for ticket in status.own_tickets.iter().flatten() {
+            let Some(TicketOutcome::Delivered { missing }) = &ticket.outcome else { continue };
+            for &(_, host, ref status) in
+                statuses.iter().filter(|(validator, ..)| !missing.contains(validator))
+            {
+                delivery_count += 1;
+                if !status.pool.contains(&ticket.body) {
+                    cluster.observer.report(Violation::MissingTicket { sender, host });
+                }
+            }
+        }
+    }
+    delivery_count
 }
 
 /// Polls each current validator until `find_violations` is empty for it, and reports the violations

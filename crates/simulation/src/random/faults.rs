@@ -102,6 +102,11 @@ impl FaultInjector {
         }
     }
 
+    /// Returns the hosts that never lose data or send false messages.
+    pub fn list_reliable_hosts(&self) -> Vec<HostIndex> {
+        self.hosts.iter().copied().filter(|host| !self.unreliable.contains_key(host)).collect()
+    }
+
     /// Returns whether at most a third of the hosts fail to serve their shards.
     pub fn is_within_read_bound(&self, cluster: &Cluster) -> bool {
         use Fault::*;

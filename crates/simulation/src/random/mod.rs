@@ -56,6 +56,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             Turnover::LongHistory => history::run(cluster, &mut workload).await,
         };
         let mut injector = FaultInjector::new(cluster);
+        let mut ticket_count = 0;
         for _ in 0..ROUND_COUNT {
             let slot_count = cluster.rng.random_range(1.0..6.0);
             workload.run(cluster, 1.0).await;
@@ -65,6 +66,8 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             }
             workload.run(cluster, slot_count).await;
             workload.read_sample(cluster, injector.is_within_read_bound(cluster)).await;
+            ticket_count +=
+                checks::check_ticket_deliveries(cluster, &injector.list_reliable_hosts()).await;
             injector.heal(cluster, 0.7).await;
         }
         injector.heal(cluster, 1.0).await;
@@ -74,6 +77,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         let mut counters = workload.counters;
         counters.insert("replaced validators", replacement_count as u64);
         counters.insert("late guarantees checked", late_count as u64);
+        counters.insert("ticket deliveries checked", ticket_count);
         counters.append(&mut injector.counters);
         counters
     })
@@ -103,6 +107,10 @@ fn draw_config(seed: u64) -> (ClusterConfig, Turnover) {
         config.settings.shard_relay = ShardRelay::Always;
     }
     config.link = Link { delay: Duration::from_millis(rng.random_range(0..=60)), ..config.link };
+    // Ring proofs are expensive, so only small networks with few epochs make them.
+    if config.parameters.validator_count == 6 && config.parameters.epoch_slots >= 24 {
+        config.parameters.tickets_per_validator = 1;
+    }
     (config, turnover)
 }
 
