@@ -5,6 +5,7 @@ mod authority;
 mod bad_input;
 mod clock_errors;
 mod false_listings;
+mod faulty_third;
 mod guarantors;
 mod handover;
 mod imports;

@@ -21,7 +21,7 @@ use crate::support::*;
 
 const EXPIRED: &str = "expired without a receipt";
 const UNKNOWN: &str = "outcome is unknown";
-const SEGMENT_KINDS: [u8; 4] = [
+pub const SEGMENT_KINDS: [u8; 4] = [
     kind::GET_SEGMENTS,
     kind::GET_SEGMENT_SHARDS,
     kind::GET_JUSTIFIED_SEGMENT_SHARDS,
