@@ -38,11 +38,25 @@ copy will do. A package hash does not, but the package does, and it names its co
   false mapping. A package hash now always needs peers' answers. A segments root does not, since its data
   verifies itself. The cost to an import by hash is one round trip on each guarantor, not measured at scale.
 
+## What a separate test of the result found
+
+`simulation::faulty_third` has these, at nine validators with three faulty.
+
+- I counted any answer towards the 16, and computed the odds as for a random sample. But liars answer first,
+  and `Unknown` proves nothing. Only peers that return the report count now, against the requests still pending.
+- I dropped a report that too many validators denied to have a quorum. Denials can be lies, so that returned
+  the false report where e1ce96c said `Disputed`. Only a report that at most a third can hold is dropped now.
+- The survey stopped 1.5 s after R answers, which could all be false. It now waits for two thirds.
+- Thirty backdated reports, each with one holder that stalls, used up an import's timeout at one attempt per
+  500 ms. Candidates are now ordered by holders, and the attempts double.
+
 ## What remains
 
 - A false report for a package hash of which no other report is retained is believed until someone fetches
   the bundle. That is the trust in two guarantors that every report needs.
-- Above 45 validators, 16 answers are a sample and not a proof, and readers prefer near peers. It misleads
-  if all 16 lie or lack the certified report.
+- A lookup that sees one report does not check it against the package. It is misled if every peer that it
+  counts lies, or holds only the false report, and no holder of the certified one has answered yet. Above 45
+  validators it counts a sample of at least 16 near peers, not a third. Always fetching the package would close
+  this for other cores' reports, at the cost of a bundle per import unless assurers can serve the package alone.
 - Conflicts cost time: a survey of V requests and one bundle for each read by package hash. Nothing caches
   the result.

@@ -38,8 +38,8 @@ impl Client {
         let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
         let recent_slot =
             slot.saturating_sub(parameters.window_slots().saturating_mul(RECENT_WINDOW_COUNT));
-        // One more than the validators outside a quorum includes a holder of every certified package.
-        let recent_lister_count = usize::from(parameters.validator_count) - parameters.quorum() + 1;
+        // More than a third include an honest validator, and a holder of every certified package.
+        let recent_lister_count = parameters.confirmation_threshold();
         let (mut listers, mut guarantees) = (self.shuffle_validators(), Vec::new());
         let mut first_slot = oldest_slot;
         // A guarantor's clock may already be in the next slot.

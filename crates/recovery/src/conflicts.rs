@@ -16,7 +16,7 @@ use crate::{
     survey::{Survey, Tally},
 };
 
-/// How long a candidate is tried alone.
+/// How long `race_candidates` waits for a result before it starts more attempts.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Recovery {
@@ -56,12 +56,15 @@ impl Recovery {
         };
         match race_candidates(guarantees, read_package).await {
             Ok(package) => {
-                candidates.retain(|(guarantee, _)| is_report_of(&package, guarantee.report()));
-                Ok(select_certified(self.parameters(), candidates))
+                candidates.retain(|(guarantee, _)| is_report_of(&package, guarantee.report()))
             }
-            Err(_) if !expired.is_empty() => Ok(expired.into_iter().take(1).collect()),
-            Err(Error::InvalidEncoding { .. } | Error::NoGuarantee) => Ok(Vec::new()),
-            Err(error) => Err(error),
+            Err(Error::InvalidEncoding { .. } | Error::NoGuarantee) => candidates.clear(),
+            Err(error) => return Err(error),
+        }
+        match candidates.is_empty() {
+            true if survey.is_incomplete => Err(Error::Unreachable),
+            true => Ok(expired.into_iter().take(1).collect()),
+            false => Ok(select_certified(self.parameters(), candidates)),
         }
     }
 
@@ -99,7 +102,7 @@ impl Recovery {
     }
 }
 
-/// Returns the first success of `attempt`. Each starts when the previous has failed or is slow, so
+/// Returns the first success of `attempt`. The attempts in progress double while none ends, so
 /// holders that never answer cannot use up the fetch's time. The error is `InvalidEncoding` only if
 /// that is true of every candidate.
 async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
@@ -107,9 +110,9 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
     attempt: impl Fn(VerifiedGuarantee) -> F,
 ) -> Result<T, Error> {
     let (mut candidates, mut attempts) = (candidates.into_iter(), FuturesUnordered::new());
-    let mut failure = Error::NoGuarantee;
+    let (mut failure, mut attempt_count) = (Error::NoGuarantee, 1usize);
     loop {
-        attempts.extend(candidates.next().map(&attempt));
+        attempts.extend(candidates.by_ref().take(attempt_count - attempts.len()).map(&attempt));
         match timeout(ATTEMPT_INTERVAL, attempts.next()).await {
             Ok(Some(Ok(value))) => return Ok(value),
             Ok(None) => return Err(failure),
@@ -118,25 +121,23 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
             {
                 failure = error
             }
-            Ok(Some(Err(_))) | Err(_) => {}
+            Ok(Some(Err(_))) => {}
+            Err(_) => attempt_count = attempt_count.saturating_mul(2),
         }
     }
 }
 
-/// Keeps the candidates that a quorum may hold. If none is, lost disks hide which was certified, so
-/// all count that can be rebuilt.
+/// Keeps the candidates that may be certified, or all if none may. A certified report can be down to
+/// a third of the validators plus one, since the other assurers may have lost or denied their shards.
 fn select_certified(
     parameters: &Parameters,
-    candidates: Vec<(VerifiedGuarantee, Tally)>,
+    mut candidates: Vec<(VerifiedGuarantee, Tally)>,
 ) -> Vec<VerifiedGuarantee> {
-    let get_strength = |&Tally { holder_count, unknown_count }: &Tally| {
-        (
-            holder_count >= parameters.recovery_threshold(),
-            holder_count + unknown_count >= parameters.quorum(),
-        )
+    let may_be_certified = |(_, tally): &(_, Tally)| {
+        tally.holder_count + tally.unknown_count >= parameters.confirmation_threshold()
     };
-    let strongest = candidates.iter().map(|(_, tally)| get_strength(tally)).max();
-    let selected =
-        candidates.into_iter().filter(|(_, tally)| Some(get_strength(tally)) == strongest);
-    selected.map(|(guarantee, _)| guarantee).collect()
+    if candidates.iter().any(may_be_certified) {
+        candidates.retain(may_be_certified);
+    }
+    candidates.into_iter().map(|(guarantee, _)| guarantee).collect()
 }

@@ -19,7 +19,10 @@ use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::{Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, send_request};
+use crate::{
+    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
+    send_request, survey::Survey,
+};
 
 /// When each wave starts, in milliseconds, and how many peers it asks.
 const WAVES: [(u64, usize); 7] =
@@ -32,8 +35,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A validator settles for this many denials, which bounds the cost of an invalid import. They may
 /// all come from one side of a partition, so its refusal is not final. A client's answer is.
 const MAX_VALIDATOR_DENIAL_COUNT: usize = 32;
-/// If a third of the validators lie, all of this many do so in one of 43 million random samples.
-const MAX_CORROBORATION_COUNT: usize = 16;
+/// The peers that must return the same report for a key that is not unique.
+const MIN_SAMPLE_SIZE: usize = 16;
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest of a longer reply is not read. The next wave asks for those keys again.
 const MAX_REPLY_LEN: usize = 1 << 20;
@@ -49,6 +52,8 @@ struct Search {
     is_corroborated: bool,
     /// The validators that answered, other than with `NotSynced`.
     responders: BTreeSet<ValIndex>,
+    /// Those of them that returned a guarantee.
+    holders: BTreeSet<ValIndex>,
     has_unsynced_reply: bool,
     /// The epoch of a guarantee that could not be verified for lack of its schedule record.
     unknown_epoch: Option<EpochIndex>,
@@ -70,14 +75,27 @@ impl Recovery {
         let chunks = searches.chunks_mut(MAX_GUARANTEE_KEYS);
         try_join_all(chunks.map(|searches| self.search(searches, class))).await?;
         let options = FetchOptions { source: Source::Any, class, timeout: CONFLICT_TIMEOUT };
-        try_join_all(searches.into_iter().map(|Search { key, guarantees, .. }| async move {
-            match key {
-                GuaranteeKey::Package(hash) if guarantees.len() > 1 => {
-                    Box::pin(self.authenticate_reports(hash, guarantees, options)).await
+        try_join_all(searches.into_iter().map(
+            |Search { key, mut guarantees, is_corroborated, .. }| async move {
+                let is_doubtful = guarantees.len() == 1 && !is_corroborated;
+                match key {
+                    GuaranteeKey::SegmentsRoot(_) if is_doubtful => {
+                        let mut survey = Survey::new(self, key, Fetch::start(options));
+                        let known_hash = guarantees[0].report_hash();
+                        let held = Box::pin(survey.fetch_next_page()).await?.into_iter().flatten();
+                        guarantees.extend(
+                            held.map(|(other, _)| other)
+                                .filter(|other| other.report_hash() != known_hash),
+                        );
+                        Ok(guarantees)
+                    }
+                    GuaranteeKey::Package(hash) if is_doubtful || guarantees.len() > 1 => {
+                        Box::pin(self.authenticate_reports(hash, guarantees, options)).await
+                    }
+                    _ => Ok(guarantees),
                 }
-                _ => Ok(guarantees),
-            }
-        }))
+            },
+        ))
         .await
     }
 
@@ -150,11 +168,6 @@ impl Recovery {
         }
     }
 
-    /// Returns how many peers must answer for a key that is not unique.
-    fn get_corroboration_count(&self) -> usize {
-        MAX_CORROBORATION_COUNT.min(self.parameters().confirmation_threshold())
-    }
-
     async fn search_peers(
         &self,
         searches: &mut [Search],
@@ -187,6 +200,7 @@ impl Recovery {
                     if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
                         self.record_bad_reply(holder.id);
                     }
+                    self.update_corroboration(searches, requests.len());
                     continue;
                 }
                 () = sleep_until(end_time) => { self.search_locally(searches).await; break; }
@@ -198,7 +212,7 @@ impl Recovery {
             }
             if offset_ms == 0 && searches.iter().any(|search| !search.is_corroborated) {
                 // Enough answer even if a third is silent.
-                peer_count = peer_count.max(self.get_corroboration_count() * 3 / 2);
+                peer_count = peer_count.max(MIN_SAMPLE_SIZE * 3 / 2);
             }
             if offset_ms >= WIDE_WAVE_OFFSET_MS {
                 peer_count = peer_count.max(required_denial_count);
@@ -216,14 +230,12 @@ impl Recovery {
                 async move { (holder, self.request_lookups(&holder.to_peer(), keys, class).await) }
             }));
         }
-        // R can be a third or less, and reads must work when only R validators are left.
-        for search in searches.iter_mut() {
-            search.is_corroborated |= search.responders.len() >= parameters.recovery_threshold();
-        }
         for search in searches.iter().filter(|search| !search.has_final_answer()) {
             match search.unknown_epoch {
                 Some(epoch) => return Err(Error::UnknownEpoch(epoch)),
                 None if is_settled(search) => {}
+                // R can be a third or less, and reads must work when only R validators are left.
+                None if search.holders.len() >= parameters.recovery_threshold() => {}
                 None if search.has_unsynced_reply => return Err(Error::NotSynced),
                 None => return Err(Error::Unreachable),
             }
@@ -283,13 +295,13 @@ impl Recovery {
                     if !found.is_empty()
                         && found.iter().all(|other| search.contains(&other.report)) =>
                 {
-                    self.add_responder(search, holder)
+                    search.add_holder(holder.validator)
                 }
                 GuaranteeLookup::Found(found) => {
                     positions.extend(found.iter().map(|_| position));
                     unverified.extend(found);
                 }
-                GuaranteeLookup::Unknown => self.add_responder(search, holder),
+                GuaranteeLookup::Unknown => drop(search.responders.insert(holder.validator)),
                 GuaranteeLookup::NotSynced => search.has_unsynced_reply = true,
             }
         }
@@ -305,7 +317,7 @@ impl Recovery {
             match result {
                 Ok(guarantee) if search.key.is_match(&guarantee) => {
                     self.add_found(search, guarantee);
-                    self.add_responder(search, holder);
+                    search.add_holder(holder.validator);
                 }
                 Err(GuaranteeError::UnknownEpoch(epoch)) if epoch <= current_epoch => {
                     search.unknown_epoch = Some(epoch);
@@ -316,9 +328,14 @@ impl Recovery {
         Ok(())
     }
 
-    fn add_responder(&self, search: &mut Search, holder: Holder) {
-        search.responders.insert(holder.validator);
-        search.is_corroborated |= search.responders.len() >= self.get_corroboration_count();
+    /// Marks the searches whose guarantees enough peers have returned. Faulty peers can answer first,
+    /// so a sample counts only if it outnumbers the `pending_count` requests two to one.
+    fn update_corroboration(&self, searches: &mut [Search], pending_count: usize) {
+        let sample_size = MIN_SAMPLE_SIZE.max(2 * pending_count);
+        let required_count = sample_size.min(self.parameters().confirmation_threshold());
+        for search in searches {
+            search.is_corroborated |= search.holders.len() >= required_count;
+        }
     }
 
     fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {
@@ -337,9 +354,15 @@ impl Search {
             has_retained: false,
             is_corroborated: matches!(key, GuaranteeKey::Report(_)),
             responders: BTreeSet::new(),
+            holders: BTreeSet::new(),
             has_unsynced_reply: false,
             unknown_epoch: None,
         }
+    }
+
+    fn add_holder(&mut self, validator: ValIndex) {
+        self.responders.insert(validator);
+        self.holders.insert(validator);
     }
 
     fn contains(&self, report: &WorkReport) -> bool {

@@ -5,6 +5,7 @@
 //! all, oldest first, because a copy cannot be much older than its original.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -19,6 +20,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::{Error, Recovery, exchange, peers::Holder, recovery::Fetch};
 
 /// How long a page waits for the remaining validators once R have answered.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same once two thirds have, who include an honest holder of every certified report.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// One validator's reply, in ascending order of position.
@@ -37,13 +40,20 @@ pub(crate) struct Survey<'a> {
     recovery: &'a Recovery,
     fetch: Fetch,
     next_request: Option<SurveyRequest>,
+    /// Whether so many validators were silent that a certified report may be absent.
+    pub is_incomplete: bool,
 }
 
 impl<'a> Survey<'a> {
     pub fn new(recovery: &'a Recovery, key: GuaranteeKey, fetch: Fetch) -> Self {
         let anchor_slot = recovery.parameters().get_oldest_retained_anchor(recovery.get_slot());
         let after = ListPosition { anchor_slot, report_hash: Default::default() };
-        Self { recovery, fetch, next_request: Some(SurveyRequest { key, after }) }
+        Self {
+            recovery,
+            fetch,
+            is_incomplete: false,
+            next_request: Some(SurveyRequest { key, after }),
+        }
     }
 
     /// Returns the next guarantees that may have R holders, or `None` after the last.
@@ -51,8 +61,10 @@ impl<'a> Survey<'a> {
         &mut self,
     ) -> Result<Option<Vec<(VerifiedGuarantee, Tally)>>, Error> {
         let Some(request) = self.next_request else { return Ok(None) };
-        let (tallies, last) =
-            tally_pages(self.recovery.parameters(), &self.request_pages(request).await?);
+        let (parameters, pages) = (self.recovery.parameters(), self.request_pages(request).await?);
+        self.is_incomplete |=
+            count_silent(parameters, &pages) >= parameters.confirmation_threshold();
+        let (tallies, last) = tally_pages(parameters, &pages);
         self.next_request = last.map(|after| SurveyRequest { after, ..request });
         let report_hashes: Vec<_> =
             tallies.iter().map(|(position, _)| position.report_hash).collect();
@@ -74,8 +86,10 @@ impl<'a> Survey<'a> {
         let (mut pages, mut deadline) = (Vec::new(), self.fetch.deadline);
         while let Ok(Some(page)) = timeout_at(deadline, replies.next()).await {
             pages.extend(page);
-            if pages.len() >= parameters.recovery_threshold() {
+            if count_silent(parameters, &pages) < parameters.confirmation_threshold() {
                 deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+            } else if pages.len() >= parameters.recovery_threshold() {
+                deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT);
             }
         }
         if pages.len() < parameters.recovery_threshold() {
@@ -93,6 +107,12 @@ impl<'a> Survey<'a> {
         let positions = [request.after].into_iter().chain(page.iter().copied());
         positions.is_sorted_by(|left, right| left < right).then_some((holder.validator, page))
     }
+}
+
+fn count_silent(parameters: &Parameters, pages: &[Page]) -> usize {
+    let mut is_silent = vec![true; parameters.validator_count.into()];
+    pages.iter().for_each(|&(validator, _)| is_silent[usize::from(validator)] = false);
+    is_silent.into_iter().filter(|&is_silent| is_silent).count()
 }
 
 /// Returns the reports that may have R holders, and the last position covered unless that is all.
@@ -116,17 +136,16 @@ fn tally_pages(
             holders.entry(position).or_default().insert(*validator);
         }
     }
-    let responders = BTreeSet::from_iter(pages.iter().map(|(validator, _)| validator));
-    let silent_count = usize::from(parameters.validator_count) - responders.len();
+    let silent_count = count_silent(parameters, pages);
     let mut tallies: Vec<_> = (holders.into_iter())
         .filter_map(|(position, holders)| {
             let ended_count = page_ends.partition_point(|&end| end < position);
             let tally =
                 Tally { holder_count: holders.len(), unknown_count: silent_count + ended_count };
-            (tally.holder_count + ended_count >= threshold).then_some((position, tally))
+            (tally.holder_count + tally.unknown_count >= threshold).then_some((position, tally))
         })
         .collect();
-    tallies.sort_by_key(|(_, tally)| tally.holder_count < threshold);
+    tallies.sort_by_key(|(_, tally)| Reverse(tally.holder_count.min(parameters.quorum())));
     (tallies, last)
 }
 
@@ -153,13 +172,14 @@ mod tests {
 
     #[test]
     fn full_pages_of_a_minority_neither_hide_a_report_nor_prolong_the_survey() {
-        let ranges = [0..PAGE_LEN, 0..PAGE_LEN, 900..901, 900..901, 900..901];
+        let ranges = [0..PAGE_LEN, 0..PAGE_LEN, 900..901, 900..901, 900..901, 0..0];
         assert_eq!(tally_ranges(&ranges), (vec![900], None));
     }
 
     #[test]
     fn holders_whose_pages_end_early_still_count() {
-        let (slots, last) = tally_ranges(&[0..PAGE_LEN, 0..PAGE_LEN, 900..900 + PAGE_LEN]);
+        let (slots, last) =
+            tally_ranges(&[0..PAGE_LEN, 0..PAGE_LEN, 900..900 + PAGE_LEN, 0..0, 0..0, 0..0]);
         assert_eq!((slots, last), (Vec::from_iter(900..900 + PAGE_LEN), Some(899 + PAGE_LEN)));
     }
 }

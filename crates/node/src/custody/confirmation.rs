@@ -11,8 +11,10 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec, list_tenures,
+    PeerDetails, Reason, Refusal, ValIndex, VerifiedGuarantee, codec, list_tenures,
     messages::{ListPosition, ListSpan, MAX_SPANS, MAX_SPANS_LEN, kind},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -103,10 +105,7 @@ impl Synchronizer {
     async fn poll_spans(&self, spans: &[&[ListPosition]]) -> Poll {
         let request = &codec::encode_sequence(spans.iter().filter_map(|span| ListSpan::new(span)));
         let mut queries = self.list_holders().map(|(validator, peer)| async move {
-            let message = Some(request.clone());
-            let reply =
-                self.peers.query::<Vec<bool>>(&peer, kind::CONFIRM_SPANS, message, MAX_SPANS_LEN);
-            (validator, reply.await)
+            (validator, self.check_spans(&peer, spans, request.clone()).await)
         });
         let threshold = self.chain.parameters().confirmation_threshold();
         let mut poll =
@@ -127,6 +126,25 @@ impl Synchronizer {
             }
         }
         poll
+    }
+
+    /// Returns whether `peer` holds each of `spans`, which `request` encodes.
+    async fn check_spans(
+        &self,
+        peer: &PeerDetails,
+        spans: &[&[ListPosition]],
+        request: Bytes,
+    ) -> Result<Vec<bool>, RequestError> {
+        let reply = self.peers.query(peer, kind::CONFIRM_SPANS, Some(request), MAX_SPANS_LEN).await;
+        if reply != Err(Reason::Unsupported.into()) {
+            return reply;
+        }
+        // During a rolling upgrade from 0.1.0, most peers answer only CE 205.
+        let hashes: Vec<_> = spans.concat().iter().map(|position| position.report_hash).collect();
+        let held = self.recovery.copy_guarantees(peer, &hashes, TrafficClass::Background).await;
+        let held: BTreeSet<_> =
+            held.map_err(Refusal::from)?.iter().map(ListPosition::from).collect();
+        Ok(spans.iter().map(|span| span.iter().all(|position| held.contains(position))).collect())
     }
 
     /// Iterates over the current validators in random order, and then over their predecessors.

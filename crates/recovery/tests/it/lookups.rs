@@ -34,10 +34,10 @@ async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
     let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
     assert_eq!(find_reports(&validator, &[keys[0], keys[2]]).await, Ok(vec![vec![report]; 2]));
     assert_eq!(validator.get_stats().request_count, 0);
-    // A package hash needs one wave of requests, also if it is stored locally.
-    for reader in [&validator, &client] {
+    // A package hash always needs one wave of requests. A client's handshakes outlast it.
+    for (reader, request_count) in [(&validator, 24), (&client, 30)] {
         assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
-        assert_eq!(reader.get_stats().request_count, 24);
+        assert_eq!(reader.get_stats().request_count, request_count);
     }
     let many_keys = [vec![keys[0]; 1_500], vec![get_unknown_key()]].concat();
     let (result, elapsed) = measure(find_reports(&client, &many_keys)).await;
@@ -53,7 +53,7 @@ async fn a_guarantee_that_is_still_being_pushed_is_found() {
     for (reader, recipients) in [(&validator, 0..1), (&client, 1..35)] {
         let exports = cluster.generate_exports(1);
         let package = cluster.guarantee(0, 100, &exports, &exports);
-        let keys = [GuaranteeKey::Package(package.guarantee.package_hash())];
+        let keys = [GuaranteeKey::SegmentsRoot(package.guarantee.segments_root())];
         let (result, ()) = tokio::join!(find_reports(reader, &keys), async {
             sleep(Duration::from_millis(600)).await;
             recipients.for_each(|validator| cluster.get_server(validator).store(&package));
