@@ -92,8 +92,8 @@ impl Synchronizer {
                     confirmed.extend(span);
                 } else if span.len() > 1 {
                     spans.extend(span.chunks(1));
-                } else if responders.len() + 1 < parameters.quorum() - 1 {
-                    // Without two thirds, this validator included, the silent ones may hold it.
+                } else if responders.len() + 1 < parameters.quorum() {
+                    // Without a quorum, this validator included, the silent ones may hold it.
                     return Err(Reason::NotSynced);
                 }
             }
