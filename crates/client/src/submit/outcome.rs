@@ -57,6 +57,7 @@ impl Client {
         package: &SignedPackage,
         observer: &Observer<'_>,
     ) -> Result<VerifiedReceipt, SubmitError> {
+        self.check_signable(package).await.map_err(SubmitError::Rejected)?;
         let (parameters, offset) =
             (self.parameters(), self.measure_clock_offset(package.core).await);
         let stale_anchor = Cause::Refused(Reason::StaleAnchor.into());

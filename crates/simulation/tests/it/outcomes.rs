@@ -115,6 +115,10 @@ fn only_the_schedule_proves_that_a_builder_is_unauthorized() {
         let (work, key) = (PackageBuilder::compute(1).build().unwrap(), SigningKey::new([9; 32]));
         let package = work.sign(cluster.create_client().network(), 0, cluster.get_slot(), &key);
         assert_failure(submit(cluster, &package).await, "rejected", "reason code 6");
+        // Unlike expiry, that proof needs no guarantor.
+        cluster.kill([first]);
+        cluster.wait_slots(cluster.parameters().window_slots()).await;
+        assert_failure(submit(cluster, &package).await, "rejected", "reason code 6");
     });
 }
 
