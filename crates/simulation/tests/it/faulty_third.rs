@@ -160,6 +160,8 @@ fn backdated_reports_with_a_stalling_holder_do_not_prevent_an_import() {
 fn expired_package_gets_no_receipt_from_a_faulty_lead() {
     run(async |cluster| {
         let (package, [lead, cosigner]) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let third = cluster.get_guarantors(0)[2];
+        cluster.kill([third]);
         let (peer, bundle) = (FaultyPeer::start(cluster, lead), package.bundle.encoded());
         let header = ShareHeader { core: 0, shard_count: 9, mappings: Default::default() };
         let messages = vec![codec::encode(&header), bundle.clone()];
@@ -180,6 +182,7 @@ fn expired_package_gets_no_receipt_from_a_faulty_lead() {
         let builder = cluster.create_client();
         cluster.isolate(&holders[..2]);
         cluster.wait_slots(20).await;
+        cluster.restart([third]).await;
         let result = builder.submit(&package.signed, SubmitOptions::default()).await;
 
         cluster.isolate(&[]);
