@@ -34,10 +34,10 @@ async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
     let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
     assert_eq!(find_reports(&validator, &[keys[0], keys[2]]).await, Ok(vec![vec![report]; 2]));
     assert_eq!(validator.get_stats().request_count, 0);
-    // A package hash always needs peers' answers. The first wave's handshakes last into the second.
-    for reader in [&validator, &client] {
+    // A package hash always needs peers' answers. The validator's handshakes outlast one wave.
+    for (reader, request_count) in [(&validator, 30), (&client, 24)] {
         assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
-        assert_eq!(reader.get_stats().request_count, 30);
+        assert_eq!(reader.get_stats().request_count, request_count);
     }
     let many_keys = [vec![keys[0]; 1_500], vec![get_unknown_key()]].concat();
     let (result, elapsed) = measure(find_reports(&client, &many_keys)).await;
