@@ -32,3 +32,9 @@ only the determinism of refine keeps the second signature equal to the first.
 
 The first test of this passed with the comparison disabled, because a resubmission is answered from the
 store. It now sends the package as a co-guarantor's share.
+
+## What remains
+
+Expiry believes a time that two thirds of the validators confirm. In a testbed run with 12 processes,
+1 s slots and a retention of 10,000 slots, the four-hour error therefore deleted every shard. With 28 days
+of retention it would delete the oldest four hours.

@@ -221,6 +221,7 @@ impl Session {
         let lottery = self.lottery.clone();
         let verify =
             move || lottery.verify_acknowledgements(id, &report.acknowledgements).then_some(report);
-        run_blocking(Pool::Background, verify).await
+        // Behind a backlog of proofs, the last acknowledgements would miss the decision.
+        run_blocking(Pool::Short, verify).await
     }
 }

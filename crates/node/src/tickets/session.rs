@@ -26,7 +26,10 @@ use super::{
     proxy::Duty,
     recipient::{self, Deposit},
 };
-use crate::request::{Request, RequestError};
+use crate::{
+    limits::PeerTurns,
+    request::{Request, RequestError},
+};
 
 /// Proofs that may wait for verification: about a second of CPU time.
 const MAX_QUEUED_PROOFS: usize = 256;
@@ -50,6 +53,8 @@ pub struct Session {
     /// proofs under the penalty for its earlier ones.
     penalties: tokio::sync::Mutex<Penalties>,
     proof_permits: Semaphore,
+    /// Limits each peer to one of `proof_permits`.
+    proof_turns: PeerTurns,
 }
 
 impl Session {
@@ -76,6 +81,7 @@ impl Session {
             verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),
             penalties: Penalties::new(lottery.timing()).into(),
             proof_permits: Semaphore::new(MAX_QUEUED_PROOFS),
+            proof_turns: PeerTurns::default(),
             handles,
             lottery,
             pool,
@@ -182,13 +188,18 @@ impl Session {
         peer: ValIndex,
         check: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Result<T, RequestError> {
-        let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
-        let mut penalties = self.penalties.lock().await;
-        penalties.check(peer, self.now())?;
-        run_blocking(Pool::Background, check).await.ok_or_else(|| {
-            penalties.charge(peer, self.now());
-            Reason::BadTicket.into()
-        })
+        let queue_check = async move || {
+            let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
+            let mut penalties = self.penalties.lock().await;
+            penalties.check(peer, self.now())?;
+            run_blocking(Pool::Background, check).await.ok_or_else(|| {
+                penalties.charge(peer, self.now());
+                Reason::BadTicket.into()
+            })
+        };
+        self.proof_turns
+            .run(self.lottery.members().get_validator(peer).to_peer().id, queue_check)
+            .await
     }
 
     /// Counts an expensive request of member `peer` like an invalid proof.

@@ -41,7 +41,8 @@ fn check_claim(
         // It was delivered, but other validators' faults left too few to confirm that.
         Some(Err(_)) if omitted.is_empty() && has_faults => Ok(()),
         Some(Err(reason)) => Err(format!(
-            "it failed although neither its sender nor its proxy was faulted: {reason}"
+            "it failed although neither its sender nor its proxy was faulted, and reachable \
+             validators {omitted:?} lack it: {reason}"
         )),
     }
 }

@@ -118,6 +118,7 @@ async fn proxies_that_omit_a_validator_violate_invariant_4() {
     let ((_, sabotaged), (_, control)) =
         tokio::join!(run_text(Some(Sabotage::CensorsTickets), scenario), run_text(None, scenario));
     assert_violation(&sabotaged, 4, "reachable validators [0] lack it");
+    assert!(!sabotaged.to_string().contains("told that it was delivered"), "{sabotaged}");
     assert!(get_invariant(&control, 4).is_passed, "{control}");
     assert_eq!(control.counters["tickets.invalid.badticket"], 6, "{control}");
 }

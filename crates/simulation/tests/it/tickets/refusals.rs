@@ -1,5 +1,7 @@
 //! What a validator refuses, seen by a peer that speaks the wire protocol directly.
 
+use std::time::Duration;
+
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     Reason, ValIndex,
@@ -8,6 +10,8 @@ use coreguard_protocol::{
     messages::{Delegation, LotteryStatus, MAX_LOTTERY_STATUS_LEN, TicketMessage, kind},
 };
 use coreguard_recovery::{send_request, to_refusal};
+use coreguard_runtime::enable_inline_execution_with_latency;
+use tokio::time::sleep;
 
 use super::cluster::{Cluster, VALIDATOR_COUNT, prove_ticket};
 
@@ -137,6 +141,29 @@ async fn peer_with_invalid_proofs_is_limited_and_others_are_not() {
     let count = |reason| results.iter().filter(|&result| *result == Err(reason)).count();
     assert_eq!((count(Reason::BadTicket), count(Reason::TooManyBadTickets)), (4, 36));
     assert!(Peer::new(&cluster, 0).send(proxy, kind::SUBMIT_TICKET, &message).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_peer_cannot_fill_the_queue_of_proofs() {
+    let cluster = Cluster::start().await;
+    let message = prove_ticket(&cluster.lottery, 0, 0);
+    let (proxy, invalid) =
+        (cluster.lottery.get_proxies(message.ticket.id())[0], corrupt_proof(&message));
+    cluster.advance_to(0).await;
+    enable_inline_execution_with_latency(|_| Duration::from_secs(1));
+    let connections: Vec<_> = (0..5)
+        .map(|host| Peer { cluster: &cluster, endpoint: cluster.start_endpoint(2_000 + host, 1) })
+        .collect();
+    let flood = connections
+        .iter()
+        .cycle()
+        .take(300)
+        .map(|peer| peer.send(proxy, kind::SUBMIT_TICKET, &invalid));
+    let submission = async {
+        sleep(Duration::from_millis(500)).await;
+        Peer::new(&cluster, 0).send(proxy, kind::SUBMIT_TICKET, &message).await
+    };
+    assert_eq!(tokio::join!(futures::future::join_all(flood), submission).1, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
