@@ -59,6 +59,9 @@ impl Session {
         sender: ValIndex,
         Delegation { message, ownership, missing, should_forward }: Delegation,
     ) -> Result<ProxyReport, RequestError> {
+        if missing.last() >= Some(&self.lottery.parameters().validator_count) {
+            return Err(Reason::Malformed.into());
+        }
         let id = self.lottery.identify(&message.ticket)?;
         if !self.member_index.is_some_and(|index| self.lottery.get_proxies(id).contains(&index)) {
             return Err(Reason::WrongProxy.into());

@@ -190,6 +190,23 @@ async fn only_the_maker_of_a_ticket_instructs_its_proxies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn delegation_with_an_index_out_of_range_is_malformed() {
+    let cluster = Cluster::start().await;
+    let message = prove_ticket(&cluster.lottery, 0, 0);
+    let proxy = cluster.lottery.get_proxies(message.ticket.id())[0];
+    let secret = get_seed(0).derive_keyset().bandersnatch;
+    let ownership = cluster.lottery.sign_ownership(message.ticket.body(), &secret);
+    let delegation = Delegation {
+        message,
+        ownership,
+        missing: [1, VALIDATOR_COUNT].into(),
+        should_forward: true,
+    };
+    let result = Peer::new(&cluster, 0).send(proxy, kind::DELEGATE_TICKET, &delegation).await;
+    assert_eq!(result, Err(Reason::Malformed));
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_holder_of_the_key_learns_own_tickets() {
     let cluster = Cluster::start().await;
     cluster.get_node(0).submit_ticket(prove_ticket(&cluster.lottery, 0, 0)).await.unwrap();
