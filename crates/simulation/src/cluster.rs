@@ -1,6 +1,10 @@
 //! The simulated hosts, their network and the operations on them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use coreguard_client::{Client, ClientConfig, PackageBuilder, SignedPackage};
 use coreguard_network::{
@@ -196,12 +200,14 @@ impl Cluster {
         sleep(RESTART_DELAY).await;
         let host = &mut self.hosts[usize::from(index)];
         host.start_count += 1;
+        host.is_killed = Arc::default();
         let probe = Arc::new(Probe {
             observer: self.observer.clone(),
             host: index,
             validator: host.validator,
             key: host.get_key().public(),
             process_number: host.start_count,
+            is_killed: host.is_killed.clone(),
             clock: host.clock.clone(),
             behavior: host.behavior.clone(),
         });
@@ -230,6 +236,7 @@ impl Cluster {
     pub fn kill(&mut self, hosts: impl IntoIterator<Item = HostIndex>) {
         for index in hosts {
             self.network.unbind(index);
+            self.get_host(index).is_killed.store(true, Ordering::Relaxed);
             self.hosts[usize::from(index)].node = None;
         }
     }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicBool, AtomicI64, Ordering},
     },
     time::Duration,
 };
@@ -63,6 +63,8 @@ pub struct Host {
     pub(crate) public_key: Public,
     pub(crate) clock: Arc<SkewedClock>,
     pub(crate) start_count: u32,
+    /// Whether its newest process was killed.
+    pub(crate) is_killed: Arc<AtomicBool>,
 }
 
 impl Host {
@@ -84,6 +86,7 @@ impl Host {
             node: None,
             clock: Arc::new(SkewedClock { true_clock, offset_ms: AtomicI64::new(0) }),
             start_count: 0,
+            is_killed: Arc::default(),
         }
     }
 

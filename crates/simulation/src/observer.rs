@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -116,6 +119,7 @@ pub(crate) struct Probe {
     pub validator: ValIndex,
     pub key: Public,
     pub process_number: u32,
+    pub is_killed: Arc<AtomicBool>,
     pub clock: Arc<dyn Clock>,
     pub behavior: Arc<Mutex<Behavior>>,
 }
@@ -224,6 +228,10 @@ impl Probe {
 
 impl Interceptor for Probe {
     fn intercept(&self, context: &MessageContext, message: Bytes) -> Option<Bytes> {
+        // A cancelled task may run once more, but its socket is already cut off.
+        if self.is_killed.load(Ordering::Relaxed) {
+            return None;
+        }
         let header = (self.clock.now().as_millis(), self.host, context.peer.0, context.kind);
         let content = if is_ticket_stream(context.kind) { &[] } else { &message[..] };
         self.observer.state.lock().messages.update(&header.encode()).update(content);

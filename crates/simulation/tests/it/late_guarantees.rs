@@ -118,6 +118,9 @@ fn late_guarantee_gets_no_certificate_when_a_third_of_the_validators_confirm_it(
         let mut late = LateGuarantee::sign(cluster, RepeatedKey::PackageHash).await;
         late.distribute(Route::Listing).await;
         cluster.wait_slots(SYNC_SLOTS).await;
+        // New receipts need five of the six.
+        cluster.restart(late.pair).await;
+        assert!(cluster.wait_until_signing(4).await);
         late.check_uncertified(cluster).await;
     });
 }

@@ -331,3 +331,20 @@ fn builder_that_lost_its_state_lists_its_packages_and_gets_a_fresh_receipt() {
         verify_offline(cluster, &client.collect_receipt(&guarantee.unwrap()).await.unwrap());
     });
 }
+
+#[test]
+fn replaced_validator_finishes_syncing_after_a_restart() {
+    let mut config = ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) };
+    // The first pass then covers guarantees past their distribution, which need a confirmation.
+    config.parameters.rotation_slots = 1;
+    run_with(config, async |cluster| {
+        let successor = cluster.replace_validator(2, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        cluster.kill([2]);
+        certify_series(cluster, 10).await;
+        cluster.restart([2]).await;
+        assert!(cluster.wait_until_signing(8).await);
+    });
+}
