@@ -109,7 +109,7 @@ impl Server {
             kind::FIND_GUARANTEES => (Anyone, reads.serve_guarantees(request).boxed()),
             kind::SURVEY_KEY => (Anyone, reads.serve_survey(request).boxed()),
             kind::GET_ASSURANCE => (Anyone, reads.serve_assurance(request).boxed()),
-            kind::CONFIRM_SPANS => (Validators, reads.serve_span_check(request).boxed()),
+            kind::CONFIRM_SPANS => (Anyone, reads.serve_span_check(request).boxed()),
             kind::LIST_GUARANTEES => (Anyone, reads.serve_list(request).boxed()),
             kind::GET_SHARD => (Validators, reads.serve_shard(request).boxed()),
             kind::COPY_SHARDS => (Validators, reads.serve_shard_copies(request).boxed()),
