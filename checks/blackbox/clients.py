@@ -113,6 +113,11 @@ class Clients:
             self.certified.append(submission)
         return submission
 
+    def request_receipt(self, package_hash: str) -> None:
+        options = ["--package", package_hash, "--output", str(self.create_path())]
+        call = self.cluster.run_client_command("receipt", *options)
+        self.history.receipt_requests[package_hash] = call
+
     def verify_receipt(self, receipt: bytes, content: Content, rng: random.Random) -> None:
         kind = rng.choice(["intact", "altered_receipt", "altered_file"])
         data = content.generate_bytes()

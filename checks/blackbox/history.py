@@ -123,6 +123,8 @@ class History:
     # After the last fault: a submission per core, and reads with R validators left.
     final_submissions: list[Submission] = field(default_factory=list)
     final_reads: list[Read] = field(default_factory=list)
+    # After the last fault: `receipt` for each package that was reported as rejected or expired.
+    receipt_requests: dict[str, Call] = field(default_factory=dict)
 
     def find_down_keys(self, start: float, end: float) -> set[str]:
         return {item.key for item in self.outages if item.start <= end and item.end >= start}

@@ -41,6 +41,10 @@ def misreport_result(history: History) -> None:
     get_certified(history)[4].call.result["assurance_count"] += 1
 
 
+def reject_certified_package(history: History) -> None:
+    get_certified(history)[5].call.log += packages.REJECTED_TEXT
+
+
 def alter_read(history: History) -> None:
     next(read for read in history.reads if read.call.is_success).actual = "0x"
 
@@ -80,6 +84,7 @@ PACKAGE_MUTATIONS: Mutations = [
     (swap_content, [packages.ROOTS_MATCH]),
     (certify_invalid_package, [packages.INVALID_REFUSED]),
     (misreport_result, [packages.RESULT_MATCHES]),
+    (reject_certified_package, [packages.FINAL_IS_TRUE, packages.VALID_NOT_REJECTED]),
     (deny_reads, [packages.READ_SUCCEEDS, packages.NEVER_UNKNOWN]),
     (alter_read, [packages.READ_EXACT]),
     (alter_listings, [packages.LISTING_COMPLETE, packages.LISTED_WAS_SENT, packages.ONE_REPORT]),

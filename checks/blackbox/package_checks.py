@@ -23,13 +23,23 @@ INVALID_REFUSED = "P3 invalid package is never guaranteed"
 RESULT_MATCHES = "P5 result matches receipt; failure writes none"
 LISTED_WAS_SENT = "P5 listed package was sent"
 VERIFY_DECIDES = "P5 verify accepts exactly the intact inputs"
-VALID_NOT_REJECTED = "P5 valid package is not rejected inside its window"
+VALID_NOT_REJECTED = "P5 valid package is not rejected"
+FINAL_IS_TRUE = "P5 rejected or expired package is never certified"
 RECOVERS = "liveness: each core certifies after the last fault"
 NO_CRASH = "liveness: no process panics, exits or hangs"
+
+REJECTED_TEXT = "rejected the package"
+EXPIRED_TEXT = "expired without a receipt"
 
 
 def find_sent_hashes(submission: Submission) -> set[str]:
     return set(re.findall(r"sending package (0x[0-9a-f]{64})", submission.call.log))
+
+
+def find_final_hashes(submission: Submission) -> set[str]:
+    """Returns the packages that, according to the command's error, never get a receipt."""
+    is_final = any(text in submission.call.log for text in (REJECTED_TEXT, EXPIRED_TEXT))
+    return find_sent_hashes(submission) if is_final else set()
 
 
 def describe_call(call: Call) -> str:
@@ -57,6 +67,7 @@ class PackageChecker:
         for read in history.reads:
             self.check_read(read)
         self.check_listings()
+        self.check_final_outcomes()
         for submission in history.submissions:
             if submission.defect:
                 is_guaranteed = ": guaranteed" in submission.call.log or any(
@@ -73,7 +84,7 @@ class PackageChecker:
             check_item(REPAIRED, read.actual == read.expected, describe_call(read.call))
         check_item(NO_CRASH, not history.crashes, history.crashes)
         self.verdict.require_items(RECEIPT_VERIFIES, READ_SUCCEEDS, LISTING_COMPLETE)
-        self.verdict.require_items(INVALID_REFUSED, VERIFY_DECIDES)
+        self.verdict.require_items(INVALID_REFUSED, VERIFY_DECIDES, FINAL_IS_TRUE)
 
     def verify_receipt(self, receipt_hex: str, call: Call) -> Receipt | None:
         check_item = self.verdict.check_item
@@ -100,11 +111,7 @@ class PackageChecker:
         call, check_item = submission.call, self.verdict.check_item
         evidence = describe_call(call)
         if not submission.defect:
-            # After the signing window of its first anchor, a package is no longer valid.
-            may_be_stale = call.end >= int(call.start) + self.profile.window_slots
-            rejection = call.log.partition("rejected the package")[2]
-            is_justified = may_be_stale and "reason code 9)" in rejection
-            check_item(VALID_NOT_REJECTED, not rejection or is_justified, evidence)
+            check_item(VALID_NOT_REJECTED, REJECTED_TEXT not in call.log, evidence)
         if not call.is_success or submission.receipt is None:
             check_item(RESULT_MATCHES, not call.is_success and submission.receipt is None, evidence)
             return
@@ -141,6 +148,16 @@ class PackageChecker:
                 check_item(
                     RESTART_RULE, not (is_old and outage.key in receipt.signer_keys), evidence
                 )
+
+    def check_final_outcomes(self) -> None:
+        """An expired package may have a guarantee, but a rejected one may not."""
+        for submission in self.history.submissions:
+            call = submission.call
+            known_hashes = self.report_hashes if REJECTED_TEXT in call.log else self.receipts
+            for package_hash in find_final_hashes(submission):
+                request = self.history.receipt_requests.get(package_hash)
+                is_false = package_hash in known_hashes or (request and request.is_success)
+                self.verdict.check_item(FINAL_IS_TRUE, not is_false, describe_call(call))
 
     def count_intact_assurers(self, package_hash: str, call: Call, is_up: bool) -> int:
         """Counts the signers of the certificate that still have their disk, and if `is_up` run."""

@@ -9,6 +9,7 @@ from .clients import Clients
 from .cluster import Cluster
 from .faults import FaultInjector
 from .history import Content
+from .package_checks import find_final_hashes
 
 BUILDER_COUNT = 6
 READER_COUNT = 8
@@ -70,6 +71,8 @@ def run_profile(cluster: Cluster, seed: int) -> None:
     cores = range(profile.core_count)
     run_concurrently([partial(submit_final_package, core) for core in cores])
     cluster.sleep_until(end_slot + min(REPAIR_SLOTS, profile.retention_slots / 2))
+    final_hashes = set().union(*map(find_final_hashes, history.submissions))
+    run_concurrently([partial(clients.request_receipt, item) for item in final_hashes], 24)
     run_concurrently([partial(clients.list_core, core) for core in cores])
     if profile.retention_slots > REPAIR_SLOTS:
         read_from_repaired_validators(cluster, clients, injector)
