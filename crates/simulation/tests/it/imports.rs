@@ -131,3 +131,29 @@ fn a_newer_guarantee_without_shards_does_not_hide_a_certified_segments_root() {
         assert!(segment.starts_with(b"block 1"));
     });
 }
+
+#[test]
+fn guaranteed_package_is_found_and_imported_by_hash_before_its_shards_are_pushed() {
+    run(async |cluster| {
+        let exporter = prepare_small(cluster, 0);
+        for host in cluster.get_guarantors(0) {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                use kind::{LIST_GUARANTEES, PUSH_SHARD, PUSH_SHARDS, RELAY_SHARDS};
+                let is_distribution = matches!(
+                    (context.kind, context.is_initiator),
+                    (PUSH_SHARD | PUSH_SHARDS | RELAY_SHARDS, true) | (LIST_GUARANTEES, false)
+                );
+                (!is_distribution).then_some(message)
+            }));
+        }
+        let (client, timeout) = (cluster.create_client(), cluster.parameters().slot_duration() / 6);
+        client
+            .submit(&exporter.signed, SubmitOptions { timeout, on_event: None })
+            .await
+            .unwrap_err();
+        let found = client.find_guarantee(GuaranteeKey::Package(exporter.hash())).await.unwrap();
+        assert_eq!(*found.report(), exporter.report);
+        let importer = cluster.prepare(1, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        certify(cluster, &importer).await;
+    });
+}
