@@ -50,6 +50,19 @@ copy will do. A package hash does not, but the package does, and it names its co
 - Thirty backdated reports, each with one holder that stalls, used up an import's timeout at one attempt per
   500 ms. Candidates are now ordered by holders, and the attempts double.
 
+## The Python client
+
+It follows the same rules with two differences.
+
+- **It waits for two thirds, not for a third.** A faulty third plus one honest validator that holds only a
+  false report satisfies the shorter rule. Any two thirds include an honest holder of the certified report.
+  The cost is twice the handshakes, not measured at scale. If fewer are reachable, the shorter rule applies.
+- **Each validator has its own survey cursor.** There is then no page boundary to choose. Once the package
+  is rebuilt, the cursors skip to its anchor slot and stop after it.
+
+Its first tests pushed false reports under a running validator's key, and that validator's reconnection closed
+the test's connection. The tests now run eight of nine validators and use the ninth key.
+
 ## What remains
 
 - A false report for a package hash of which no other report is retained is believed until someone fetches

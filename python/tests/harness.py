@@ -4,8 +4,9 @@ import asyncio
 import json
 import os
 import random
+import socket
 import subprocess
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -52,6 +53,27 @@ def start_devnet(**options):
         yield Deployment(Path(directory))
 
 
+def write_desired_state(directory, validator_count):
+    """Generates the builder's and validators' keys and configurations, and returns the TOML."""
+    builder = run_cli("keygen", output=directory / "builder.key")["ed25519"]
+    text = f'[[rollups]]\nbuilder = "{builder}"\ncores = [0, 1]\n'
+    with ExitStack() as sockets:
+        for index in range(validator_count):
+            udp_socket = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            udp_socket.bind(("127.0.0.1", 0))
+            node_directory = directory / f"validator-{index}"
+            node_directory.mkdir()
+            (node_directory / "config.toml").write_text(
+                'network_file = "../network.json"\nkey_file = "validator.key"\n'
+                'data_directory = "data"\n'
+            )
+            keys = run_cli("keygen", output=node_directory / "validator.key")
+            text += f'[[validators]]\naddress = "127.0.0.1:{udp_socket.getsockname()[1]}"\n'
+            text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
+    (directory / "desired-state.toml").write_text(text)
+    return text
+
+
 def generate_data(size, seed=0):
     return random.Random(f"{size}/{seed}").randbytes(size)
 
@@ -69,6 +91,18 @@ class Deployment:
 
     def get_validator(self, index):
         return self.network.records[0].roster.validators[index]
+
+    @contextmanager
+    def start_nodes(self, indices):
+        """Runs the validators that `write_desired_state` has configured, until the block ends."""
+        with ExitStack() as processes:
+            for index in indices:
+                config_path = self.directory / f"validator-{index}/config.toml"
+                processes.enter_context(start_cli("node", config=config_path))
+            yield
+
+    def load_validator_key(self, index):
+        return load_key(self.directory / f"validator-{index}/validator.key")
 
     def get_guarantor_indices(self, core):
         return list(self.network.get_guarantors(core, self.network.parameters.get_current_slot()))
@@ -125,7 +159,7 @@ class Deployment:
         [record] = self.network.records
         validators = list(record.roster.validators)
         for index in indices:
-            key = load_key(self.directory / f"validator-{index}/validator.key")
+            key = self.load_validator_key(index)
             configuration = QuicConfiguration(
                 is_client=False,
                 alpn_protocols=[get_alpn(self.network.id)],

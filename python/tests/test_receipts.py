@@ -1,11 +1,9 @@
 """Receipt files: exchange with the CLI, forgeries, and a schedule with a change of authority."""
 
-import socket
-from contextlib import ExitStack
 from dataclasses import replace
 
 import pytest
-from harness import Deployment, generate_data, run_cli, start_cli
+from harness import Deployment, generate_data, run_cli, write_desired_state
 
 from coreguard import Client, InvalidDataError, load_key, verify_receipt
 from coreguard.crypto import compute_hash
@@ -45,27 +43,6 @@ def test_repeated_assurance_is_rejected(devnet, receipt):
         verify_receipt(devnet.network, replace(receipt, certificate=certificate).encode())
 
 
-def write_desired_state(directory, validator_count):
-    """Generates the builder's and validators' keys and configurations, and returns the TOML."""
-    builder = run_cli("keygen", output=directory / "builder.key")["ed25519"]
-    text = f'[[rollups]]\nbuilder = "{builder}"\ncores = [0, 1]\n'
-    with ExitStack() as sockets:
-        for index in range(validator_count):
-            udp_socket = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-            udp_socket.bind(("127.0.0.1", 0))
-            node_directory = directory / f"validator-{index}"
-            node_directory.mkdir()
-            (node_directory / "config.toml").write_text(
-                'network_file = "../network.json"\nkey_file = "validator.key"\n'
-                'data_directory = "data"\n'
-            )
-            keys = run_cli("keygen", output=node_directory / "validator.key")
-            text += f'[[validators]]\naddress = "127.0.0.1:{udp_socket.getsockname()[1]}"\n'
-            text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
-    (directory / "desired-state.toml").write_text(text)
-    return text
-
-
 async def test_receipts_after_change_of_authority(tmp_path):
     desired_state = write_desired_state(tmp_path, 6)
     old_key, new_key = tmp_path / "old.key", tmp_path / "new.key"
@@ -83,10 +60,7 @@ async def test_receipts_after_change_of_authority(tmp_path):
     deployment = Deployment(tmp_path)
     network, data = deployment.network, generate_data(5_000)
 
-    with ExitStack() as processes:
-        for index in range(6):
-            config_path = tmp_path / f"validator-{index}/config.toml"
-            processes.enter_context(start_cli("node", config=config_path))
+    with deployment.start_nodes(range(6)):
         state_path.write_text(
             f'next_authority = "{successor["ed25519"]}"\n'
             f'next_authority_proof = "{successor["next_authority_proof"]}"\n{desired_state}'

@@ -13,7 +13,6 @@ from coreguard import (
     InvalidDataError,
     UnavailableError,
     WorkError,
-    load_key,
     verify_receipt,
 )
 from coreguard.codec import encode_blob, encode_compact, encode_int, encode_list
@@ -59,8 +58,7 @@ def sign_report(devnet, receipt, encoding):
     network, report_hash = devnet.network, compute_hash(encoding)
 
     def sign_message(index, message):
-        key = load_key(devnet.directory / f"validator-{index}/validator.key")
-        return index, key.sign(message)
+        return index, devnet.load_validator_key(index).sign(message)
 
     def sign_assurance(index):
         shard_index = encode_int(network.parameters.get_shard_index(receipt.report.core, index), 2)

@@ -10,13 +10,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .errors import ExpiredError, InvalidDataError, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback, wait_for_signable_slot
 from .journal import Journal, JournalEntry
-from .lookup import request_guarantees
 from .merkle import SEGMENT_SIZE, Segment
-from .network import Network, Validator
+from .network import Network
 from .outcome import submit_package
 from .package import Package, build_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
+from .search import find_guarantee
 from .segments import add_page_indices, rebuild_segments, request_segments, request_shards
 from .transport import Connection
 
@@ -108,19 +108,20 @@ class Client:
                     return receipt
         raise failover.build_unknown_error()
 
-    async def find_guarantee(self, package_hash: bytes) -> Guarantee:
-        """Returns the verified guarantee of a retained package (CE 205)."""
+    async def find_guarantee(
+        self, package_hash: bytes, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
+    ) -> Guarantee:
+        """Returns the verified guarantee of a retained package (CE 205, CE 225).
 
-        async def require_guarantee(connection: Connection, _: Validator) -> Guarantee:
-            guarantees = await request_guarantees(self._peers, connection, package_hash)
-            if not guarantees:
-                raise UnavailableError(f"package 0x{package_hash.hex()} is unknown")
-            if len({guarantee.report.hash for guarantee in guarantees}) > 1:
-                raise UnavailableError(f"package 0x{package_hash.hex()} has conflicting reports")
-            return guarantees[0]
-
-        validators = self._peers.sort_validators(await self._peers.fetch_current_validators())
-        return (await self._peers.query_validators(validators, require_guarantee))[0]
+        For a certified package it has the certified report, even if other reports repeat
+        `package_hash` and a third of the validators are faulty. Raises `UnavailableError`.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_secs):
+                return await find_guarantee(self._peers, package_hash)
+        raise UnavailableError(
+            f"no guarantee of package 0x{package_hash.hex()} within {timeout_secs:.1f} s"
+        )
 
     async def fetch_segments(
         self, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False
@@ -136,10 +137,9 @@ class Client:
             guarantors = self.network.get_guarantors(report.core, guarantee.slot)
             signers = self._peers.sort_validators([guarantors[i] for i, _ in guarantee.signatures])
             with suppress(UnavailableError):
-                [segments] = await self._peers.query_validators(
+                return await self._peers.query_validators(
                     signers, lambda connection, _: request_segments(connection, report, indices)
                 )
-                return segments
         with suppress(InvalidDataError):
             return await self._fetch_from_shards(guarantee, indices, is_justified=False)
         # Some shard was wrong. Justifications identify it.
@@ -153,31 +153,23 @@ class Client:
 
     async def fetch_schedule(self) -> None:
         """Adds the records of all epochs up to the current one to `network`."""
-        end_epoch = await self._peers.fetch_current_epoch()
-        for epoch in range(end_epoch):
-            await self._peers.fetch_schedule(epoch, end_epoch - epoch)
+        await self._peers.fetch_schedule_range(range(await self._peers.fetch_current_epoch()))
 
     async def _fetch_from_shards(
         self, guarantee: Guarantee, indices: Sequence[int], *, is_justified: bool
     ) -> list[Segment]:
-        report, parameters = guarantee.report, self.network.parameters
-        threshold = parameters.recovery_threshold
-        shard_size, coded_indices = SEGMENT_SIZE // threshold, add_page_indices(report, indices)
-        shard_indices = {
-            validator: parameters.get_shard_index(report.core, index)
-            for index, validator in enumerate(await self._peers.fetch_current_validators())
-        }
+        report = guarantee.report
+        shard_size = SEGMENT_SIZE // self.network.parameters.recovery_threshold
+        coded_indices = add_page_indices(report, indices)
 
-        async def request_shard(connection: Connection, holder: Validator) -> tuple[int, bytes]:
-            index = shard_indices[holder]
-            return index, await request_shards(
+        async def request_shard(connection: Connection, index: int) -> bytes:
+            return await request_shards(
                 connection, report, index, coded_indices, shard_size, is_justified=is_justified
             )
 
-        # The first R shards need no decoding.
-        holders = sorted(shard_indices, key=shard_indices.__getitem__)
-        shards = await self._peers.query_validators(holders, request_shard, threshold)
-        return await asyncio.to_thread(rebuild_segments, report, indices, dict(shards))
+        holders = await self._peers.fetch_holders(report.anchor_slot)
+        shards = await self._peers.collect_shards(holders, report.core, request_shard)
+        return await asyncio.to_thread(rebuild_segments, report, indices, shards)
 
 
 def _get_deadline(timeout_secs: float) -> float:

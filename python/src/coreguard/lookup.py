@@ -4,7 +4,7 @@ from contextlib import aclosing
 from dataclasses import dataclass
 
 from .codec import Reader, decode_exact
-from .errors import UnavailableError
+from .errors import InvalidDataError, UnavailableError
 from .network import Validator, get_time_ms
 from .peers import Peers
 from .receipt import Certificate, Guarantee, Receipt, read_signature, verify_assurance
@@ -42,9 +42,12 @@ async def request_node_status(connection: Connection, _: Validator) -> NodeStatu
 
 
 async def request_guarantees(
-    peers: Peers, connection: Connection, package_hash: bytes
+    peers: Peers, connection: Connection, package_hash: bytes, report_hash: bytes | None = None
 ) -> tuple[Guarantee, ...]:
-    """Returns verified guarantees (CE 205). There are none only if the validator is synced."""
+    """Returns verified guarantees (CE 205). There are none only if the validator is synced.
+
+    They are the newest four of `package_hash`, or else that of `report_hash`.
+    """
 
     def read_lookup(reader: Reader) -> tuple[Guarantee, ...]:
         match reader.read_tag(3):
@@ -55,9 +58,12 @@ async def request_guarantees(
             case _:
                 raise UnavailableError("the validator has not synced the retention window")
 
-    [reply] = await connection.send_request(205, [b"\1" + package_hash], 1, _MAX_LOOKUP_SIZE)
+    key = b"\0" + report_hash if report_hash else b"\1" + package_hash
+    [reply] = await connection.send_request(205, [key], 1, _MAX_LOOKUP_SIZE)
     guarantees = decode_exact(reply, read_lookup)
     for guarantee in guarantees:
+        if report_hash and guarantee.report.hash != report_hash:
+            raise InvalidDataError(f"guarantee is not for report 0x{report_hash.hex()}")
         await peers.verify_guarantee(guarantee, package_hash)
     return guarantees
 

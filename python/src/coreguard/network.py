@@ -55,6 +55,10 @@ class Parameters:
         return 2 * self.core_count + 1
 
     @property
+    def max_faulty_count(self) -> int:
+        return self.validator_count // 3
+
+    @property
     def recovery_threshold(self) -> int:
         return max(count for count in range(1, self.core_count + 2) if 2052 % count == 0)
 
@@ -76,6 +80,10 @@ class Parameters:
 
     def get_retention_end_slot(self, anchor_slot: int) -> int:
         return self.get_signing_window(anchor_slot).stop + self.retention_slots
+
+    def get_first_retained_slot(self) -> int:
+        """Returns the oldest anchor slot whose retention has not ended."""
+        return max(0, self.get_current_slot() + 1 - self.get_retention_end_slot(0))
 
     def get_shard_index(self, core: int, validator_index: int) -> int:
         return (core * self.recovery_threshold + validator_index) % self.validator_count

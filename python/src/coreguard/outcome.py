@@ -11,6 +11,7 @@ from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .package import Package, PackageHeader, verify_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
+from .search import find_guarantee
 from .transport import Connection
 
 # How long after the signing window a validator may still accept a pushed shard.
@@ -68,12 +69,15 @@ class _Resolver:
                 break
             self._check_absence()
             await self._sleep_one_slot()
-        assert failover.guarantee
+        guarantee = failover.guarantee
+        assert guarantee
         while True:
             try:
-                return await collect_receipt(self._peers, failover.guarantee)
+                return await collect_receipt(self._peers, guarantee)
             except UnavailableError as error:
                 failover.record_error(error)
+            # `guarantee` came from one validator, and another report may be the certified one.
+            guarantee = await self._search_guarantee() or guarantee
             await self._sleep_one_slot()
 
     async def _check_rosters(self) -> None:
@@ -100,19 +104,30 @@ class _Resolver:
             for index, validator in enumerate(await self._peers.fetch_current_validators())
             if index not in self._denying_indices
         }
+        has_reports = False
 
         async def look_up_package(connection: Connection, validator: Validator) -> Guarantee | None:
+            nonlocal has_reports
             # The status comes first, so that its time is a lower bound for that of the lookup.
             status = await request_node_status(connection, validator)
             guarantees = await request_guarantees(self._peers, connection, self._package_hash)
             if not guarantees and self._parameters.get_slot(status.time_ms) in self._denial_slots:
                 self._denying_indices.add(indices[validator])
+            has_reports |= bool(guarantees)
             return next(filter(self._failover.is_expected, guarantees), None)
 
         async with aclosing(self._peers.poll_validators(indices, look_up_package)) as guarantees:
             async for guarantee in guarantees:
                 if guarantee:
                     return guarantee
+        # Four newer reports hide the expected one from CE 205.
+        return await self._search_guarantee() if has_reports else None
+
+    async def _search_guarantee(self) -> Guarantee | None:
+        with suppress(UnavailableError):
+            guarantee = await find_guarantee(self._peers, self._package_hash)
+            if self._failover.is_expected(guarantee):
+                return guarantee
         return None
 
     def _check_absence(self) -> None:

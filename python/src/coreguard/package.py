@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -40,28 +41,36 @@ class Context:
 
     anchor: bytes
     anchor_slot: int
+    chain_state: bytes = field(repr=False)
+    """The state roots and the lookup anchor, encoded."""
     prerequisites: tuple[bytes, ...]
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
         anchor, anchor_slot = reader.read_hash(), reader.read_int(4)
-        reader.read_bytes(4 * 32 + 4)  # State roots, lookup anchor
-        return cls(anchor, anchor_slot, reader.read_sorted_keys(value_size=0))
+        chain_state = reader.read_bytes(4 * 32 + 4)
+        return cls(anchor, anchor_slot, chain_state, reader.read_sorted_keys(value_size=0))
 
 
 @dataclass(frozen=True)
 class PackageHeader:
-    """The fields of a package that decide where and when it can be guaranteed."""
+    """The fields of a package that decide where, when and with which report it is guaranteed."""
 
     core: int
-    anchor_slot: int
+    context: Context
     authorizer_hash: bytes
     code_hashes: frozenset[bytes]
+    export_count: int
+
+    @property
+    def anchor_slot(self) -> int:
+        return self.context.anchor_slot
 
 
 @dataclass(frozen=True)
 class _Item:
     code_hash: bytes
+    export_count: int
     import_count: int
     input_size: int
 
@@ -69,12 +78,39 @@ class _Item:
     def read(cls, reader: Reader) -> Self:
         reader.read_int(4)  # Service
         code_hash = reader.read_hash()
-        reader.read_bytes(8 + 8 + 2)  # Gas limits, export count
-        payload = reader.read_blob()
+        reader.read_bytes(8 + 8)  # Gas limits
+        export_count, payload = reader.read_int(2), reader.read_blob()
         import_count = len(reader.read_list(lambda _: reader.read_bytes(32 + 2)))
         extrinsics = reader.read_list(lambda _: (reader.read_hash(), reader.read_int(4)))
         data_size = len(payload) + sum(size for _, size in extrinsics)
-        return cls(code_hash, import_count, data_size + import_count * limits.IMPORT_SIZE)
+        input_size = data_size + import_count * limits.IMPORT_SIZE
+        return cls(code_hash, export_count, import_count, input_size)
+
+
+@dataclass(frozen=True)
+class _DecodedPackage:
+    header: PackageHeader
+    items: tuple[_Item, ...]
+    has_valid_token: bool
+
+    @classmethod
+    def read(cls, reader: Reader, network: Network) -> Self:
+        reader.read_int(4)  # Auth code host
+        auth_code_hash, context = reader.read_hash(), Context.read(reader)
+        prefix = reader.data[: reader.offset]
+        token, suffix_start = reader.read_blob(), reader.offset
+        configuration, items = reader.read_blob(), reader.read_list(_Item.read)
+        message = _get_token_message(network, prefix, reader.data[suffix_start : reader.offset])
+        core, key = int.from_bytes(configuration[:2], "little"), configuration[2:]
+        has_token = (auth_code_hash, len(key), len(token)) == (_AUTH_CODE_HASH, 32, 64)
+        header = PackageHeader(
+            core,
+            context,
+            authorizer_hash=compute_hash(auth_code_hash + configuration),
+            code_hashes=frozenset(item.code_hash for item in items),
+            export_count=sum(item.export_count for item in items),
+        )
+        return cls(header, items, has_token and is_valid_signature(key, message, token))
 
 
 def build_package(
@@ -123,31 +159,28 @@ def build_package(
 
 def verify_package(network: Network, package: Package) -> PackageHeader:
     """Raises `RejectedError` for a defect that `package.encoding` alone proves."""
-
-    def read_header(reader: Reader) -> PackageHeader:
-        reader.read_int(4)  # Auth code host
-        auth_code_hash, context = reader.read_hash(), Context.read(reader)
-        prefix = reader.data[: reader.offset]
-        token = reader.read_blob()
-        message = _get_token_message(network, prefix, reader.data[reader.offset :])
-        configuration, items = reader.read_blob(), reader.read_list(_Item.read)
-        core, key = int.from_bytes(configuration[:2], "little"), configuration[2:]
-        _check_size(package, items)
-        if context.anchor != network.id:
-            raise RejectedError(Reason.WRONG_NETWORK, f"its anchor is 0x{context.anchor.hex()}")
-        has_token = (auth_code_hash, len(key), len(token)) == (_AUTH_CODE_HASH, 32, 64)
-        if not (has_token and is_valid_signature(key, message, token)):
-            raise RejectedError(Reason.UNAUTHORIZED, "its token does not verify")
-        if core >= network.parameters.core_count:
-            raise RejectedError(Reason.WRONG_CORE, f"core {core} does not exist")
-        authorizer_hash = compute_hash(auth_code_hash + configuration)
-        code_hashes = frozenset(item.code_hash for item in items)
-        return PackageHeader(core, context.anchor_slot, authorizer_hash, code_hashes)
-
     try:
-        return decode_exact(package.encoding, read_header)
+        decoded = decode_exact(package.encoding, partial(_DecodedPackage.read, network=network))
     except InvalidDataError as error:
         raise RejectedError(Reason.MALFORMED, str(error)) from error
+    header = decoded.header
+    _check_size(package, decoded.items)
+    if header.context.anchor != network.id:
+        raise RejectedError(Reason.WRONG_NETWORK, f"its anchor is 0x{header.context.anchor.hex()}")
+    if not decoded.has_valid_token:
+        raise RejectedError(Reason.UNAUTHORIZED, "its token does not verify")
+    if header.core >= network.parameters.core_count:
+        raise RejectedError(Reason.WRONG_CORE, f"core {header.core} does not exist")
+    return header
+
+
+def decode_bundle_header(network: Network, bundle: bytes, package_hash: bytes) -> PackageHeader:
+    """Raises `InvalidDataError` unless `bundle` starts with the package of `package_hash`."""
+    reader = Reader(bundle[: limits.MAX_PACKAGE_SIZE])
+    header = _DecodedPackage.read(reader, network).header
+    if compute_hash(bundle[: reader.offset]) != package_hash:
+        raise InvalidDataError(f"bundle does not start with package 0x{package_hash.hex()}")
+    return header
 
 
 def _check_size(package: Package, items: Sequence[_Item]) -> None:

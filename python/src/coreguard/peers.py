@@ -4,13 +4,14 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
-from itertools import islice
+from dataclasses import dataclass
 from typing import TypeVar
 
 from .codec import encode_int
 from .errors import CoreguardError, InvalidDataError, UnavailableError
+from .hedging import cancel_tasks, run_hedged
 from .network import Network, Validator, decode_record_deltas
 from .receipt import Certificate, Guarantee, Receipt, build_receipt
 from .transport import Connection, ConnectionPool
@@ -24,9 +25,20 @@ _MAX_RECORD_LIST_SIZE = 16 << 20
 _MAX_EPOCH = 2**32 - 1
 _PREFETCH_EPOCH_COUNT = 5
 _READ_TIMEOUT_SECS = 30.0
-_HEDGE_DELAY_SECS = 0.5
 _POLL_TIMEOUT_SECS = 5.0
 _MAX_POLL_CONNECTIONS = 32
+
+
+@dataclass(frozen=True)
+class Holder:
+    """A validator that holds or has held `index`."""
+
+    index: int
+    validator: Validator
+    is_current: bool
+
+    def __str__(self) -> str:
+        return str(self.validator)
 
 
 class Peers:
@@ -75,6 +87,24 @@ class Peers:
         epoch = await self.fetch_current_epoch()
         return self.network.get_record(epoch).roster.validators
 
+    async def fetch_holders(self, first_slot: int) -> list[Holder]:
+        """Returns each key of each index since `first_slot` at its last address, newest first."""
+        current_epoch = await self.fetch_current_epoch()
+        first_epoch = min(self.network.parameters.get_epoch(first_slot), current_epoch)
+        with suppress(UnavailableError):
+            await self.fetch_schedule_range(range(first_epoch, current_epoch))
+        holders: dict[tuple[int, bytes], Holder] = {}
+        for record in reversed(self.network.records):
+            if record.first_epoch <= current_epoch and record.epochs.stop > first_epoch:
+                for index, validator in enumerate(record.roster.validators):
+                    if (key := (index, validator.ed25519)) not in holders:
+                        holders[key] = Holder(index, validator, current_epoch in record.epochs)
+        return list(holders.values())
+
+    async def fetch_schedule_range(self, epochs: range) -> None:
+        for epoch in epochs:
+            await self.fetch_schedule(epoch, epochs.stop - epoch)
+
     async def fetch_schedule(self, epoch: int, epoch_count: int = _PREFETCH_EPOCH_COUNT) -> None:
         """Fetches records (CE 233) of up to `epoch_count` epochs, until one covers `epoch`."""
 
@@ -113,42 +143,35 @@ class Peers:
             self._failure_times[validator] = time.monotonic()
             raise
 
-    async def query_validators(
+    async def query_validators(self, validators: Sequence[Validator], request: Request[T]) -> T:
+        """Returns the first result. Each failure or delay starts the next validator."""
+        [result] = await run_hedged(validators, lambda each: self.query_validator(each, request))
+        return result
+
+    async def collect_shards(
         self,
-        validators: Sequence[Validator],
-        request: Request[T],
-        result_count: int = 1,
-    ) -> list[T]:
-        """Returns `result_count` results. Each failure or delay starts the next validator."""
-        candidates = iter(validators)
-        tasks: dict[asyncio.Task[T], Validator] = {}
-        errors: dict[Validator, CoreguardError] = {}
-        results: list[T] = []
-        start_count = result_count
-        try:
-            while len(results) < result_count:
-                for validator in islice(candidates, start_count):
-                    task = asyncio.create_task(self.query_validator(validator, request))
-                    tasks[task] = validator
-                if not tasks:
-                    raise UnavailableError(
-                        f"{len(results)} of {len(validators)} validators answered, expected "
-                        f"{result_count}: {_format_errors(errors)}"
-                    )
-                done, _ = await asyncio.wait(
-                    tasks, timeout=_HEDGE_DELAY_SECS, return_when=asyncio.FIRST_COMPLETED
-                )
-                start_count = 0 if done else 1
-                for task in done:
-                    validator = tasks.pop(task)
-                    try:
-                        results.append(task.result())
-                    except CoreguardError as error:
-                        errors[validator] = error
-                        start_count += 1
-            return results[:result_count]
-        finally:
-            await _cancel_tasks(tasks)
+        holders: Iterable[Holder],
+        core: int,
+        request_shard: Callable[[Connection, int], Awaitable[bytes]],
+    ) -> dict[int, bytes]:
+        """Returns R results of `request_shard` by shard index. Earlier holders are asked last."""
+        parameters = self.network.parameters
+        shard_indices = {each: parameters.get_shard_index(core, each.index) for each in holders}
+        received_indices: set[int] = set()
+
+        async def fetch_shard(holder: Holder) -> tuple[int, bytes]:
+            index = shard_indices[holder]
+            shard = await self.query_validator(
+                holder.validator, lambda connection, _: request_shard(connection, index)
+            )
+            if index in received_indices:
+                raise UnavailableError(f"another holder has sent shard {index}")
+            received_indices.add(index)
+            return index, shard
+
+        # The first R shards need no decoding.
+        order = sorted(shard_indices, key=lambda each: (not each.is_current, shard_indices[each]))
+        return dict(await run_hedged(order, fetch_shard, parameters.recovery_threshold))
 
     async def poll_validators(
         self, validators: Iterable[Validator], request: Request[T]
@@ -174,14 +197,4 @@ class Peers:
                 with suppress(CoreguardError, TimeoutError):
                     yield await task
         finally:
-            await _cancel_tasks(tasks)
-
-
-async def _cancel_tasks(tasks: Collection[asyncio.Task[T]]) -> None:
-    for task in tasks:
-        task.cancel()
-    await asyncio.gather(*tasks, return_exceptions=True)
-
-
-def _format_errors(errors: dict[Validator, CoreguardError]) -> str:
-    return "; ".join(f"{validator}: {error}" for validator, error in list(errors.items())[-3:])
+            await cancel_tasks(tasks)

@@ -11,7 +11,7 @@ from .crypto import compute_hash
 from .errors import InvalidDataError
 from .limits import check_limit
 from .merkle import SEGMENT_SIZE, compute_segments_root
-from .package import PUBLISH_CODE_HASH, Context
+from .package import PUBLISH_CODE_HASH, Context, PackageHeader
 
 
 class WorkError(IntEnum):
@@ -58,9 +58,9 @@ class Report:
     shard_count: int
     segments_root: bytes
     export_count: int
-    anchor: bytes
-    anchor_slot: int
+    context: Context
     core: int
+    authorizer_hash: bytes
     digests: tuple[Digest, ...]
     encoding: bytes = field(repr=False)
 
@@ -71,7 +71,7 @@ class Report:
         erasure_root, shard_count = reader.read_hash(), reader.read_int(2)
         segments_root, export_count = reader.read_hash(), reader.read_int(2)
         context, core = Context.read(reader), reader.read_compact()
-        reader.read_hash()  # Authorizer hash
+        authorizer_hash = reader.read_hash()
         auth_gas, auth_output = reader.read_compact(), reader.read_blob()
         dependencies = context.prerequisites + reader.read_sorted_keys(value_size=32)
         digests = reader.read_list(Digest.read)
@@ -82,7 +82,7 @@ class Report:
         encoding = reader.data[start : reader.offset]
         return cls(
             *(package_hash, bundle_length, erasure_root, shard_count, segments_root, export_count),
-            *(context.anchor, context.anchor_slot, core, digests, encoding),
+            *(context, core, authorizer_hash, digests, encoding),
         )
 
     @property
@@ -90,9 +90,26 @@ class Report:
         return compute_hash(self.encoding)
 
     @property
+    def anchor(self) -> bytes:
+        return self.context.anchor
+
+    @property
+    def anchor_slot(self) -> int:
+        return self.context.anchor_slot
+
+    @property
     def is_successful(self) -> bool:
         """Whether every work item's program succeeded. A receipt does not imply that."""
         return not any(isinstance(digest.result, WorkError) for digest in self.digests)
+
+    def matches_package(self, header: PackageHeader) -> bool:
+        """Whether the fields that a report copies from its package equal those of `header`."""
+        return (
+            self.core == header.core
+            and self.context == header.context
+            and self.authorizer_hash == header.authorizer_hash
+            and self.export_count == header.export_count
+        )
 
     def get_file_size(self) -> int:
         """Returns the size of the published file, if this reports one successful `publish`."""

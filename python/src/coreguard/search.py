@@ -1,0 +1,125 @@
+"""Finds a package's report by its package hash, which any two guarantors can repeat.
+
+A quorum holds a certified report. With at most a third of the validators faulty, more than a third
+therefore list it, and any two thirds include one of those. See "Repeated keys" in docs/recovery.md.
+"""
+
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+
+from .bundle import fetch_bundle
+from .errors import UnavailableError
+from .hedging import run_hedged
+from .lookup import request_guarantees
+from .network import Validator
+from .package import PackageHeader, decode_bundle_header
+from .peers import Holder, Peers
+from .receipt import Guarantee
+from .survey import Position, Survey
+from .transport import Connection
+
+
+async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
+    """Runs a lookup, and a survey unless over a third of the indices return one sole report."""
+    parameters = peers.network.parameters
+    holders = await peers.fetch_holders(parameters.get_first_retained_slot())
+    pending_validators = {holder.validator for holder in holders if holder.is_current}
+    confirming_validators: set[Validator] = set()
+    guarantees: dict[bytes, Guarantee] = {}
+
+    async def look_up_package(connection: Connection, validator: Validator) -> None:
+        for guarantee in await request_guarantees(peers, connection, package_hash):
+            guarantees.setdefault(guarantee.report.hash, guarantee)
+            confirming_validators.add(validator)
+        pending_validators.discard(validator)
+
+    def is_confirmed() -> bool:
+        indices = {each.index for each in holders if each.validator in confirming_validators}
+        return len(guarantees) == 1 and len(indices) > parameters.max_faulty_count
+
+    validators = dict.fromkeys(holder.validator for holder in holders)
+    async with aclosing(peers.poll_validators(validators, look_up_package)) as replies:
+        async for _ in replies:
+            if len(pending_validators) <= parameters.max_faulty_count:
+                if not guarantees:
+                    raise UnavailableError(f"package 0x{package_hash.hex()} is unknown")
+                if len(guarantees) > 1 or is_confirmed():
+                    break
+    if is_confirmed():
+        return guarantees.popitem()[1]
+    try:
+        return await _ReportSelector(peers, holders, package_hash).select_guarantee()
+    except UnavailableError as error:
+        problem = "conflicting reports" if len(guarantees) > 1 else "too few reachable holders"
+        raise UnavailableError(f"package 0x{package_hash.hex()} has {problem}: {error}") from error
+
+
+class _ReportSelector:
+    """Compares the reports of a survey with the package itself."""
+
+    def __init__(self, peers: Peers, holders: Sequence[Holder], package_hash: bytes) -> None:
+        self._peers = peers
+        self._package_hash = package_hash
+        self._survey = Survey(peers, holders, package_hash)
+        self._guarantees: dict[Position, Guarantee] = {}
+
+    async def select_guarantee(self) -> Guarantee:
+        header = await self._find_header()
+        while True:
+            try:
+                return await self._find_sole_match(header)
+            except UnavailableError:
+                if not await self._survey.fetch_pages(header.anchor_slot):
+                    raise
+
+    async def _find_header(self) -> PackageHeader:
+        """Rebuilds the bundles of the candidates until one starts with the package."""
+        survey = self._survey
+        # A report is tried again only after further holders have listed it.
+        tried_holder_counts: dict[Position, int] = {}
+        while await survey.fetch_pages():
+            counts = {p: len(survey.holders_by_position[p]) for p in survey.list_candidates()}
+            positions = [p for p, count in counts.items() if count != tried_holder_counts.get(p)]
+            with suppress(UnavailableError):
+                [header] = await run_hedged(positions, self._fetch_header)
+                return header
+            tried_holder_counts = counts
+        raise UnavailableError("no bundle that over a third of the validators hold starts with it")
+
+    async def _fetch_header(self, position: Position) -> PackageHeader:
+        report = (await self._fetch_guarantee(position)).report
+        bundle = await fetch_bundle(self._peers, self._survey.holders_by_position[position], report)
+        return decode_bundle_header(self._peers.network, bundle, self._package_hash)
+
+    async def _find_sole_match(self, header: PackageHeader) -> Guarantee:
+        """Raises `UnavailableError` unless exactly one report of `header` can be certified."""
+        pending_indices = self._survey.get_pending_indices(header.anchor_slot)
+        if len(pending_indices) > self._peers.network.parameters.max_faulty_count:
+            raise UnavailableError(f"{len(pending_indices)} validators did not finish the survey")
+        match = None
+        for position in self._survey.list_candidates(pending_indices):
+            if position.anchor_slot != header.anchor_slot:
+                continue
+            guarantee = await self._fetch_guarantee(position)
+            if guarantee.report.matches_package(header):
+                if match:
+                    raise UnavailableError(f"guarantors of core {header.core} signed two reports")
+                match = guarantee
+        if match is None:
+            raise UnavailableError("no report that over a third of the validators hold matches it")
+        return match
+
+    async def _fetch_guarantee(self, position: Position) -> Guarantee:
+        peers, report_hash = self._peers, position.report_hash
+
+        async def request_guarantee(connection: Connection, _: Validator) -> Guarantee:
+            found = await request_guarantees(peers, connection, self._package_hash, report_hash)
+            if not found:
+                raise UnavailableError(f"report 0x{report_hash.hex()} is unknown")
+            return found[0]
+
+        if position not in self._guarantees:
+            holders = self._survey.holders_by_position[position]
+            validators = peers.sort_validators(holder.validator for holder in holders)
+            self._guarantees[position] = await peers.query_validators(validators, request_guarantee)
+        return self._guarantees[position]

@@ -1,0 +1,225 @@
+"""Lookups of a certified package whose hash other reports repeat, with faulty validators."""
+
+import asyncio
+from dataclasses import replace
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
+
+import pytest
+from harness import Deployment, run_cli, write_desired_state
+
+from coreguard import SEGMENT_SIZE, Client, Guarantee, Report, UnavailableError
+from coreguard.codec import decode_exact, encode_compact, encode_int, encode_list
+from coreguard.crypto import compute_hash
+from coreguard.failover import wait_for_signable_slot
+from coreguard.merkle import _get_siblings, get_segment_shard_count
+from coreguard.network import Parameters
+from coreguard.transport import Connection, get_alpn
+
+CORE, OTHER_CORE = 0, 1
+RUNNING_INDICES, PUSHER_INDEX, FAULTY_INDICES = range(8), 8, range(6, 9)
+DENIALS = {205: [b"\1"], 225: [encode_list([])]}
+
+
+@pytest.fixture(scope="module")
+def devnet():
+    """Nine validators, of which the test itself is `PUSHER_INDEX`."""
+    with TemporaryDirectory() as name:
+        directory = Path(name)
+        write_desired_state(directory, 9)
+        paths = {
+            "key": directory / "authority.key",
+            "desired_state": directory / "desired-state.toml",
+            "output": directory / "network.json",
+        }
+        parameters = {"slot_ms": 1000, "rotation_slots": 600, "tickets_per_validator": 0}
+        run_cli("keygen", output=paths["key"])
+        run_cli("network", "create", **paths, **parameters)
+        deployment = Deployment(directory)
+        with deployment.start_nodes(RUNNING_INDICES):
+            yield deployment
+
+
+@pytest.fixture
+async def client(devnet):
+    async with (
+        devnet.mock_validators([PUSHER_INDEX], DENIALS | {200: []}) as (network, _),
+        Client(network) as client,
+    ):
+        yield client
+
+
+@pytest.fixture
+def data(request):
+    return request.node.name.encode()
+
+
+@pytest.fixture
+async def report(devnet, client, data):
+    """The certified report. Its anchor slot leaves room for older and for newer reports."""
+    await devnet.wait_for_slot(1)
+    deadline = asyncio.get_running_loop().time() + 60
+    anchor_slot = await wait_for_signable_slot(client._peers, CORE, deadline)
+    await devnet.wait_for_slot(anchor_slot + 1)
+    package = devnet.build_package(CORE, data, anchor_slot=anchor_slot)
+    return (await client.submit_package(package)).report
+
+
+def compute_uniform_root(leaf, leaf_count):
+    if leaf_count == 1:
+        return leaf
+    counts = ((leaf_count + 1) // 2, leaf_count // 2)
+    return compute_hash(b"node" + b"".join(compute_uniform_root(leaf, n) for n in counts))
+
+
+def build_zero_shards(export_count):
+    """Returns the bundle shard, segment shards and erasure leaf of 8 zero bytes, at R = 4."""
+    bundle_shard, segment_shard = bytes(2), bytes(SEGMENT_SIZE // 4)
+    count = get_segment_shard_count(export_count)
+    leaf = compute_hash(bundle_shard) + compute_uniform_root(segment_shard, count)
+    return bundle_shard, segment_shard * count, leaf
+
+
+def sign_false_report(devnet, report, nonce=0, slot_offset=0, lookup_byte=0, **changes):
+    """Returns a valid guarantee with the package hash of `report` and with zero shards."""
+    report, anchor_slot = replace(report, **changes), report.anchor_slot + slot_offset
+    *_, leaf = build_zero_shards(report.export_count)
+    digest = bytes(4 + 32 + 32 + 8 + 2 + 4) + encode_compact(report.export_count)
+    fields = [
+        report.package_hash + encode_int(8, 4),
+        compute_uniform_root(leaf, 9) + encode_int(9, 2),
+        encode_int(nonce, 32) + encode_int(report.export_count, 2),
+        report.anchor + encode_int(anchor_slot, 4),
+        bytes(64) + bytes([lookup_byte]) * 32 + bytes(4 + 32) + encode_list([]),
+        encode_compact(report.core) + report.authorizer_hash + bytes(3) + encode_list([digest]),
+    ]
+    report = decode_exact(b"".join(fields), Report.read)
+    signatures = tuple(
+        (index, devnet.load_validator_key(index).sign(b"jam_guarantee" + report.hash))
+        for index in devnet.get_guarantor_indices(report.core)[:2]
+    )
+    return Guarantee(report, anchor_slot, signatures)
+
+
+async def push_shards(devnet, guarantees, indices=RUNNING_INDICES):
+    """Makes the validators of `indices` assure `guarantees` (CE 204)."""
+
+    async def push_shard(connection, index, guarantee):
+        bundle_shard, segment_shards, leaf = build_zero_shards(guarantee.report.export_count)
+        shard_index = devnet.network.parameters.get_shard_index(guarantee.report.core, index)
+        justification = b"".join(
+            bytes([count == 1]) + compute_uniform_root(leaf, count)
+            for _, count in _get_siblings(shard_index, 9)
+        )
+        messages = [guarantee.encode(), bundle_shard, segment_shards, justification]
+        await connection.send_request(204, messages, 1, 66)
+
+    alpn = get_alpn(devnet.network.id).removesuffix("/builder")
+    for index in indices:
+        with (
+            patch("coreguard.transport.Ed25519PrivateKey") as key_class,
+            patch("coreguard.transport.get_alpn", return_value=alpn),
+            patch("coreguard.transport.SILENCE_TIMEOUT_SECS", 30),
+        ):
+            key_class.generate.return_value = devnet.load_validator_key(PUSHER_INDEX)
+            connection = await Connection.dial(devnet.network.id, devnet.get_validator(index))
+            try:
+                for start in range(0, len(guarantees), 16):
+                    batch = guarantees[start : start + 16]
+                    await asyncio.gather(*(push_shard(connection, index, each) for each in batch))
+            finally:
+                connection.disconnect()
+
+
+def build_replies(guarantee):
+    """Returns the replies of a validator that knows only `guarantee`."""
+    position = encode_int(guarantee.report.anchor_slot, 4) + guarantee.report.hash
+    return {205: [b"\0" + encode_list([guarantee.encode()])], 225: [encode_list([position])]}
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"core": OTHER_CORE},
+        {"authorizer_hash": bytes(32)},
+        {"slot_offset": 1},
+        {"lookup_byte": 1},
+        {"export_count": 2},
+    ],
+    ids=lambda changes: next(iter(changes)),
+)
+async def test_report_that_differs_from_the_package_is_ignored(
+    devnet, client, report, data, changes
+):
+    await push_shards(devnet, [sign_false_report(devnet, report, **changes)])
+    guarantee = await client.find_guarantee(report.package_hash)
+    assert guarantee.report == report
+    assert await client.fetch_file(guarantee, from_shards=True) == data
+
+
+async def test_report_is_found_after_a_full_page_of_other_reports(devnet, client, report):
+    # The older reports fill a page of CE 225, and the newer ones a reply of CE 205.
+    guarantees = [
+        sign_false_report(devnet, report, nonce, slot_offset, core=OTHER_CORE)
+        for nonce, slot_offset in enumerate([-1] * 256 + [1] * 4)
+    ]
+    await push_shards(devnet, guarantees)
+    assert (await client.find_guarantee(report.package_hash)).report == report
+
+
+@pytest.mark.parametrize("fault", ["false_report", "invented_page", "denial", "silence"])
+async def test_faulty_third_does_not_change_the_result(devnet, report, fault):
+    await push_shards(devnet, [sign_false_report(devnet, report, core=OTHER_CORE)])
+    false_replies = build_replies(sign_false_report(devnet, report))
+    positions = (encode_int(report.anchor_slot, 4) + bytes([byte]) * 32 for byte in range(256))
+    replies = {
+        "false_report": false_replies,
+        "invented_page": false_replies | {225: [encode_list(positions)]},
+        "denial": DENIALS,
+        "silence": {},
+    }[fault]
+    async with (
+        devnet.mock_validators(FAULTY_INDICES, replies) as (network, _),
+        Client(network) as client,
+    ):
+        assert (await client.find_guarantee(report.package_hash)).report == report
+
+
+async def test_faulty_third_is_not_believed_while_the_others_are_unreachable(devnet, report):
+    replies = build_replies(sign_false_report(devnet, report))
+    async with devnet.mock_validators(FAULTY_INDICES, replies) as (faulty_network, _):
+        with patch.object(devnet, "network", faulty_network):
+            async with (
+                devnet.mock_validators(range(6), {205: [], 225: []}) as (network, _),
+                Client(network) as client,
+            ):
+                with pytest.raises(UnavailableError, match="too few reachable holders"):
+                    await client.find_guarantee(report.package_hash)
+
+
+async def test_matching_report_disputes_only_with_over_a_third_of_holders(devnet, client, report):
+    guarantees = [sign_false_report(devnet, report)]
+    await push_shards(devnet, guarantees, range(3))
+    assert (await client.find_guarantee(report.package_hash)).report == report
+    await push_shards(devnet, guarantees, [3])
+    with pytest.raises(UnavailableError, match="core 0 signed two reports"):
+        await client.find_guarantee(report.package_hash)
+
+
+@pytest.mark.parametrize("fault", ["denial", "false_report"])
+async def test_resubmission_after_the_signing_window_gets_the_certified_receipt(
+    devnet, report, data, fault, monkeypatch
+):
+    newer_guarantees = [sign_false_report(devnet, report, nonce, 1) for nonce in range(4)]
+    await push_shards(devnet, newer_guarantees)
+    replies = DENIALS if fault == "denial" else build_replies(sign_false_report(devnet, report))
+    replies = replies | {206: [], 209: [bytes(17)]}
+    package = devnet.build_package(CORE, data, anchor_slot=report.anchor_slot)
+    # For the client, the signing window has already ended.
+    monkeypatch.setattr(Parameters, "get_signing_window", lambda _, slot: range(slot, slot + 1))
+    async with (
+        devnet.mock_validators([PUSHER_INDEX], replies) as (network, _),
+        Client(network) as client,
+    ):
+        assert (await client.submit_package(package, timeout_secs=20)).report == report
