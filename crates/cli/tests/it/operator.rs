@@ -5,22 +5,20 @@ use std::net::UdpSocket;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Workspace, wait_until};
+use crate::harness::{Process, Workspace, wait_until};
 
 #[test]
-fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
+fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let workspace = Workspace::new();
     let sockets = [(); 6].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-    let mut desired_state = String::new();
+    let mut entries = Vec::new();
     for (index, socket) in sockets.iter().enumerate() {
         let address = socket.local_addr().unwrap();
-        desired_state +=
-            &workspace.run_text(&format!("keygen --output {index}.key --address {address}"));
-        let config = format!(
-            "network_file = 'network.json'\nkey_file = '{index}.key'\ndata_directory = '{index}.data'\n"
-        );
-        workspace.write_file(&format!("{index}.toml"), config);
+        entries
+            .push(workspace.run_text(&format!("keygen --output {index}.key --address {address}")));
+        workspace.write_file(&format!("{index}.toml"), format_config(index));
     }
+    let mut desired_state = entries.concat();
     workspace.write_file("desired.toml", &desired_state);
     workspace.run_json("keygen --output authority.key");
     let plan = "--key authority.key --desired-state desired.toml --horizon-epochs 4";
@@ -48,7 +46,7 @@ fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
     let changes = workspace.run_text(&preview_edit);
     assert!(changes.contains("authorize builder") && changes.contains("handover"), "{changes}");
     assert_eq!(workspace.run_json(&dry_run)["changes"], json!([]));
-    workspace.write_file("desired.toml", desired_state);
+    workspace.write_file("desired.toml", &desired_state);
 
     workspace.generate_file("file", 1_000);
     let submit = "submit --network network.json --key builder.key --file file --receipt receipt";
@@ -69,6 +67,27 @@ fn network_from_keygen_accepts_a_rollup_that_is_added_later() {
         *peer,
         workspace.run_json(&format!("show-key --key 5.key --address {last_address}"))["peer"]
     );
-    assert!(nodes.into_iter().all(|node| node.stop(Signal::TERM)));
+
+    let successor = replace_last_validator(&workspace, &desired_state, &entries[5]);
+    let authority =
+        workspace.spawn_command(&format!("network authority --network network.json {plan}"));
+    let status = "status --network network.json --samples 0";
+    wait_until(|| workspace.run_json(status)["replaced_may_stop"] == json!([peer]));
+    assert!(nodes.into_iter().chain([successor, authority]).all(|node| node.stop(Signal::TERM)));
     workspace.assert_failure(&format!("{submit} --core 1"), 1, "no validator answered");
+}
+
+/// Puts a new key at index 5 of the desired state, and starts its node.
+fn replace_last_validator(workspace: &Workspace, desired_state: &str, old_entry: &str) -> Process {
+    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let entry = workspace.run_text(&format!("keygen --output 6.key --address {address}"));
+    workspace.write_file("desired.toml", desired_state.replace(old_entry, &entry));
+    workspace.write_file("6.toml", format!("{}listen_address = '{address}'", format_config(6)));
+    workspace.spawn_command("node --config 6.toml")
+}
+
+fn format_config(index: usize) -> String {
+    format!(
+        "network_file = 'network.json'\nkey_file = '{index}.key'\ndata_directory = '{index}.data'\n"
+    )
 }
