@@ -10,10 +10,14 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 use coreguard_protocol::{
     PeerDetails, Public, Reason, SCATTER_SLOTS, Slot,
     codec::{self, Encode},
-    messages::{ListPosition, ListRequest},
+    messages::{ListPosition, ListRequest, MAX_LISTED_GUARANTEES},
 };
 use coreguard_runtime::{Pool, run_blocking};
-use rand::Rng;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,6 +32,11 @@ use crate::request::RequestError;
 const RECENT_AGE_SLOTS: Slot = 1;
 const SETTLE_INTERVAL_SLOTS: Slot = 4;
 const SAVE_INTERVAL_SLOTS: Slot = 32;
+/// A restart repeats at most a few of these chunks of a backfill.
+const MAX_CHUNK_COUNT: usize = 1_024;
+/// A page is mostly round trips. One at a time supplies too few guarantees for a handover of small
+/// shards, and more than two would occupy all of `Pool::Short` with signatures.
+const CONCURRENT_CHUNK_COUNT: usize = 2;
 /// One page per interval sweeps a full 28-day window in about 19 days.
 const SWEEP_INTERVAL_SLOTS: Slot = 8;
 const MAX_DEFERRAL_SLOTS: Slot = 3;
@@ -59,13 +68,19 @@ struct PeerOrder {
     slow_peers: BTreeSet<Public>,
 }
 
+impl PeerOrder {
+    fn new(rng: ChaCha8Rng) -> Self {
+        Self { rng, slow_peers: BTreeSet::new() }
+    }
+}
+
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
         tokio::join!(biased; self.follow_recent(), self.follow_settled(), self.sweep());
     }
 
     async fn follow_recent(&self) {
-        let mut order = self.create_peer_order("recent");
+        let mut order = PeerOrder::new(self.chain.create_rng("recent"));
         loop {
             self.follow_recent_until_time_reverts(&mut order).await;
         }
@@ -100,7 +115,7 @@ impl Synchronizer {
     }
 
     async fn follow_settled(&self) {
-        let mut order = self.create_peer_order("settled");
+        let mut rng = self.chain.create_rng("settled");
         let mut saved_end = self.custody.progress.get_settled_end(Slot::MAX);
         let mut pass_start: Option<Instant> = None;
         loop {
@@ -116,11 +131,8 @@ impl Synchronizer {
             });
             let cursor = self.custody.progress.find_settled_end(slot).unwrap_or(previous_limit);
             let start = cursor.min(limit).max(oldest);
-            let mut remaining = Some(build_request(start..limit.max(start)));
-            while let Some(request) = remaining {
-                remaining =
-                    self.reconcile_page(request, PageRequirements::SETTLED, &mut order).await;
-                let end = remaining.map_or(request.end_slot, |next| next.first_slot);
+            let mut ends = self.reconcile_chunks(start..limit.max(start), &mut rng);
+            while let Some(end) = ends.next().await {
                 self.wait_for_inventory().await;
                 self.custody.progress.set_settled_end(end);
                 if end.abs_diff(saved_end) >= SAVE_INTERVAL_SLOTS {
@@ -132,10 +144,30 @@ impl Synchronizer {
         }
     }
 
+    /// Reconciles `anchors` in concurrent chunks, and yields how far it has come after each.
+    fn reconcile_chunks<'a>(
+        &'a self,
+        anchors: Range<Slot>,
+        rng: &'a mut ChaCha8Rng,
+    ) -> BoxStream<'a, Slot> {
+        let page_slots = MAX_LISTED_GUARANTEES / usize::from(self.chain.parameters().core_count());
+        let chunk_slots = page_slots.max(anchors.len() / MAX_CHUNK_COUNT);
+        // An empty range has one chunk, so that its end is yielded too.
+        let chunks = (anchors.start..=anchors.end).step_by(chunk_slots).map(move |start| {
+            let end = anchors.end.min(start.saturating_add(chunk_slots as Slot));
+            let mut order = PeerOrder::new(ChaCha8Rng::from_rng(rng));
+            async move {
+                self.reconcile(start..end, PageRequirements::SETTLED, &mut order).await;
+                end
+            }
+        });
+        stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT).boxed()
+    }
+
     async fn sweep(&self) {
         let (parameters, progress) = (self.chain.parameters(), &self.custody.progress);
         let (mut order, mut cursor) =
-            (self.create_peer_order("sweep"), progress.saved_sweep_cursor);
+            (PeerOrder::new(self.chain.create_rng("sweep")), progress.saved_sweep_cursor);
         loop {
             let slot = self.wait_for_agreed_slot().await;
             let oldest = parameters.get_oldest_retained_anchor(slot);
@@ -150,10 +182,6 @@ impl Synchronizer {
             let interval = parameters.slot_duration() * SWEEP_INTERVAL_SLOTS;
             sleep(interval.mul_f64(order.rng.random_range(0.5..1.5))).await;
         }
-    }
-
-    fn create_peer_order(&self, pass: &str) -> PeerOrder {
-        PeerOrder { rng: self.chain.create_rng(pass), slow_peers: BTreeSet::new() }
     }
 
     async fn save_cursor(&self, name: &'static str, cursor: impl Encode) {
