@@ -40,9 +40,9 @@ impl Synchronizer {
     pub(super) async fn repair_shards(self: Arc<Self>) {
         self.wait_for_inventory().await;
         let (this, started) = (&*self, &Claims::default());
-        let repair = |position| async move {
+        let repair = |(position, lookup)| async move {
             if let Some(_claim) = started.try_claim(position)
-                && let Some(verdict) = this.repair(position).await
+                && let Some(verdict) = this.repair(position, lookup).await
             {
                 this.inventory.verdicts.lock().insert(position, verdict);
             }
@@ -52,7 +52,7 @@ impl Synchronizer {
 
     /// Yields each shard that goes missing. Once none is left, it yields those that are still
     /// missing again, at most once per slot.
-    fn follow_missing(&self) -> impl Stream<Item = ListPosition> + Send {
+    fn follow_missing(&self) -> impl Stream<Item = (ListPosition, Lookup)> + Send {
         let rounds = stream::unfold(Instant::now(), move |mut refill_time| async move {
             let _ = timeout_at(refill_time, self.inventory.slot_queued.notified()).await;
             if Instant::now() >= refill_time {
@@ -61,7 +61,12 @@ impl Synchronizer {
             }
             Some((self.drain_missing(Queue::Repair, Slot::MAX), refill_time))
         });
-        rounds.flatten()
+        // Concurrent lookups would finish, and so reach the pacers, in any order.
+        rounds.flatten().filter_map(move |position| async move {
+            let verdict = self.inventory.verdicts.lock().get(position);
+            verdict.is_none_or(|verdict| verdict == Verdict::Recoverable).then_some(())?;
+            Some((position, self.look_up(vec![position]).await.ok()?.pop()?))
+        })
     }
 
     /// Pulls the shard of a guarantee that a standard peer announced. It is live traffic, not repair.
@@ -84,16 +89,12 @@ impl Synchronizer {
 
     /// Returns a verdict if peers could not supply the shard. After any other failure it is tried
     /// again as before.
-    async fn repair(&self, position: ListPosition) -> Option<Verdict> {
+    async fn repair(&self, position: ListPosition, lookup: Lookup) -> Option<Verdict> {
         let parameters = self.chain.parameters();
-        let verdict = self.inventory.verdicts.lock().get(position);
-        if verdict.is_some_and(|verdict| verdict != Verdict::Recoverable) {
-            return None;
-        }
         // The claim is held only during a download, so that handover never waits for a pacer.
         drop(self.transfers.claims.try_claim(position)?);
         self.load.defer(parameters.slot_duration()).await;
-        let guarantee = match self.look_up(vec![position]).await.ok()?.pop()? {
+        let guarantee = match lookup {
             Lookup::Held => return None,
             Lookup::ShardMissing(guarantee) => guarantee,
             Lookup::GuaranteeMissing => match self.search_guarantee(position).await.ok()? {
@@ -116,7 +117,8 @@ impl Synchronizer {
         }
         drop(claim?);
 
-        if verdict.is_none() && !self.sample_holders(position).await? {
+        let is_polled = self.inventory.verdicts.lock().get(position) == Some(Verdict::Recoverable);
+        if !is_polled && !self.sample_holders(position).await? {
             return Some(Verdict::Undecided);
         }
         let shard_count = parameters.recovery_threshold();
