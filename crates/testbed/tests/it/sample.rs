@@ -64,7 +64,9 @@ fn assert_sample_passes(scenario: &str, counter_names: &[&str]) -> anyhow::Resul
 
 #[test]
 fn sample_exchanges_shards_whole_segments_and_tickets_with_stand_ins() -> anyhow::Result<()> {
-    let scenario = format!("{SCENARIO}\n[tickets]\nper_validator = 1\nsubmit_slot = 0");
+    // Longer slots leave a second between a ticket's last forward and its sender's decision.
+    let scenario = SCENARIO.replace("slot_ms = 1000", "slot_ms = 2000");
+    let scenario = format!("{scenario}\n[tickets]\nper_validator = 1\nsubmit_slot = 0");
     let counter_names = ["imports.signers", "stand_ins.segments_imported", "tickets.delivered"];
     let report = assert_sample_passes(&scenario, &counter_names)?;
     let rates = report["ticket_rates"].as_array().into_iter().flatten();
