@@ -86,5 +86,5 @@ one atomic in a mapped file.
 
 `shared-bottleneck.toml` has the six validators and 800 Mbit/s of one 8-core machine. Three runs lost 4.5, 6.0
 and 9.3% of their bytes, against 0.3% without the shared link. Three runs of `jitter.toml` declared 28 to 32%
-lost, and certified 3 of 80 packages each. The likely cause, not yet proved, is that QUIC takes reordering
-for loss and the congestion windows stay at their minimum. The conditions are in `docs/performance.md`.
+lost, and certified 3 of 80 packages each. QUIC took reordering for loss; `reordering.md` has the cause
+and the fix. The conditions are in `docs/performance.md`.

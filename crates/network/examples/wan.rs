@@ -32,6 +32,9 @@ struct Options {
     /// The probability that a datagram is lost.
     #[arg(long, default_value_t = 0.0001)]
     loss: f64,
+    /// The maximum random delay per datagram, which reorders them.
+    #[arg(long, default_value_t = 0)]
+    jitter_ms: u64,
     /// Repetitions of each transfer, 6 s apart on the same connections.
     #[arg(long, default_value_t = 10)]
     slots: usize,
@@ -74,7 +77,8 @@ async fn measure_case(
 ) -> anyhow::Result<()> {
     let network = Network::new(options.seed);
     let queue = Duration::from_millis(options.queue_ms);
-    let link = Link { mbit: options.mbit, queue, loss: options.loss, ..Link::default() };
+    let jitter = Duration::from_millis(options.jitter_ms);
+    let link = Link { mbit: options.mbit, queue, jitter, loss: options.loss, ..Link::default() };
     let start_host =
         |index| network.start_endpoint(index, create_config(index, Role::Validator), link);
     let endpoints: Vec<_> = (0..=peer_count).map(start_host).collect();

@@ -14,6 +14,7 @@ mod error;
 mod interceptor;
 mod pacer;
 mod quic;
+mod reordering;
 mod scheduler;
 #[cfg(feature = "simulation")]
 pub mod simulation;

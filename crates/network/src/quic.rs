@@ -4,11 +4,14 @@ use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use quinn_proto::{
     ClientConfig, MtuDiscoveryConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig,
-    TransportConfig,
+    TransportConfig, crypto,
 };
 use ring::hmac;
 
-use crate::{EndpointConfig, Error, PeerId, Result, Role, congestion::Path, tls::Tls};
+use crate::{
+    EndpointConfig, Error, PeerId, Result, Role, congestion::Path, reordering::PacketFilter,
+    tls::Tls,
+};
 
 const MTU_RANGE: RangeInclusive<u16> = 1_200..=16_000;
 /// The UDP payload of a 1,500-byte IPv6 packet.
@@ -73,15 +76,27 @@ impl QuicSettings {
         quinn_proto::Endpoint::new(Arc::new(config), server, allow_mtu_discovery, Some(seed))
     }
 
-    pub fn build_client(&self, remote: SocketAddr, path: &Path) -> ClientConfig {
-        let mut client = ClientConfig::new(self.tls.client.clone());
+    pub fn build_client(
+        &self,
+        remote: SocketAddr,
+        path: &Path,
+        filter: &PacketFilter,
+    ) -> ClientConfig {
+        let crypto: Arc<dyn crypto::ClientConfig> = self.tls.client.clone();
+        let mut client = ClientConfig::new(Arc::new(filter.wrap_crypto(crypto)));
         client.transport_config(self.build_transport(remote, path));
         client.token_store(Arc::new(NoneTokenStore));
         client
     }
 
-    pub fn build_server(&self, remote: SocketAddr, path: &Path) -> Arc<ServerConfig> {
+    pub fn build_server(
+        &self,
+        remote: SocketAddr,
+        path: &Path,
+        filter: &PacketFilter,
+    ) -> Arc<ServerConfig> {
         let mut server = self.server.clone();
+        server.crypto = Arc::new(filter.wrap_crypto(server.crypto));
         server.transport_config(self.build_transport(remote, path));
         Arc::new(server)
     }

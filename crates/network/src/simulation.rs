@@ -34,13 +34,21 @@ pub struct Link {
     pub queue: Duration,
     /// Added to everything that the host sends.
     pub delay: Duration,
+    /// The maximum of a further, uniformly random delay per sent datagram, which reorders them.
+    pub jitter: Duration,
     /// The probability that a datagram from or to the host is lost.
     pub loss: f64,
 }
 
 impl Default for Link {
     fn default() -> Self {
-        Self { mbit: 500, queue: Duration::from_millis(50), delay: Duration::ZERO, loss: 0.0 }
+        Self {
+            mbit: 500,
+            queue: Duration::from_millis(50),
+            delay: Duration::ZERO,
+            jitter: Duration::ZERO,
+            loss: 0.0,
+        }
     }
 }
 
@@ -186,7 +194,8 @@ impl Socket {
         let is_cut = state.cuts.contains(&(from, to));
         if !is_cut && !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
             state.sequence += 1;
-            let key = (departure + link.delay, state.sequence);
+            let jitter_share = if link.jitter.is_zero() { 0.0 } else { state.rng.random() };
+            let key = (departure + link.delay + link.jitter.mul_f64(jitter_share), state.sequence);
             receiver.in_transit.insert(key, ((from.ip(), source_port).into(), data.to_vec()));
             receiver.waker.take()?.wake();
         }

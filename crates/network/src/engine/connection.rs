@@ -3,12 +3,18 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use quinn::udp::RecvMeta;
 use quinn_proto::{ConnectionError, ConnectionHandle, Dir, StreamId, VarInt};
 
 use super::{
     ConnectionKey, Engine, StreamKey, buffers::Account, liveness::Liveness, streams::encode_varint,
 };
-use crate::{Error, PeerId, congestion::Path, scheduler::NextTurn};
+use crate::{
+    Error, PeerId,
+    congestion::Path,
+    reordering::{PacketFilter, ReorderBuffer},
+    scheduler::NextTurn,
+};
 
 /// Why this endpoint closed a connection. The value is the QUIC application error code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +35,7 @@ pub(super) struct Connection {
     pub quic: quinn_proto::Connection,
     pub handle: ConnectionHandle,
     pub path: Path,
+    pub reorder_buffer: ReorderBuffer<(RecvMeta, Vec<u8>)>,
     /// Known from the start for a dial, and after the handshake otherwise.
     pub peer: Option<PeerId>,
     pub is_established: bool,
@@ -76,6 +83,7 @@ impl Engine {
         &mut self,
         (handle, quic): (ConnectionHandle, quinn_proto::Connection),
         path: Path,
+        filter: PacketFilter,
         peer: Option<PeerId>,
         now: Instant,
     ) -> ConnectionKey {
@@ -85,6 +93,7 @@ impl Engine {
             quic,
             handle,
             path,
+            reorder_buffer: ReorderBuffer::new(filter, now),
             peer,
             is_established: false,
             error: None,

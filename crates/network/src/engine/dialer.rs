@@ -12,7 +12,7 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{ConnectionKey, Engine};
-use crate::{PeerId, congestion::Path};
+use crate::{PeerId, congestion::Path, reordering::PacketFilter};
 
 const MESH_SLOT_COUNT: usize = 4;
 /// Dials that a caller waits for may use more slots.
@@ -94,10 +94,11 @@ impl Engine {
         peer.dialed_at = Some(now);
         let address = peer.get_destination(self.is_ipv6);
         let path = Path::new(self.settings.get_config().get_link_rate(), now);
-        let config = self.settings.build_client(address, &path);
+        let filter = PacketFilter::default();
+        let config = self.settings.build_client(address, &path, &filter);
         match self.quic.connect(now, config, address, id.to_text().as_str()) {
             Ok(connecting) => {
-                let key = self.insert_connection(connecting, path, Some(id), now);
+                let key = self.insert_connection(connecting, path, filter, Some(id), now);
                 self.connections[key].liveness.expect_acknowledgement(0, now);
                 self.peers.entry(id.0).and_modify(|peer| peer.connection = Some(key));
                 self.dialer.slots.push_back((now + SLOT_TIMEOUT, key));

@@ -149,6 +149,7 @@ impl Driver {
             for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
                 received_bytes += meta.len + 64;
+                engine.stats.received_bytes += meta.len as u64;
                 let mut batch = BytesMut::from(&buffer[..meta.len]);
                 for original in buffer[..meta.len].chunks(meta.stride.max(1)) {
                     let datagram = batch.split_to(original.len());

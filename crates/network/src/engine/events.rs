@@ -4,10 +4,12 @@ use std::time::Instant;
 
 use bytes::BytesMut;
 use quinn::udp::RecvMeta;
-use quinn_proto::{DatagramEvent, EcnCodepoint, Event, Incoming, StreamEvent, Transmit};
+use quinn_proto::{
+    ConnectionEvent, DatagramEvent, EcnCodepoint, Event, Incoming, StreamEvent, Transmit,
+};
 
 use super::{ConnectionKey, Engine, connection::CloseReason};
-use crate::{congestion::Path, tls};
+use crate::{congestion::Path, reordering::PacketFilter, tls};
 
 /// Past this many pending handshakes, initiators must first prove that they own their address.
 const RETRY_THRESHOLD: usize = 256;
@@ -26,32 +28,70 @@ impl Engine {
         buffer: &mut Vec<u8>,
         now: Instant,
     ) -> Option<Transmit> {
-        let len = datagram.len();
-        self.stats.received_bytes += len as u64;
-        let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
-        let mut event = self.quic.handle(now, meta.addr, meta.dst_ip, ecn, datagram, buffer)?;
-        if let Some(dialed) = self.find_dialed_address(&event).filter(|&dialed| dialed != meta.addr)
-        {
-            event = self.quic.handle(now, dialed, meta.dst_ip, ecn, original.into(), buffer)?;
-        }
-        match event {
+        match self.route_datagram(meta, datagram, original, buffer, now)? {
             DatagramEvent::Response(transmit) => Some(transmit),
             DatagramEvent::NewConnection(incoming) => self.handle_initial(incoming, buffer, now),
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let key = *self.connection_keys.get(&handle)?;
-                let connection = &mut self.connections[key];
-                let previous_address = connection.quic.remote_address();
-                connection.quic.handle_event(event);
-                let feedback = connection.path.take_feedback();
-                if let Some(feedback) = &feedback {
-                    self.stats.lost_bytes += feedback.lost_bytes;
-                    self.pacer.record_feedback(key, feedback, now);
-                }
-                self.record_reception(key, feedback.as_ref(), now);
-                self.check_migration(key, previous_address, now);
-                self.charge_unread(key, len, now);
-                self.mark_dirty(key);
+                self.deliver_datagram(key, event, meta, original, now);
+                self.deliver_buffered_datagrams(key, now);
                 None
+            }
+        }
+    }
+
+    fn route_datagram(
+        &mut self,
+        meta: &RecvMeta,
+        datagram: BytesMut,
+        original: &[u8],
+        buffer: &mut Vec<u8>,
+        now: Instant,
+    ) -> Option<DatagramEvent> {
+        let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
+        let event = self.quic.handle(now, meta.addr, meta.dst_ip, ecn, datagram, buffer)?;
+        match self.find_dialed_address(&event).filter(|&dialed| dialed != meta.addr) {
+            Some(dialed) => {
+                self.quic.handle(now, dialed, meta.dst_ip, ecn, original.into(), buffer)
+            }
+            None => Some(event),
+        }
+    }
+
+    /// Passes `event` to its connection, or buffers `original` until earlier packets have arrived.
+    fn deliver_datagram(
+        &mut self,
+        key: ConnectionKey,
+        event: ConnectionEvent,
+        meta: &RecvMeta,
+        original: &[u8],
+        now: Instant,
+    ) {
+        self.mark_dirty(key);
+        let connection = &mut *self.connections[key];
+        let previous_address = connection.quic.remote_address();
+        let process_datagram = || connection.quic.handle_event(event);
+        let copy_datagram = || (*meta, original.to_vec());
+        if !connection.reorder_buffer.filter_datagram(process_datagram, copy_datagram, now) {
+            return;
+        }
+        let feedback = connection.path.take_feedback();
+        if let Some(feedback) = &feedback {
+            self.stats.lost_bytes += feedback.lost_bytes;
+            self.pacer.record_feedback(key, feedback, now);
+        }
+        self.record_reception(key, feedback.as_ref(), now);
+        self.check_migration(key, previous_address, now);
+        self.charge_unread(key, original.len(), now);
+    }
+
+    fn deliver_buffered_datagrams(&mut self, key: ConnectionKey, now: Instant) {
+        while let Some((meta, original)) = self.connections[key].reorder_buffer.pop_datagram(now) {
+            // Any other result means that the datagram's connection ID was retired meanwhile.
+            if let Some(DatagramEvent::ConnectionEvent(_, event)) =
+                self.route_datagram(&meta, original[..].into(), &original, &mut Vec::new(), now)
+            {
+                self.deliver_datagram(key, event, &meta, &original, now);
             }
         }
     }
@@ -70,11 +110,12 @@ impl Engine {
             return self.quic.retry(incoming, buffer).ok();
         }
         let path = Path::new(self.settings.get_config().get_link_rate(), now);
-        let config = self.settings.build_server(incoming.remote_address(), &path);
+        let filter = PacketFilter::default();
+        let config = self.settings.build_server(incoming.remote_address(), &path, &filter);
         match self.quic.accept(incoming, now, buffer, Some(config)) {
             Ok(accepted) => {
                 self.incoming_handshake_count += 1;
-                self.insert_connection(accepted, path, None, now);
+                self.insert_connection(accepted, path, filter, None, now);
                 None
             }
             Err(error) => error.response,
@@ -93,6 +134,7 @@ impl Engine {
             let previous_address = connection.quic.remote_address();
             connection.quic.handle_timeout(now);
             self.check_migration(key, previous_address, now);
+            self.deliver_buffered_datagrams(key, now);
             self.check_liveness(key, now);
             self.mark_dirty(key);
         }

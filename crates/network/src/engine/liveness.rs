@@ -121,7 +121,11 @@ impl Connection {
         let action_deadline = self.get_next_action(is_expendable).map(|(deadline, _)| deadline);
         let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
         let adjust = |at| if is_quiet { postpone_deadline(at, epoch) } else { at };
-        [self.quic.poll_timeout().map(adjust), action_deadline].into_iter().flatten().min()
+        let quic_deadline = self.quic.poll_timeout().map(adjust);
+        [quic_deadline, action_deadline, self.reorder_buffer.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn get_next_action(&self, is_expendable: bool) -> Option<(Instant, Action)> {

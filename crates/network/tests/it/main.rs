@@ -7,6 +7,7 @@ mod fixtures;
 mod handshakes;
 mod outsiders;
 mod rebinding;
+mod reordering;
 mod scheduling;
 mod sockets;
 mod streams;
