@@ -1,6 +1,6 @@
 # The baseline
 
-**Changes to the data path and the transport are compared with `d275d16`,** the first commit that can sample the target and
+**Changes to the data path and the transport are compared with `d275d16`,** which can sample the target and
 report its critical path. Alternate it with the change, at least three times each:
 
 ```sh
