@@ -67,9 +67,10 @@ the test's connection. The tests now run eight of nine validators and use the ni
 
 - A false report for a package hash of which no other report is retained is believed until someone fetches
   the bundle. That is the trust in two guarantors that every report needs.
-- A lookup that sees one report does not check it against the package. It is misled if every peer that it
-  counts lies, or holds only the false report, and no holder of the certified one has answered yet. Above 45
-  validators it counts a sample of at least 16 near peers, not a third. Always fetching the package would close
-  this for other cores' reports, at the cost of a bundle per import unless assurers can serve the package alone.
+- A client waits for two thirds of the validators, which is sound: a faulty third plus one honest holder of only
+  the false report defeated "more than a third". A guarantor that resolves an import cannot ask 1,023 validators
+  each time, and accepts a sample of 16 or more near peers. It is misled if it and all of those lack the certified
+  report or lie. Always fetching the package would close this for other cores' reports, at the cost of a bundle
+  per import unless assurers can serve the package alone.
 - Conflicts cost time: a survey of V requests and one bundle for each read by package hash. Nothing caches
   the result.

@@ -214,6 +214,9 @@ impl Recovery {
                 // Enough answer even if a third is silent.
                 peer_count = peer_count.max(MIN_SAMPLE_SIZE * 3 / 2);
             }
+            if offset_ms == 0 && !searches.iter().all(|search| self.accepts_sample(search.key)) {
+                peer_count = holders.len();
+            }
             if offset_ms >= WIDE_WAVE_OFFSET_MS {
                 peer_count = peer_count.max(required_denial_count);
             }
@@ -328,14 +331,27 @@ impl Recovery {
         Ok(())
     }
 
-    /// Marks the searches whose guarantees enough peers have returned. Faulty peers can answer first,
-    /// so a sample counts only if it outnumbers the `pending_count` requests two to one.
+    /// Marks the searches whose guarantees enough peers have returned.
     fn update_corroboration(&self, searches: &mut [Search], pending_count: usize) {
-        let sample_size = MIN_SAMPLE_SIZE.max(2 * pending_count);
-        let required_count = sample_size.min(self.parameters().confirmation_threshold());
+        let (parameters, is_validator) = (self.parameters(), self.inner.local.is_some());
+        let threshold = parameters.confirmation_threshold();
         for search in searches {
-            search.is_corroborated |= search.holders.len() >= required_count;
+            let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
+            // Two thirds include an honest holder of every certified report.
+            let silent_count = usize::from(parameters.validator_count)
+                .saturating_sub(search.responders.len() + usize::from(is_validator));
+            let is_proven =
+                search.holders.len() >= threshold && (is_root || silent_count < threshold);
+            // Faulty peers can answer first, so a sample must outnumber the pending requests.
+            let has_sample = search.holders.len() >= MIN_SAMPLE_SIZE.max(2 * pending_count);
+            search.is_corroborated |= is_proven || has_sample && self.accepts_sample(search.key);
         }
+    }
+
+    /// A segments root verifies its own data. For a package hash, only an import cannot afford to
+    /// ask every validator.
+    fn accepts_sample(&self, key: GuaranteeKey) -> bool {
+        self.inner.local.is_some() || !matches!(key, GuaranteeKey::Package(_))
     }
 
     fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {

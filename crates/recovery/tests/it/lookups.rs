@@ -35,7 +35,7 @@ async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
     assert_eq!(find_reports(&validator, &[keys[0], keys[2]]).await, Ok(vec![vec![report]; 2]));
     assert_eq!(validator.get_stats().request_count, 0);
     // A package hash always needs peers' answers. The validator's handshakes outlast one wave.
-    for (reader, request_count) in [(&validator, 30), (&client, 24)] {
+    for (reader, request_count) in [(&validator, 30), (&client, 102)] {
         assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
         assert_eq!(reader.get_stats().request_count, request_count);
     }
