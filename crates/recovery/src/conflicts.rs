@@ -64,7 +64,7 @@ impl Recovery {
         match candidates.is_empty() {
             true if survey.is_incomplete => Err(Error::Unreachable),
             true => Ok(expired.into_iter().take(1).collect()),
-            false => Ok(select_certified(self.parameters(), candidates)),
+            false => select_certified(self.parameters(), candidates),
         }
     }
 
@@ -132,12 +132,18 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
 fn select_certified(
     parameters: &Parameters,
     mut candidates: Vec<(VerifiedGuarantee, Tally)>,
-) -> Vec<VerifiedGuarantee> {
-    let may_be_certified = |(_, tally): &(_, Tally)| {
-        tally.holder_count + tally.unknown_count >= parameters.confirmation_threshold()
-    };
+) -> Result<Vec<VerifiedGuarantee>, Error> {
+    let threshold = parameters.confirmation_threshold();
+    let may_be_certified =
+        |(_, tally): &(_, Tally)| tally.holder_count + tally.unknown_count >= threshold;
     if candidates.iter().any(may_be_certified) {
         candidates.retain(may_be_certified);
+        // A dispute is final for a builder, so it must not rest on validators that were silent.
+        let held_count =
+            candidates.iter().filter(|(_, tally)| tally.holder_count >= threshold).count();
+        if candidates.len() > 1 && held_count < 2 {
+            return Err(Error::Unreachable);
+        }
     }
-    candidates.into_iter().map(|(guarantee, _)| guarantee).collect()
+    Ok(candidates.into_iter().map(|(guarantee, _)| guarantee).collect())
 }
