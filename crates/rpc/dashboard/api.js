@@ -1,8 +1,10 @@
 // The JSON-RPC methods that the page calls, and the types of their results.
 
 /**
- * @typedef {"stored" | "guaranteed" | "late" | "failed"} CellState
- * @typedef {CellState | "empty"} Tone
+ * @typedef {"certified" | "guaranteed" | "no_shard" | "backfilled" | "late" | "failed"} PackageState
+ * @typedef {PackageState | "stalled" | "unobserved"} CellState
+ * @typedef {CellState | "healthy" | "empty"} Tone
+ * @typedef {{ core: number, unreachable_guarantors: number[], resume_slot: number | null }} Stall
  * @typedef {{ core: number, slot: number }} Position
  * @typedef {{ slot: number, cells: ([CellState, number] | null)[] }} SlotRow
  * @typedef {{ milestone: string, sample_count: number, median_ms: number, max_ms: number }} StageLatency
@@ -52,6 +54,7 @@
  * @property {{ available_bytes: number, total_bytes: number } | null} disk
  * @property {SlotRow[]} slots Newest first.
  * @property {StageLatency[]} stages
+ * @property {Stall[]} stalls
  * @property {Peer[]} slowest_peers
  * @property {Lottery | null} lottery
  *
@@ -61,6 +64,8 @@
  * @property {number} bundle_len
  * @property {number} arrival_ms
  * @property {boolean} is_late
+ * @property {boolean} is_backfilled
+ * @property {boolean} is_certified
  * @property {boolean} has_shard
  *
  * @typedef {object} Timeline
@@ -71,10 +76,29 @@
  * @property {[string, number][]} milestones
  * @property {{ message: string } | null} failure
  *
- * @typedef {Position & { guarantors: Peer[], arrivals: Arrival[], timelines: Timeline[] }} CoreDetails
+ * @typedef {object} CoreDetails
+ * @property {number} core
+ * @property {number} slot
+ * @property {boolean} is_observed
+ * @property {Stall | null} stall
+ * @property {Peer[]} guarantors
+ * @property {Arrival[]} arrivals
+ * @property {Timeline[]} timelines
+ *
+ * @typedef {object} Guarantee
+ * @property {string} package_hash
+ * @property {number} core
+ * @property {number} anchor_slot
+ * @property {number[]} signers
+ * @property {number} bundle_len
+ *
+ * @typedef {{ checked_slot: number, error: string | null }} QuorumCheck
+ * @typedef {{ status: string, guarantee?: Guarantee, message?: string }} PackageStatus
  */
 
 const CALL_TIMEOUT_MS = 5000;
+/** For methods that ask other validators. */
+const LOOKUP_TIMEOUT_MS = 60_000;
 
 /** @returns {Promise<Dashboard>} */
 export function fetchDashboard() {
@@ -90,18 +114,51 @@ export function fetchCoreDetails({ core, slot }) {
 }
 
 /**
- * @param {string} method
- * @param {number[]} params
+ * @param {Position} position
+ * @param {AbortSignal} signal
+ * @returns {Promise<Guarantee[]>}
  */
-async function callMethod(method, params) {
+export function fetchCoreGuarantees({ core, slot }, signal) {
+  return callMethod("coreguard_coreGuarantees", [core, slot], LOOKUP_TIMEOUT_MS, signal);
+}
+
+/**
+ * @param {string} hash
+ * @param {AbortSignal} signal
+ * @returns {Promise<QuorumCheck | null>}
+ */
+export function checkQuorum(hash, signal) {
+  return callMethod("coreguard_checkQuorum", [hash], LOOKUP_TIMEOUT_MS, signal);
+}
+
+/**
+ * @param {string} hash
+ * @param {AbortSignal} signal
+ * @returns {Promise<PackageStatus>}
+ */
+export function fetchPackageStatus(hash, signal) {
+  return callMethod("coreguard_packageStatus", [hash], LOOKUP_TIMEOUT_MS, signal);
+}
+
+/**
+ * Throws an `Error` whose message can be shown to the operator.
+ * @param {string} method
+ * @param {(number | string)[]} params
+ * @param {AbortSignal[]} signals
+ */
+async function callMethod(method, params, timeoutMs = CALL_TIMEOUT_MS, ...signals) {
+  const timeout = AbortSignal.timeout(timeoutMs);
+  const throwTransportError = () => {
+    throw new Error(timeout.aborted ? `no response within ${timeoutMs / 1000} s` : "the connection failed");
+  };
   const response = await fetch(".", {
     method: "POST",
     headers: { "Content-Type": "application/json" },
     body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
-    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
-  });
+    signal: AbortSignal.any([timeout, ...signals]),
+  }).catch(throwTransportError);
   if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-  const { result, error } = await response.json();
+  const { result, error } = await response.json().catch(throwTransportError);
   if (error) throw new Error(error.message);
   return result;
 }

@@ -1,14 +1,18 @@
 // Elements and number formats. Strings become text nodes, never markup.
 
-/** @import { Peer, Tone } from "./api.js" */
+/** @import { CellState, Peer, Tone } from "./api.js" */
 /** @typedef {Node | string} Child */
 
-/** @type {Record<Tone, string>} */
+/** @type {Record<CellState | "empty", string>} */
 export const STATE_LABELS = {
-  stored: "Shard stored",
-  guaranteed: "Guaranteed, no shard",
+  certified: "Certified",
+  guaranteed: "Guaranteed, not confirmed",
+  no_shard: "Shard missing",
+  backfilled: "Backfilled",
   late: "Late",
   failed: "Failed",
+  stalled: "Stalled",
+  unobserved: "Not observed",
   empty: "No package",
 };
 
@@ -47,14 +51,21 @@ export function createElement(tag, attributes, ...children) {
 }
 
 /**
- * Leaves unchanged content in place, which preserves the text selection and the focus.
+ * Leaves unchanged content in place, which preserves the text selection. In changed content, the
+ * focus moves to the element with the same `data-key`, or else to the container.
  * @param {string} id
  * @param {Child[]} children
  */
 export function setContent(id, ...children) {
   const target = getElement(id);
   const content = createElement("div", {}, ...children);
-  if (content.innerHTML !== target.innerHTML) target.replaceChildren(...content.childNodes);
+  if (content.innerHTML === target.innerHTML) return;
+  const { activeElement } = document;
+  const focusedKey = target.contains(activeElement) && activeElement?.getAttribute("data-key");
+  target.replaceChildren(...content.childNodes);
+  if (!focusedKey) return;
+  const successor = target.querySelector(`[data-key="${focusedKey}"]`) ?? target;
+  /** @type {HTMLElement} */ (successor).focus({ preventScroll: true });
 }
 
 /** @param {string} text */
@@ -69,6 +80,11 @@ export function createNote(text) {
  */
 export function createLabel(tone, text, tag = "span") {
   return createElement(tag, { class: "dot", "data-tone": tone }, text);
+}
+
+/** @param {[Tone, string]} verdict */
+export function createVerdict([tone, text]) {
+  return createElement("p", { class: "verdict", "data-tone": tone }, text);
 }
 
 /**
@@ -108,7 +124,12 @@ export function createTrack(tone, axisEnd, ...bars) {
 export function createConnectionLabel({ connection, has_sent_bad_reply }) {
   if (connection === "local") return createLabel("guaranteed", "this validator");
   if (connection !== "connected") return createLabel("failed", connection);
-  return has_sent_bad_reply ? createLabel("late", "sent a bad reply") : createLabel("stored", connection);
+  return has_sent_bad_reply ? createLabel("late", "sent a bad reply") : createLabel("healthy", connection);
+}
+
+/** @param {number[]} indices */
+export function formatIndices(indices) {
+  return new Intl.ListFormat("en-GB").format(indices.toSorted((left, right) => left - right).map(String));
 }
 
 /** @param {number} count */

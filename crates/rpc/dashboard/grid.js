@@ -39,7 +39,10 @@ export class Grid {
       if (!step || !this.#selection) return;
       event.preventDefault();
       const [column, row] = this.#findCell(this.#selection);
-      selectCell(column + step[0], row + step[1]);
+      if (this.#findPosition(column, row)) return selectCell(column + step[0], row + step[1]);
+      // The selection is outside the grid, so any arrow key selects the oldest slot.
+      const { slot, cells } = this.#slots[this.#slots.length - 1];
+      onSelect({ core: Math.min(this.#selection.core, cells.length - 1), slot });
     });
     window.addEventListener("resize", () => this.draw(this.#slots, this.#selection));
   }
@@ -60,7 +63,7 @@ export class Grid {
     const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
     context.scale(devicePixelRatio, devicePixelRatio);
     const style = getComputedStyle(canvas);
-    const [columnGap, rowGap] = this.#hasCoreRows() ? [3, 3] : [width < 8 ? 0 : 1, 1];
+    const [columnGap, rowGap] = this.#hasCoreRows() ? [width < 16 ? 1 : 3, 3] : [width < 8 ? 0 : 1, 1];
     /** @type {(position: Position, padding: number) => void} */
     const traceCell = (position, padding) => {
       const [column, row] = this.#findCell(position);

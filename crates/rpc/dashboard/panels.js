@@ -1,6 +1,6 @@
 // The header, the tiles and the small panels.
 
-/** @import { Dashboard, OwnTicket, Position, Tone } from "./api.js" */
+/** @import { CellState, Dashboard, OwnTicket, Position, Stall, Tone } from "./api.js" */
 import {
   createConnectionLabel,
   createElement,
@@ -8,10 +8,12 @@ import {
   createNote,
   createTable,
   createTrack,
+  createVerdict,
   formatBytes,
   formatCount,
   formatDuration,
   formatHash,
+  formatIndices,
   STAGE_LABELS,
   STATE_LABELS,
   setContent,
@@ -19,14 +21,21 @@ import {
 
 const MAX_PROBLEM_COUNT = 12;
 const LOW_DISK_RATIO = 0.1;
+/** @type {CellState[]} */
+export const ON_TIME_STATES = ["certified", "guaranteed", "no_shard"];
+/** @type {CellState[]} */
+export const PROBLEM_STATES = ["no_shard", "late", "failed"];
 
 /**
- * Returns the cells that have a package, newest first.
+ * Returns the cells that are in one of `states`, newest first.
  * @param {Dashboard} dashboard
+ * @param {CellState[]} states
  */
-export function listCells({ slots }) {
+export function listCells({ slots }, states) {
   return slots.flatMap(({ slot, cells }) =>
-    cells.flatMap((cell, core) => (cell ? [{ slot, core, state: cell[0], ms: cell[1] }] : [])),
+    cells.flatMap((cell, core) =>
+      cell && states.includes(cell[0]) ? [{ slot, core, state: cell[0], ms: cell[1] }] : [],
+    ),
   );
 }
 
@@ -53,10 +62,21 @@ export function renderPanels(dashboard, selection) {
     ),
   );
   setContent("tiles", ...createTiles(dashboard));
+  setContent("stalls", ...dashboard.stalls.map(createStall));
   setContent("problems", ...createProblems(dashboard, selection));
   setContent("stages", createStages(dashboard));
-  setContent("peers", createPeers(dashboard));
+  setContent("peers", ...createPeers(dashboard));
   setContent("tickets", ...createTickets(dashboard));
+}
+
+/** @param {Stall} stall */
+function createStall({ core, unreachable_guarantors, resume_slot }) {
+  const cause = `its guarantors, validators ${formatIndices(unreachable_guarantors)}, are unreachable from here`;
+  const rotation = resume_slot === null ? "" : `at slot ${resume_slot}, or `;
+  return createVerdict([
+    "stalled",
+    `Core ${core} is stalled: ${cause}. Guaranteeing resumes ${rotation}when they return.`,
+  ]);
 }
 
 /**
@@ -79,12 +99,12 @@ function createTile(title, tone, value, note) {
 function createTiles(dashboard) {
   const { parameters, quorum, disk, unsynced_slot_count, readiness_error } = dashboard;
   const liveCount = dashboard.connected_count + 1;
-  const cells = listCells(dashboard);
-  const onTimeCount = cells.filter(({ state }) => state === "stored" || state === "guaranteed").length;
+  const cells = listCells(dashboard, [...ON_TIME_STATES, ...PROBLEM_STATES, "stalled"]);
+  const onTimeCount = listCells(dashboard, ON_TIME_STATES).length;
   const repairCount = dashboard.missing_shard_count + dashboard.damaged_record_count;
   const remainingSlots = Math.max(0, dashboard.schedule_end_slot - dashboard.slot);
   /** @type {(isFailed: boolean, isDegraded: boolean) => Tone} */
-  const chooseTone = (isFailed, isDegraded) => (isFailed ? "failed" : isDegraded ? "late" : "stored");
+  const chooseTone = (isFailed, isDegraded) => (isFailed ? "failed" : isDegraded ? "late" : "healthy");
   return [
     createTile(
       "State",
@@ -99,10 +119,10 @@ function createTiles(dashboard) {
       `Quorum ${quorum} · ${dashboard.unreachable_count} unreachable`,
     ),
     createTile(
-      "On time",
-      cells.length === 0 ? "empty" : chooseTone(false, onTimeCount < cells.length),
+      "Guaranteed on time",
+      cells.length === 0 ? "empty" : chooseTone(dashboard.stalls.length > 0, onTimeCount < cells.length),
       cells.length === 0 ? "–" : `${Math.floor((1000 * onTimeCount) / cells.length) / 10}%`,
-      `${formatCount(onTimeCount)} of ${formatCount(cells.length)} used cells`,
+      `${formatCount(onTimeCount)} of ${formatCount(cells.length)} used or stalled cells`,
     ),
     createTile(
       "Store",
@@ -132,11 +152,16 @@ function createTiles(dashboard) {
  * @param {Position} selection
  */
 function createProblems(dashboard, selection) {
-  const problems = listCells(dashboard).filter(({ state }) => state !== "stored");
+  const problems = listCells(dashboard, PROBLEM_STATES);
   if (problems.length === 0) return [createNote(`None in the last ${dashboard.slots.length} slots.`)];
   const buttons = problems.slice(0, MAX_PROBLEM_COUNT).map(({ slot, core, state, ms }) => {
     const isSelected = slot === selection.slot && core === selection.core;
-    const attributes = { "data-slot": `${slot}`, "data-core": `${core}`, "aria-pressed": `${isSelected}` };
+    const attributes = {
+      "data-key": `${core}-${slot}`,
+      "data-slot": `${slot}`,
+      "data-core": `${core}`,
+      "aria-pressed": `${isSelected}`,
+    };
     return createElement(
       "button",
       attributes,
@@ -169,18 +194,22 @@ function createStages({ stages, slots }) {
 }
 
 /** @param {Dashboard} dashboard */
-function createPeers({ slowest_peers }) {
+function createPeers({ slowest_peers, parameters }) {
   const rows = slowest_peers.map((peer) => [
     createElement("span", { title: peer.address }, `${peer.index}`),
     createConnectionLabel(peer),
     formatDuration(peer.round_trip_ms),
     formatDuration(peer.reply_delay_ms),
   ]);
-  return createTable(["Validator", "Connection", "Round trip", "Fetch delay"], rows);
+  const table = createTable(["Validator", "Connection", "Round trip", "Fetch delay"], rows);
+  const hiddenCount = parameters.validator_count - 1 - rows.length;
+  return rows.length > 0 && hiddenCount > 0
+    ? [table, createNote(`${formatCount(hiddenCount)} more are connected and faster.`)]
+    : [table];
 }
 
 /** @type {Record<OwnTicket["outcome"], Tone>} */
-const TICKET_TONES = { pending: "guaranteed", delivered: "stored", failed: "failed" };
+const TICKET_TONES = { pending: "guaranteed", delivered: "healthy", failed: "failed" };
 
 /** @param {Dashboard} dashboard */
 function createTickets({ lottery, parameters, time_ms }) {
@@ -214,7 +243,7 @@ function createTickets({ lottery, parameters, time_ms }) {
       [
         [
           "All validators",
-          ...createProgress("stored", pooled_count, validator_count * tickets_per_validator),
+          ...createProgress("healthy", pooled_count, validator_count * tickets_per_validator),
         ],
       ],
     ),

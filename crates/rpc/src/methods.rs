@@ -20,7 +20,7 @@ use crate::{
     backend::Backend,
     error::Error,
     limits::Call,
-    monitor::{CoreDetails, Dashboard, Peer},
+    monitor::{CoreDetails, Dashboard, Peer, QuorumCheck},
     submissions::{PackageState, Upload},
     views::{
         GuaranteeView, LotteryView, PackageHashParam, ReceiptView, StatusView, TicketEventView,
@@ -56,6 +56,19 @@ pub trait Coreguard {
 
     #[method(name = "coreDetails")]
     fn get_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error>;
+
+    #[method(name = "coreGuarantees")]
+    async fn fetch_core_guarantees(
+        &self,
+        core: CoreIndex,
+        slot: Slot,
+    ) -> Result<Vec<GuaranteeView>, Error>;
+
+    #[method(name = "checkQuorum")]
+    async fn fetch_quorum_check(
+        &self,
+        hash: PackageHashParam,
+    ) -> Result<Option<QuorumCheck>, Error>;
 
     #[method(name = "dashboard")]
     async fn get_dashboard(&self) -> Result<Dashboard, Error>;
@@ -112,6 +125,21 @@ impl CoreguardServer for Arc<Backend> {
 
     fn get_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error> {
         self.build_core_details(core, slot)
+    }
+
+    async fn fetch_core_guarantees(
+        &self,
+        core: CoreIndex,
+        slot: Slot,
+    ) -> Result<Vec<GuaranteeView>, Error> {
+        self.list_cell_guarantees(core, slot).await
+    }
+
+    async fn fetch_quorum_check(
+        &self,
+        hash: PackageHashParam,
+    ) -> Result<Option<QuorumCheck>, Error> {
+        self.check_quorum(hash.0).await
     }
 
     async fn get_dashboard(&self) -> Result<Dashboard, Error> {

@@ -32,8 +32,10 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/details.js", JAVASCRIPT, include_str!("../dashboard/details.js")),
     ("/elements.js", JAVASCRIPT, include_str!("../dashboard/elements.js")),
     ("/grid.js", JAVASCRIPT, include_str!("../dashboard/grid.js")),
+    ("/lookups.js", JAVASCRIPT, include_str!("../dashboard/lookups.js")),
     ("/main.js", JAVASCRIPT, include_str!("../dashboard/main.js")),
     ("/panels.js", JAVASCRIPT, include_str!("../dashboard/panels.js")),
+    ("/search.js", JAVASCRIPT, include_str!("../dashboard/search.js")),
 ];
 
 pub struct Router {

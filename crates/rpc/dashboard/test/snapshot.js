@@ -30,11 +30,12 @@ function generatePeer(index) {
  */
 function generateCell(core, slot) {
   const noise = (Math.imul(core * 7919 + slot, core + slot * 104_729) >>> 8) % 1000;
-  if (core === (Math.floor(slot / 10) + 50) % 341 || noise < 15) return null;
+  if (core === (Math.floor(slot / 10) + 50) % 341) return ["stalled", 0];
+  if (noise < 15) return null;
   if (core === 200 && slot === CURRENT_SLOT - 3) return ["failed", 300];
-  if (slot === CURRENT_SLOT) return noise < 600 ? ["stored", 900] : null;
+  if (slot === CURRENT_SLOT) return noise < 600 ? ["guaranteed", 900] : null;
   if (core === 77 || (slot === CURRENT_SLOT - 12 && noise < 500)) return ["late", 6200 + noise];
-  return [noise > 996 ? "guaranteed" : "stored", 1500 + noise];
+  return [noise > 996 ? "no_shard" : "guaranteed", 1500 + noise];
 }
 
 /** @returns {Dashboard} */
@@ -76,6 +77,7 @@ export function generateDashboard() {
       median_ms: 30 + 70 * index,
       max_ms: 90 + 160 * index,
     })),
+    stalls: [{ core: 149, unreachable_guarantors: [16, 1000], resume_slot: 120_350 }],
     slowest_peers: [1000, 16, 1021, 977, 803, 641, 555, 402].map(generatePeer),
     lottery: {
       epoch: 201,
@@ -108,6 +110,8 @@ export function generateCoreDetails({ core, slot }) {
   return {
     core,
     slot,
+    is_observed: true,
+    stall: null,
     guarantors: [16, 555, 803].map(generatePeer),
     arrivals: [
       {
@@ -116,6 +120,8 @@ export function generateCoreDetails({ core, slot }) {
         bundle_len: 12e6,
         arrival_ms: 6100,
         is_late: true,
+        is_backfilled: false,
+        is_certified: true,
         has_shard: true,
       },
     ],

@@ -9,7 +9,10 @@ use coreguard_tickets::Timing;
 use jam_types::AnyHash;
 use serde::Serialize;
 
-use super::history::{Arrival, CellState, SLOT_COUNT, iterate_stages};
+use super::{
+    history::{Arrival, CellState, SLOT_COUNT, iterate_stages},
+    stalls::{Stall, list_stalls},
+};
 use crate::{
     backend::Backend,
     error::Error,
@@ -38,6 +41,8 @@ pub struct Dashboard {
     /// Newest first.
     slots: Vec<SlotRow>,
     stages: Vec<StageLatency>,
+    stalls: Vec<Stall>,
+    /// Every faulty peer, and then the `SLOW_PEER_COUNT` slowest of the others.
     slowest_peers: Vec<Peer>,
     lottery: Option<Lottery>,
 }
@@ -100,6 +105,9 @@ enum Connection {
 pub struct CoreDetails {
     core: CoreIndex,
     slot: Slot,
+    /// Whether `arrivals` has every package that this validator stored.
+    is_observed: bool,
+    stall: Option<Stall>,
     guarantors: Vec<Peer>,
     arrivals: Vec<Arrival>,
     timelines: Vec<TimelineView>,
@@ -127,6 +135,7 @@ impl Backend {
             disk,
             slots: self.build_slot_rows(status.slot),
             stages: self.build_stage_latencies(status.slot),
+            stalls: list_stalls(&self.node, status.slot),
             slowest_peers: self.list_slowest_peers(status.slot),
             lottery,
         }
@@ -134,10 +143,15 @@ impl Backend {
 
     pub fn build_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error> {
         let guarantors = self.list_guarantors(core, slot)?;
-        let arrivals = self.monitor.history.lock().get_arrivals(core, slot).to_vec();
         let timelines =
             self.list_timelines(|timeline| (timeline.core, timeline.anchor_slot) == (core, slot));
-        Ok(CoreDetails { core, slot, guarantors, arrivals, timelines })
+        let is_recent = self.node.get_status().slot.saturating_sub(slot) < SLOT_COUNT;
+        let history = self.monitor.history.lock();
+        let arrivals =
+            if is_recent { history.get_arrivals(core, slot).to_vec() } else { Vec::new() };
+        let is_observed = is_recent && history.is_observed(slot);
+        let stall = history.get_stall(core, slot).cloned();
+        Ok(CoreDetails { core, slot, is_observed, stall, guarantors, arrivals, timelines })
     }
 
     pub fn list_guarantors(&self, core: CoreIndex, slot: Slot) -> Result<Vec<Peer>, Error> {
@@ -173,11 +187,15 @@ impl Backend {
     }
 
     fn build_slot_rows(&self, current_slot: Slot) -> Vec<SlotRow> {
-        let cells = self.monitor.history.lock().build_cells();
-        let cores = 0..self.parameters().core_count();
-        let build_row = |slot| SlotRow {
-            slot,
-            cells: cores.clone().map(|core| cells.get(&(slot, core)).copied()).collect(),
+        let running = self.node.list_timelines();
+        let mut history = self.monitor.history.lock();
+        // A timeline finishes long after its quorum if a validator is down.
+        running.iter().for_each(|timeline| history.record_quorum(timeline));
+        let (cells, cores) = (history.build_cells(), 0..self.parameters().core_count());
+        let build_row = |slot| {
+            let default = (!history.is_observed(slot)).then_some((CellState::Unobserved, 0));
+            let get_cell = |core| cells.get(&(slot, core)).copied().or(default);
+            SlotRow { slot, cells: cores.clone().map(get_cell).collect() }
         };
         (0..=current_slot).rev().take(SLOT_COUNT as usize).map(build_row).collect()
     }
@@ -209,7 +227,9 @@ impl Backend {
             let delay_ms: f64 = [peer.round_trip_ms, peer.reply_delay_ms].iter().flatten().sum();
             Reverse((peer.connection, peer.has_sent_bad_reply, (delay_ms * 1_000.0) as u64))
         });
-        peers.truncate(SLOW_PEER_COUNT);
+        let is_faulty =
+            |peer: &Peer| peer.connection != Connection::Connected || peer.has_sent_bad_reply;
+        peers.truncate(peers.partition_point(is_faulty) + SLOW_PEER_COUNT);
         peers
     }
 

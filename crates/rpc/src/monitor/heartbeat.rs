@@ -1,11 +1,12 @@
-//! Keeps the count of connected validators current on an idle network, and follows the sync status.
+//! Keeps the count of connected validators current on an idle network, and follows the sync status
+//! and the stalled cores.
 
 use std::{sync::Arc, time::Duration};
 
 use coreguard_node::Node;
 use tokio::time::sleep;
 
-use super::Monitor;
+use super::{Monitor, stalls::list_stalls};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A quorum is lost only with a third of the validators, so a few pings hit one at any size.
@@ -16,6 +17,7 @@ const PINGS_PER_LOST_VALIDATOR: usize = 32;
 impl Monitor {
     pub async fn run_heartbeat(self, node: Arc<Node>) {
         let mut previous_count = 0_usize;
+        let mut previous_stall_inputs = None;
         loop {
             let status = node.get_status();
             let connected_count = status.network.connected_validators;
@@ -26,6 +28,14 @@ impl Monitor {
                 node.ping_silent_validators(
                     PINGS_PER_INTERVAL + lost_count * PINGS_PER_LOST_VALIDATOR,
                 );
+            }
+            let stall_inputs = Some((status.slot, status.network.unreachable_validators));
+            if status.is_syncing {
+                self.history.lock().mark_unobserved(status.slot);
+            } else if stall_inputs != previous_stall_inputs {
+                previous_stall_inputs = stall_inputs;
+                let stalls = list_stalls(&node, status.slot);
+                self.history.lock().add_stalls(status.slot, stalls);
             }
             self.is_syncing.send_replace(status.is_syncing);
             sleep(INTERVAL).await;

@@ -4,8 +4,10 @@
 mod dashboard;
 mod heartbeat;
 mod history;
+mod lookups;
 mod metrics;
 mod readiness;
+mod stalls;
 
 use std::sync::Arc;
 
@@ -14,26 +16,34 @@ use coreguard_protocol::ChainView;
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::Mutex;
 use tokio::sync::{
+    Semaphore,
     broadcast::{Receiver, error::RecvError},
     watch,
 };
 
-pub use self::dashboard::{CoreDetails, Dashboard, Peer};
-use self::{history::History, metrics::EventMetrics};
+pub use self::{
+    dashboard::{CoreDetails, Dashboard, Peer},
+    lookups::QuorumCheck,
+};
+use self::{history::History, lookups::MAX_RUNNING_LOOKUPS, metrics::EventMetrics};
 
 #[derive(Clone)]
 pub struct Monitor {
     history: Arc<Mutex<History>>,
     metrics: Arc<EventMetrics>,
+    lookup_permits: Arc<Semaphore>,
     pub is_syncing: watch::Sender<bool>,
 }
 
 impl Monitor {
     pub fn new(node: &Node) -> Self {
+        let status = node.get_status();
+        let history = History::new(node.schedule().parameters().clone(), status.slot);
         Self {
-            history: Arc::new(Mutex::new(History::new(node.schedule().parameters().clone()))),
+            history: Arc::new(Mutex::new(history)),
             metrics: Arc::default(),
-            is_syncing: watch::Sender::new(node.get_status().is_syncing),
+            lookup_permits: Arc::new(Semaphore::new(MAX_RUNNING_LOOKUPS)),
+            is_syncing: watch::Sender::new(status.is_syncing),
         }
     }
 
@@ -52,6 +62,7 @@ impl Monitor {
             Event::Stored { guarantee, has_shard } => {
                 let mut history = self.history.lock();
                 if let Some(arrival) = history.add_arrival(SystemClock.now(), &guarantee, has_shard)
+                    && !arrival.is_backfilled
                 {
                     self.metrics.record_arrival(arrival);
                 }

@@ -1,6 +1,6 @@
 //! The `coreguard_*` methods and subscriptions.
 
-use coreguard_client::Client;
+use coreguard_client::{Client, PackageBuilder};
 use coreguard_protocol::{Parameters, Receipt, SigningKey, hex::to_hex};
 use jam_types::AnyBytes;
 use jsonrpsee::{
@@ -134,6 +134,25 @@ async fn package_sent_after_its_slot_is_late_on_the_dashboard_and_in_metrics() {
     assert_eq!((&row["cells"][0], &row["cells"][1][0]), (&Value::Null, &json!("late")));
     let details = call_method(&client, "coreDetails", rpc_params![1, slot]).await;
     assert_eq!(details["arrivals"][0]["package_hash"], json!(package.hash()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn core_details_list_every_package_of_a_cell() {
+    const PACKAGE_COUNT: usize = 5;
+    let test = TestNetwork::start(build_parameters()).await;
+    let builder = Client::connect(test.network.clone()).unwrap();
+    let slot = builder.get_current_slot();
+    for file_len in 1..=PACKAGE_COUNT {
+        let work = PackageBuilder::publish(build_file(file_len)).build().unwrap();
+        let package = work.sign(&test.network, 1, slot, &get_builder_key());
+        builder.submit(&package, Default::default()).await.unwrap();
+    }
+    let client = connect_websocket(&test.servers[0]).await;
+    wait_until(async || {
+        let details = call_method(&client, "coreDetails", rpc_params![1, slot]).await;
+        details["arrivals"].as_array().unwrap().len() == PACKAGE_COUNT
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

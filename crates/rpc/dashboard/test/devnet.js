@@ -1,0 +1,156 @@
+// A network of validator processes that a test can kill and restart. COREGUARD overrides the binary.
+
+/** @import { ChildProcess } from "node:child_process" */
+/** @import { TestContext } from "node:test" */
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+
+export const TIMEOUT_MS = 120_000;
+/** Longer than any test, so that each core keeps its guarantors. */
+export const ROTATION_SLOTS = 380;
+const POLL_INTERVAL_MS = 200;
+const binary = resolve(
+  process.env.COREGUARD ?? join(import.meta.dirname, "../../../../target/debug/coreguard"),
+);
+
+/** @param {() => Promise<boolean>} condition */
+export async function waitUntil(condition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await condition())) {
+    assert(Date.now() < deadline, `timed out waiting for ${condition}`);
+    await setTimeout(POLL_INTERVAL_MS);
+  }
+}
+
+export class Devnet {
+  #directory = mkdtempSync(join(tmpdir(), "coreguard-dashboard-"));
+  /** @type {{ child: ChildProcess, exit: Promise<unknown> }[]} */
+  #processes = [];
+  #basePort = 0;
+
+  /**
+   * Returns a ready network, which is removed when the test ends.
+   * @param {TestContext} context
+   */
+  static async start(context, { validatorCount = 6, slotMs = 3000 } = {}) {
+    const devnet = new Devnet();
+    context.after(() => devnet.#removeNetwork());
+    const { stderr } = devnet.#spawnCommand(
+      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${ROTATION_SLOTS} --epoch-slots ${2 * ROTATION_SLOTS} --tickets-per-validator 0`,
+    );
+    let output = "";
+    for await (const line of createInterface(stderr)) {
+      output += `${line}\n`;
+      devnet.#basePort = Number(/http:\S+:(\d+)/.exec(line)?.[1]);
+      if (devnet.#basePort) return devnet;
+    }
+    assert.fail(`the devnet printed no URL:\n${output}`);
+  }
+
+  /** @param {number} index */
+  getUrl(index) {
+    return `http://127.0.0.1:${this.#basePort + index}/`;
+  }
+
+  /**
+   * Returns the indices in ascending order.
+   * @param {number} core
+   * @returns {Promise<number[]>}
+   */
+  async fetchGuarantors(core) {
+    /** @type {{ index: number }[]} */
+    const peers = await this.callMethod(0, "guarantors", core);
+    return peers.map(({ index }) => index).sort((left, right) => left - right);
+  }
+
+  /**
+   * @param {number} index
+   * @param {string} method
+   * @param {number[]} params
+   */
+  async callMethod(index, method, ...params) {
+    const response = await fetch(this.getUrl(index), {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify({ jsonrpc: "2.0", id: 1, method: `coreguard_${method}`, params }),
+    });
+    const { result, error } = await response.json();
+    assert.ifError(error);
+    return result;
+  }
+
+  /**
+   * @param {number} index The validator whose clock is read.
+   * @param {number} slot
+   */
+  waitForSlot(index, slot) {
+    return waitUntil(async () => (await this.callMethod(index, "dashboard")).slot >= slot);
+  }
+
+  /**
+   * Publishes a new file, and waits for its receipt.
+   * @param {number} core
+   * @returns {Promise<{ package_hash: string, anchor_slot: number }>}
+   */
+  async submitPackage(core) {
+    const args = this.#prepareSubmission(core).split(" ");
+    return JSON.parse((await promisify(execFile)(binary, args, { cwd: this.#directory })).stdout);
+  }
+
+  /** @param {number} core */
+  startSubmission(core) {
+    this.#spawnCommand(this.#prepareSubmission(core)).stderr.resume();
+  }
+
+  /**
+   * Waits until the validator's port is closed.
+   * @param {number} index
+   * @param {NodeJS.Signals} signal
+   */
+  async killValidator(index, signal = "SIGKILL") {
+    const pid = Number(readFileSync(join(this.#directory, `validator-${index}/pid`), "utf8"));
+    process.kill(pid, signal);
+    await waitUntil(() =>
+      fetch(this.getUrl(index), { method: "HEAD" }).then(
+        () => false,
+        () => true,
+      ),
+    );
+  }
+
+  /** @param {number} index */
+  restartValidator(index) {
+    this.#spawnCommand(`node --config validator-${index}/config.toml`).stderr.resume();
+  }
+
+  /** @param {number} core */
+  #prepareSubmission(core) {
+    const name = randomUUID();
+    writeFileSync(join(this.#directory, name), name);
+    return `--json submit --network network.json --key builder.key --core ${core} --file ${name} --receipt ${name}.receipt`;
+  }
+
+  /** @param {string} command */
+  #spawnCommand(command) {
+    const child = spawn(binary, command.split(" "), {
+      cwd: this.#directory,
+      stdio: ["ignore", "ignore", "pipe"],
+    });
+    this.#processes.push({ child, exit: once(child, "exit") });
+    return child;
+  }
+
+  async #removeNetwork() {
+    for (const { child } of this.#processes) child.kill();
+    await Promise.all(this.#processes.map(({ exit }) => exit));
+    rmSync(this.#directory, { recursive: true });
+  }
+}
