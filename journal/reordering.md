@@ -42,7 +42,7 @@ as ranges over seeds 1-3.
 Without jitter, at 0.01% and at 1% loss, the output for all 11 cases is identical for each seed.
 
 `jitter.toml` with the buffer: one host at full size, a development build, 32 CPUs shared with other work. Lost bytes and
-packages inside the slot are for slots 2 to 8. **Every run missed the bound of all packages inside the slot.** A run on an idle
+packages inside the slot are for slots 2 to 8. **Only the last of five runs met both bounds.** A run on an idle
 host has yet to show whether the wait for the CPU is the only reason.
 
 | Load average at the end | Receipts | Declared lost | Inside the slot | Median data package's wait for the CPU to refine |
@@ -50,6 +50,8 @@ host has yet to show whether the wait for the CPU is the only reason.
 | 158 | 80 of 80 | 1.99% | 17 of 56 | 2,251 ms |
 | 88 | 80 of 80 | 1.00% | 28 of 56 | 1,718 ms |
 | 77 | 80 of 80 | 1.69% | 54 of 56 | 1,290 ms |
+| 90 | 80 of 80 | 3.06% | 41 of 56 | 1,210 ms |
+| 63 | 80 of 80 | 0.90% | 56 of 56 | 430 ms |
 
 ## Costs
 - A buffered packet is copied and decrypted twice. That CPU time was not measured.
