@@ -45,11 +45,13 @@ alone caused none, so only a behaviour test covers that case.
 | 1 of 3,600 | Repair scheduled its next poll by a clock that was ahead, and then never ran it. |
 | 5 of 10,000 | A ticket delegation that named a validator index of V or more made its proxy panic. |
 | 34 of 10,000 | A replaced validator was not allowed to ask for confirmations, so it never finished syncing. |
+| 2 of 10,000 | While a third of the validators were silent, an uncertified second report counted as possibly certified and disputed its package. |
 
 ## Wrong guesses
 
 - The lottery was at first left out as too expensive. It runs in about one seed in twelve, and found the panic.
 - One of the 10,000 seeds reported a lost shard, and the observer was wrong. A killed process ran one
-  task once more, and its assurance was recorded although its socket was gone.
+  task once more, and its assurance was recorded although its socket was gone. In another run,
+  a shard was damaged in the 3 ms between its verification and the reply with its assurance.
 - The goal was 10,000 seeds in ten minutes on 32 cores, or 1.9 CPU-seconds each. They take about 3.
   The profile is flat: QUIC and the transport 26%, allocation 16%, Ed25519 10%, Tokio 8%.

@@ -16,6 +16,9 @@ use tokio::runtime::Builder;
 
 use crate::{Cluster, ClusterConfig, Violation};
 
+/// The longest delay of the result of a job on `Pool::Short`.
+pub(crate) const MAX_SHORT_JOB_MS: u64 = 3;
+
 thread_local! {
     static LATENCY_RNG: RefCell<ChaCha8Rng> = RefCell::new(ChaCha8Rng::seed_from_u64(0));
     static EXTRA_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -87,7 +90,7 @@ pub fn delay_current_job(duration: Duration) {
 
 /// Jobs take random times, so that different seeds interleave them differently.
 fn draw_latency(pool: Pool) -> Duration {
-    let max_ms = if pool == Pool::Short { 3 } else { 30 };
+    let max_ms = if pool == Pool::Short { MAX_SHORT_JOB_MS } else { 30 };
     let latency_ms = LATENCY_RNG.with_borrow_mut(|rng| rng.random_range(0..=max_ms));
     Duration::from_millis(latency_ms) + EXTRA_LATENCY.take()
 }

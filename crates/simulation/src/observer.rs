@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -20,8 +21,12 @@ use coreguard_protocol::{
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::Clock;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::{Behavior, HostIndex, TestPackage, Violation, samples::MessageSamples};
+use crate::{
+    Behavior, HostIndex, TestPackage, Violation, executor::MAX_SHORT_JOB_MS,
+    samples::MessageSamples,
+};
 
 /// The record of one run.
 pub struct Observer {
@@ -43,6 +48,8 @@ struct State {
     assurances: BTreeMap<(HostIndex, WorkPackageHash), bool>,
     /// The validator indices that have ever replied with an assurance of each package.
     assurers: BTreeMap<WorkPackageHash, BTreeSet<ValIndex>>,
+    /// When a fault last damaged each shard.
+    damage_times: BTreeMap<(HostIndex, WorkPackageHash), Instant>,
     violations: Vec<Violation>,
     messages: blake3::Hasher,
 }
@@ -103,7 +110,9 @@ impl Observer {
 
     /// Releases `host` from its assurance of `package`, until it signs a new one.
     pub(crate) fn suspend_assurance(&self, host: HostIndex, package: &TestPackage) {
-        self.state.lock().assurances.insert((host, package.hash()), false);
+        let mut state = self.state.lock();
+        state.assurances.insert((host, package.hash()), false);
+        state.damage_times.insert((host, package.hash()), Instant::now());
     }
 
     pub(crate) fn get_results(&self) -> (Vec<Violation>, blake3::Hash) {
@@ -191,7 +200,11 @@ impl Probe {
 
     fn record_assurance(&self, package: WorkPackageHash) {
         let mut state = self.observer.state.lock();
-        state.assurances.insert((self.host, package), true);
+        // The job that verified the shard may have run just before the damage.
+        let damage_time = state.damage_times.get(&(self.host, package));
+        let is_binding =
+            damage_time.is_none_or(|time| time.elapsed() > Duration::from_millis(MAX_SHORT_JOB_MS));
+        state.assurances.insert((self.host, package), is_binding);
         state.assurers.entry(package).or_default().insert(self.validator);
     }
 
