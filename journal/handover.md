@@ -29,15 +29,20 @@ target/release/examples/handover target/release/coreguard --shard-bytes 77000 --
 target/release/examples/handover target/release/coreguard --shard-bytes 1000 --packages 200000
 ```
 
-Rates count shards and proofs, as `repair_mbit` does. A proof adds 16% to a 1 KB shard. These runs shared 32 cores with other work, at load averages of 75 to 320.
+Rates count shards and proofs, as `repair_mbit` does. A proof adds 16% to a 1 KB shard. Three runs on an otherwise idle host with 32 cores:
+
+| Shards | Mbit/s | Without proofs | Median receipt during the handover | After it |
+|---|---|---|---|---|
+| 77 KB | 98.9-99.3 | 98.7-99.1 | 169-219 ms | 146-199 ms |
+| 1 KB | 97.1-97.5 | 83.5-83.8 | 164-177 ms | 146-162 ms |
+
+The following runs shared 32 cores with other work, at load averages of 75 to 320. Nothing was measured over a link with delay, or on one core.
 
 | Shards | Backfill | Mbit/s in each run |
 |---|---|---|
 | 77 KB | One page at a time | 98, 98, 98, 97, and 27 in a run in which the successor was overloaded and deferred the handover |
 | 1 KB | One page at a time | 97, 60, 58, 57, 47 |
-| 1 KB | Two chunks at a time | 72, 68, 67, 63 |
-
-The median receipt took 360 to 460 ms during the four fast 77 KB handovers, and 280 to 410 ms after them.
+| 1 KB | Two chunks at a time | 89, 72, 70, 68, 67, 63 |
 
 ## Wrong guesses
 
