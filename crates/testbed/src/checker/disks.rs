@@ -4,9 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_coding::Shard;
-use coreguard_protocol::{
-    ChainView, Hash, ReportGuarantee, Slot, VerifiedGuarantee, codec, hex::to_hex,
-};
+use coreguard_protocol::{ChainView, Hash, Slot, VerifiedGuarantee, hex::to_hex};
 use coreguard_store::{Identity, Key, OsFileSystem, Store, StoreConfig, StoredRecord};
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -150,9 +148,7 @@ impl<'a> DiskChecker<'a> {
         if let Some(guarantee) = self.guarantees.read().get(&encoded[..]) {
             return Ok(guarantee.clone());
         }
-        // A suffix follows the guarantee if the validator obtained it through sync.
-        let guarantee = codec::decode_prefix::<ReportGuarantee>(&mut &encoded[..])
-            .and_then(|guarantee| VerifiedGuarantee::decode_trusted(&codec::encode(&guarantee)))
+        let guarantee = VerifiedGuarantee::decode_trusted(encoded)
             .map_err(|error| format!("holds a malformed guarantee: {error}"))?;
         self.guarantees.write().insert(encoded.to_vec(), guarantee.clone());
         Ok(guarantee)
