@@ -234,7 +234,8 @@ impl Recovery {
             }));
         }
         for search in searches.iter().filter(|search| !search.has_final_answer()) {
-            match search.unknown_epoch {
+            // A peer that withholds the record for its own guarantee must not veto a verified one.
+            match search.unknown_epoch.filter(|_| !search.has_retained) {
                 Some(epoch) => return Err(Error::UnknownEpoch(epoch)),
                 None if is_settled(search) => {}
                 // R can be a third or less, and reads must work when only R validators are left.

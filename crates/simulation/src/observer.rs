@@ -160,7 +160,12 @@ impl Probe {
                     self.record_guarantee(&guarantee);
                 }
             }
-            (kind::PUSH_SHARD, false, _) => self.record_assurance(context.subject?.into()),
+            // The subject is the package hash, which a forged report can repeat.
+            (kind::PUSH_SHARD, false, _)
+                if self.is_own(&codec::decode(message).ok()?, context.subject) =>
+            {
+                self.record_assurance(context.subject?.into())
+            }
             (kind::PUSH_SHARDS, false, _) => {
                 for (report, _) in codec::decode::<Vec<(_, Assurance)>>(message).ok()? {
                     self.record_assurance(self.find_package(report)?.hash());
