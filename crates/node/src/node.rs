@@ -1,6 +1,6 @@
 //! Starting, inspecting and stopping a validator.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
@@ -11,13 +11,13 @@ use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::{Identity, StoreConfig};
 use rand::Rng;
-use tokio::sync::broadcast;
+use tokio::{sync::broadcast, time::sleep};
 
 use crate::{
     Environment, Event, Settings, Timeline,
     assurer::Assurer,
     chain::{Chain, ClockChecker, Peers, ScheduleFollower, ScheduleLog},
-    custody::{Custody, DataDirectory, Synchronizer},
+    custody::{Custody, DataDirectory, DirectoryWatcher, Synchronizer},
     events::EventSender,
     guarantor::{Guarantor, GuarantorState},
     limits::LoadMonitor,
@@ -29,8 +29,11 @@ use crate::{
     tickets::{self, Tickets},
 };
 
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
 /// A running validator. Dropping it stops its tasks without telling its peers, like a crash.
 pub struct Node {
+    directory: DirectoryWatcher,
     server: Arc<Server>,
     endpoint: Endpoint,
     recovery: Recovery,
@@ -123,6 +126,7 @@ impl Node {
             let load = load.clone();
             async move { load.run().await }
         });
+        let directory_watcher = directory.watch();
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let bootstrap_peers = settings.bootstrap_peers.clone();
@@ -213,7 +217,15 @@ impl Node {
         });
         supervisor
             .spawn_service("server", server.clone().serve(endpoint.clone(), supervisor.clone()));
-        Ok(Self { server, endpoint, recovery, load, events, supervisor })
+        Ok(Self {
+            directory: directory_watcher,
+            server,
+            endpoint,
+            recovery,
+            load,
+            events,
+            supervisor,
+        })
     }
 
     /// Waits until a task has panicked or a service has exited. All other tasks are then cancelled,
@@ -298,9 +310,16 @@ impl Node {
         self.events.subscribe()
     }
 
-    /// Stops all tasks and closes all connections. Everything assured is already on disk.
+    /// Stops all tasks, closes all connections and unlocks the data directory.
+    /// Everything assured is already on disk.
     pub async fn shutdown(self) {
         self.close().await;
+        let directory = self.directory.clone();
+        drop(self);
+        // A blocking job outlives its cancelled task, and keeps the directory locked.
+        while directory.is_open() {
+            sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 
     /// As [`shutdown`](Self::shutdown), for a shared node. The data directory stays locked until

@@ -19,7 +19,7 @@ use coreguard_protocol::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Arrival, Origin, Synchronizer};
 use crate::request::RequestError;
@@ -27,6 +27,10 @@ use crate::request::RequestError;
 /// The queries in flight. It doubles whenever the poll makes no progress for `WIDENING_DELAY`.
 const INITIAL_QUERY_COUNT: usize = 64;
 const WIDENING_DELAY: Duration = Duration::from_millis(300);
+/// A slot's 341 entries are single after two splits.
+const PARTS_PER_SPAN: usize = 32;
+/// Many validators may poll at once, so the interval grows with V squared: 3 s at 1,023.
+const POLL_INTERVAL_PER_PAIR: Duration = Duration::from_micros(3);
 
 /// The result of asking the validators for some spans.
 struct Poll {
@@ -46,9 +50,17 @@ impl Synchronizer {
         let mut unconfirmed: BTreeMap<ListPosition, _> =
             unconfirmed.into_iter().map(|guarantee| ((&guarantee).into(), guarantee)).collect();
         for positions in Vec::from_iter(unconfirmed.keys().copied()).chunks(MAX_SPANS) {
-            let confirmed = self.confirm_positions(positions).await?;
-            let guarantees = confirmed.iter().filter_map(|position| unconfirmed.remove(position));
-            stored.extend(self.store_guarantees(Origin::Confirmed, guarantees.collect()).await?.0);
+            let mut spans = Vec::from_iter(
+                positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot),
+            );
+            while !spans.is_empty() {
+                let confirmed = self.confirm_spans(&mut spans).await?;
+                let guarantees =
+                    confirmed.iter().filter_map(|position| unconfirmed.remove(position));
+                stored.extend(
+                    self.store_guarantees(Origin::Confirmed, guarantees.collect()).await?.0,
+                );
+            }
         }
         Ok(stored)
     }
@@ -75,30 +87,36 @@ impl Synchronizer {
         Ok((stored, unconfirmed))
     }
 
-    /// Returns those of `positions` that enough validators hold. Listings rarely differ, so it asks
-    /// for one span per anchor slot first, and for single entries only where that fails.
-    async fn confirm_positions(
+    /// Returns the entries of those `spans` that enough validators hold, and replaces each other
+    /// span by its parts.
+    async fn confirm_spans(
         &self,
-        positions: &[ListPosition],
+        spans: &mut Vec<&[ListPosition]>,
     ) -> Result<Vec<ListPosition>, Reason> {
-        let parameters = self.chain.parameters();
-        let mut spans =
-            Vec::from_iter(positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot));
-        let mut confirmed = Vec::new();
-        while !spans.is_empty() {
-            let Poll { holders, responders } = self.poll_spans(&spans).await;
-            for (span, holders) in std::mem::take(&mut spans).into_iter().zip(holders) {
-                if holders.len() >= parameters.confirmation_threshold() {
-                    confirmed.extend(span);
-                } else if span.len() > 1 {
-                    spans.extend(span.chunks(1));
-                } else if responders.len() + 1 < parameters.quorum() {
-                    // Without a quorum, this validator included, the silent ones may hold it.
-                    return Err(Reason::NotSynced);
-                }
+        let (parameters, mut confirmed) = (self.chain.parameters(), Vec::new());
+        self.wait_for_poll_turn().await;
+        let Poll { holders, responders } = self.poll_spans(spans).await;
+        for (span, holders) in std::mem::take(spans).into_iter().zip(holders) {
+            if holders.len() >= parameters.confirmation_threshold() {
+                confirmed.extend(span);
+            } else if span.len() > 1 {
+                spans.extend(span.chunks(span.len().div_ceil(PARTS_PER_SPAN)));
+            } else if responders.len() + 1 < parameters.quorum() {
+                // Without a quorum, this validator included, the silent ones may hold it.
+                return Err(Reason::NotSynced);
             }
         }
         Ok(confirmed)
+    }
+
+    /// Unlike with a `Pacer`, a wait that is cancelled delays no later poll.
+    async fn wait_for_poll_turn(&self) {
+        let mut next_poll = self.transfers.next_poll.lock().await;
+        if let Some(instant) = next_poll.filter(|&instant| instant > Instant::now()) {
+            sleep_until(instant).await;
+        }
+        let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
+        *next_poll = Some(Instant::now() + POLL_INTERVAL_PER_PAIR * pair_count);
     }
 
     /// Asks until every span is confirmed, or nobody is left.

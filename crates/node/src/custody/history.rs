@@ -52,13 +52,19 @@ struct PageRequirements {
     /// Peers on one side of a partition miss the same guarantees. So a pass whose result lets this
     /// node call a guarantee unknown repeats its page until two thirds of the validators are connected.
     needs_two_thirds: bool,
+    /// A late guarantee needs a poll of the network, for which signing must not wait.
+    skips_late: bool,
 }
 
 impl PageRequirements {
-    const STARTUP: Self = Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false };
-    const RECENT: Self = Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true };
-    const SETTLED: Self = Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true };
-    const SWEEP: Self = Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: false };
+    const STARTUP: Self =
+        Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false, skips_late: true };
+    const RECENT: Self =
+        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true, skips_late: false };
+    const SETTLED: Self =
+        Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true, skips_late: false };
+    const SWEEP: Self =
+        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: false, skips_late: false };
 }
 
 /// The order in which a pass asks peers.
@@ -232,9 +238,11 @@ impl Synchronizer {
         if request.after.is_none() {
             order.slow_peers.clear();
         }
-        // A node signs nothing until its first pass has ended, so that one is not deferred.
-        let caught_up_from = self.custody.progress.get_caught_up_from();
-        if caught_up_from.is_some_and(|slot| slot <= self.chain.get_current_slot()) {
+        // A node signs nothing until its first pass has ended, so that one goes before the others.
+        if !requirements.skips_late {
+            while self.custody.progress.get_caught_up_from().is_none() {
+                sleep(RETRY_DELAY).await;
+            }
             self.load.defer(self.chain.parameters().slot_duration() * MAX_DEFERRAL_SLOTS).await;
         }
         let mut retry_delay = RETRY_DELAY;
@@ -257,7 +265,7 @@ impl Synchronizer {
     ) -> Result<Option<ListPosition>, RequestError> {
         let was_connected = self.peers.is_connected_to_two_thirds();
         let peers = self.rank_peers(request, order.slow_peers.clone(), &mut order.rng);
-        let comparison = Comparison::new(self, request);
+        let comparison = Comparison::new(self, request, requirements.skips_late);
         let run = comparison.run(peers, requirements.weight, &mut order.slow_peers);
         let last = timeout(PAGE_TIMEOUT, run).await??;
         if requirements.needs_two_thirds

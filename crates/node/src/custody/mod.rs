@@ -26,7 +26,7 @@ mod repair;
 mod synchronizer;
 mod transfers;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{SegmentTreeRoot, VerifiedGuarantee, messages::GuaranteeKey};
@@ -52,7 +52,21 @@ pub struct DataDirectory {
     progress: SyncProgress,
 }
 
+/// Observes a [`DataDirectory`] without keeping it open. The store holds both parts.
+#[derive(Clone)]
+pub struct DirectoryWatcher(Weak<StateFiles>, Weak<SigningLog>);
+
+impl DirectoryWatcher {
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() + self.1.strong_count() > 0
+    }
+}
+
 impl DataDirectory {
+    pub fn watch(&self) -> DirectoryWatcher {
+        DirectoryWatcher(Arc::downgrade(&self.files), Arc::downgrade(&self.signing_log))
+    }
+
     /// Locks and recovers the directory. It blocks on the disk.
     pub fn open(
         file_system: Arc<dyn FileSystem>,

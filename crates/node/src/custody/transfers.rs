@@ -24,6 +24,8 @@ pub struct Transfers {
     pub(super) requests: Pacer,
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PeerTurns,
+    /// When the next confirmation poll may start.
+    pub(super) next_poll: tokio::sync::Mutex<Option<Instant>>,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
     restored_bytes: AtomicU64,
