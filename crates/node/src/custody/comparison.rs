@@ -35,8 +35,6 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PEERS_PER_HEDGE: usize = 2;
 /// Each batch costs one poll of a third of the validators, so it is as large as a lookup allows.
 const COPY_BATCH_SIZE: usize = MAX_GUARANTEE_KEYS;
-/// Small enough that a busy peer answers within the request's timeout.
-const HASHES_PER_REQUEST: usize = 256;
 /// A peer's pages are followed until they have this many stored entries. Otherwise a page of
 /// expired or excess guarantees would advance a pass by almost nothing.
 const MIN_ADVANCE: usize = MAX_LISTED_GUARANTEES / 2;
@@ -44,6 +42,8 @@ const MIN_ADVANCE: usize = MAX_LISTED_GUARANTEES / 2;
 pub struct Comparison<'a> {
     synchronizer: &'a Synchronizer,
     request: ListRequest,
+    /// Whether guarantees past their distribution window are left to a later pass.
+    skips_late: bool,
     tally: Mutex<Tally>,
     /// Lets the peers share the copying, and supply each guarantee once.
     copies: watch::Sender<BTreeMap<ListPosition, CopyState>>,
@@ -74,8 +74,14 @@ impl Tally {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(synchronizer: &'a Synchronizer, request: ListRequest) -> Self {
-        Self { synchronizer, request, tally: Mutex::default(), copies: watch::Sender::default() }
+    pub fn new(synchronizer: &'a Synchronizer, request: ListRequest, skips_late: bool) -> Self {
+        Self {
+            synchronizer,
+            request,
+            skips_late,
+            tally: Mutex::default(),
+            copies: watch::Sender::default(),
+        }
     }
 
     /// Asks `peers` in order until listings of `required_weight` are proven. Returns the last
@@ -203,7 +209,7 @@ impl<'a> Comparison<'a> {
         peer: &PeerDetails,
         mut absent: Vec<ListPosition>,
     ) -> Result<bool, RequestError> {
-        let Synchronizer { recovery, load, .. } = self.synchronizer;
+        let Synchronizer { chain, recovery, load, .. } = self.synchronizer;
         let (mut changes, mut hedge_time) = (self.copies.subscribe(), None);
         loop {
             let is_overdue = hedge_time.is_some_and(|time| Instant::now() >= time);
@@ -227,13 +233,13 @@ impl<'a> Comparison<'a> {
             let requested = batch.iter().map(|&position| (position, CopyState::Requested));
             self.copies.send_modify(|copies| copies.extend(requested));
             let hashes: Vec<_> = batch.iter().map(|position| position.report_hash).collect();
-            let mut guarantees = Vec::new();
-            for hashes in hashes.chunks(HASHES_PER_REQUEST) {
-                let reply = recovery.copy_guarantees(peer, hashes, TrafficClass::Background);
-                let Ok(copied) = reply.await else { break };
-                guarantees.extend(copied);
-            }
+            let reply = recovery.copy_guarantees(peer, &hashes, TrafficClass::Background).await;
+            let mut guarantees = reply.unwrap_or_default();
             let mut supplied: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
+            if self.skips_late {
+                let slot = chain.get_current_slot();
+                guarantees.retain(|found| slot < found.get_distribution_end(chain.parameters()));
+            }
             match self.synchronizer.store_history(guarantees).await {
                 // Other listings may need no confirmation.
                 Err(RequestError(refusal)) if refusal.reason == Reason::NotSynced => {

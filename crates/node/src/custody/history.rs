@@ -52,19 +52,19 @@ struct PageRequirements {
     /// Peers on one side of a partition miss the same guarantees. So a pass whose result lets this
     /// node call a guarantee unknown repeats its page until two thirds of the validators are connected.
     needs_two_thirds: bool,
-    /// The node signs nothing until this pass has ended.
-    blocks_signing: bool,
+    /// A late guarantee needs a poll of the network, for which signing must not wait.
+    skips_late: bool,
 }
 
 impl PageRequirements {
     const STARTUP: Self =
-        Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false, blocks_signing: true };
+        Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false, skips_late: true };
     const RECENT: Self =
-        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true, blocks_signing: false };
+        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true, skips_late: false };
     const SETTLED: Self =
-        Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true, blocks_signing: false };
+        Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true, skips_late: false };
     const SWEEP: Self =
-        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: false, blocks_signing: false };
+        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: false, skips_late: false };
 }
 
 /// The order in which a pass asks peers.
@@ -95,13 +95,11 @@ impl Synchronizer {
     /// Catches up, runs the recent pass, and returns once the time is before what it caught up on.
     async fn follow_recent_until_time_reverts(&self, order: &mut PeerOrder) {
         let slot = self.wait_for_agreed_slot().await;
-        // Anchors that cannot be signed without a log entry can wait for spare time. Future anchors
-        // exist if the network's time was ahead.
+        // Packages before the signing window cannot be signed, and can wait for spare time. Future
+        // anchors exist if the network's time was ahead.
         let first_slot = slot.saturating_sub(self.chain.parameters().window_slots());
-        let first_signable =
-            self.chain.agreement.get_first_signable_anchor().unwrap_or(0).max(first_slot);
-        self.reconcile(first_signable..Slot::MAX, PageRequirements::STARTUP, order).await;
-        self.custody.progress.set_caught_up_from(first_signable);
+        self.reconcile(first_slot..Slot::MAX, PageRequirements::STARTUP, order).await;
+        self.custody.progress.set_caught_up_from(first_slot);
         tracing::info!(slot, "synced with peers");
         let start = self.get_settled_limit(slot);
         let mut end = start;
@@ -240,8 +238,8 @@ impl Synchronizer {
         if request.after.is_none() {
             order.slow_peers.clear();
         }
-
-        if !requirements.blocks_signing {
+        // A node signs nothing until its first pass has ended, so that one goes before the others.
+        if !requirements.skips_late {
             while self.custody.progress.get_caught_up_from().is_none() {
                 sleep(RETRY_DELAY).await;
             }
@@ -267,7 +265,7 @@ impl Synchronizer {
     ) -> Result<Option<ListPosition>, RequestError> {
         let was_connected = self.peers.is_connected_to_two_thirds();
         let peers = self.rank_peers(request, order.slow_peers.clone(), &mut order.rng);
-        let comparison = Comparison::new(self, request);
+        let comparison = Comparison::new(self, request, requirements.skips_late);
         let run = comparison.run(peers, requirements.weight, &mut order.slow_peers);
         let last = timeout(PAGE_TIMEOUT, run).await??;
         if requirements.needs_two_thirds
