@@ -102,3 +102,10 @@ The same machine type and method. `docs/performance.md` has the medians; these a
 
 `data` gained nothing: its encoding is 20 ms shorter and its scatter 20 ms longer, for a reason that was not isolated.
 The slow read was the testbed's (`target-tail.md`).
+
+## The full target at `a849c27`
+
+This commit has most of the fixes to lookups and backfill that `d275d16` lacks. One run of `target.toml --mtu 8900`
+on 128 machines, with RPC and monitor: every invariant held. In slots 3 to 16, the p99 less refine was 3,242 ms for
+`data` and 3,132 ms for `imports`, and every package was inside its slot. Of all 8,840 packages offered, the crash
+included, 96.3% were. The release had 2,996 and 2,879 ms on other machines, so a regression is not excluded.

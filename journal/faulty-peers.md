@@ -47,6 +47,10 @@ alone caused none, so only a behaviour test covers that case.
 | 34 of 10,000 | A replaced validator was not allowed to ask for confirmations, so it never finished syncing. |
 | 2 of 10,000 | While a third of the validators were silent, an uncertified second report counted as possibly certified and disputed its package. |
 
+The next 10,000 seeds had two failures. One peer that withheld a schedule record failed a lookup (seed 7459), and
+the observer took an assurance of a forged report for one of the real package (seed 6143). Seeds 0 to 9,999 are
+clean at cf5d8b1.
+
 ## Wrong guesses
 
 - The lottery was at first left out as too expensive. It runs in about one seed in twelve, and found the panic.

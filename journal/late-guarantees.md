@@ -30,8 +30,8 @@ The cost is a poll of at least 342 validators. I had rejected it at first on thi
 guarantee to each of them is 12 KB, twelve times a small shard. But listings of settled slots are almost
 always equal, so a request names a slot's run of entries by its ends and a digest, in 100 bytes. A batch of
 1,024 guarantees at full load is four such spans, so the poll is about 130 bytes of payload and a third of a
-request per guarantee, and the peers read only their index. Only a span that fails is asked for again entry by
-entry. These figures are calculated, not measured.
+request per guarantee, and the peers read only their index. Only a span that fails is split and asked for
+again. These figures are calculated, not measured.
 
 Earlier keys of an index count as holders. Otherwise successors that all start late would see no holders, drop
 the history, and call themselves complete. The price is that "at most a third are faulty" must hold for the
@@ -48,3 +48,22 @@ pair then confirmed its own forgery, in 39 of 3,600 seeds.
 A current pair could also sign without limit. An assurer now accepts 6 reports per slot of a rotation plus 24
 from one group, 84 at the default rotation where an ordinary rollup has 10. That is above what three
 independent admission limiters let an honest group sign.
+
+## An open regression: recovery from a large outage
+
+In `outage.toml`, 340 of 1,023 validators return at slot 26, and slots 34 to 43 must be on time again. Each row is
+one run on 8 machines of 8 cores, with 14,960 packages offered. Every invariant held in each.
+
+| Commit | Change | Receipts | On time in slots 34-43 | CPU-s per slot |
+|---|---|---|---|---|
+| e1ce96c | Control, without RPC and monitor | 12,723 | 100% | 151 |
+| a849c27 | Unpaced confirmation, also before a restarted validator signs | 6,710 | 0% | 194 |
+| cf5d8b1 | No poll before signing, one poll per 3 s, failed spans split in 32 | 9,564 | 0% | 198 |
+| 5b0394a, reverted | Also: start-up covers only signable anchors, and requests have 256 hashes | 10,272 | 0% | 200 |
+| The same | Without the monitor's pings | 10,657 | 0% | 193 |
+
+At cf5d8b1, restarted validators were still `Syncing` in slot 34, the others were overloaded, and the median light
+package waited 17 s for its quorum. I took the polls for the whole cause, and they were only part of it. The rest
+is not isolated, and there is no profile. The candidates are the comparison's hedging, where each peer that times
+out raises the required weight and duplicates a copy; the 30 s page timeout; the recoverability poll; and passes
+that resume after three slots although the overload lasts.
