@@ -61,9 +61,12 @@ one run on 8 machines of 8 cores, with 14,960 packages offered. Every invariant 
 | cf5d8b1 | No poll before signing, one poll per 3 s, failed spans split in 32 | 9,564 | 0% | 198 |
 | 5b0394a, reverted | Also: start-up covers only signable anchors, and requests have 256 hashes | 10,272 | 0% | 200 |
 | The same | Without the monitor's pings | 10,657 | 0% | 193 |
+| The same | Passes wait up to 16 slots under overload, not 3 | 12,631 | 40% of `light` | 196 |
+| The same | Both of these | 12,706 | 7% of `light` | 188 |
 
 At cf5d8b1, restarted validators were still `Syncing` in slot 34, the others were overloaded, and the median light
 package waited 17 s for its quorum. I took the polls for the whole cause, and they were only part of it. The rest
 is not isolated, and there is no profile. The candidates are the comparison's hedging, where each peer that times
 out raises the required weight and duplicates a copy; the 30 s page timeout; the recoverability poll; and passes
-that resume after three slots although the overload lasts.
+that resume after three slots although the overload lasts. The longer deferral restores the number of receipts, so
+backfill traffic is most of the cause. It is not applied, because it has only run on top of the reverted change.
