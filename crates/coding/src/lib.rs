@@ -37,6 +37,7 @@ mod justification;
 mod merkle;
 mod package;
 mod reed_solomon;
+mod rows;
 mod segments;
 mod shard;
 mod simd;
@@ -47,6 +48,7 @@ pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;
 pub use package::{EncodedPackage, ErasureTree, verify_encoding};
+pub use rows::{BundleShards, SegmentShards};
 pub use segments::{
     Exports, ProofPage, SEGMENTS_PER_PAGE, SegmentClaim, count_proof_pages, get_segment_proof_len,
     verify_segments,

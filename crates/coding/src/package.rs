@@ -2,21 +2,18 @@
 
 use bytes::Bytes;
 
-use crate::blake2b::hash_into;
-use crate::code::transpose_cells;
 use crate::justification::append_entry;
-use crate::merkle::{Tree, compute_roots};
-use crate::reed_solomon::encode_parity;
+use crate::merkle::Tree;
 use crate::shard::ERASURE_LEAF_LEN;
 use crate::{
-    Code, Commitment, Error, Exports, HASH_LEN, Hash, SEGMENT_LEN, Shard, ShardDigest, ZERO_HASH,
+    BundleShards, Code, Commitment, Error, Exports, HASH_LEN, Hash, SegmentShards, Shard,
+    ShardDigest,
 };
 
 /// Every shard of one package, with the erasure tree.
 pub struct EncodedPackage {
-    code: Code,
-    bundle_shards: ShardMatrix,
-    segment_shards: ShardMatrix,
+    bundle_shards: BundleShards,
+    segment_shards: SegmentShards,
     erasure_tree: ErasureTree,
 }
 
@@ -51,25 +48,27 @@ impl ErasureTree {
 impl EncodedPackage {
     /// Encodes `bundle`, `exports` and their proof pages. Keeps a reference to `bundle`.
     pub fn encode(code: Code, bundle: &Bytes, exports: &Exports) -> Self {
-        let bundle_shards = encode_bundle(code, bundle);
-        let mut bundle_hashes = vec![ZERO_HASH; code.shard_count()];
-        let shards = (0..code.shard_count()).map(|index| bundle_shards.get_row(index));
-        hash_into(None, shards, &mut bundle_hashes);
+        Self::commit(BundleShards::encode(code, bundle), SegmentShards::encode(code, exports))
+    }
 
-        let segment_shards = encode_segments(code, exports);
-        let leaf_len = code.segment_shard_len();
-        let segment_roots = match segment_shards.row_len / leaf_len {
-            0 => vec![ZERO_HASH; code.shard_count()],
-            leaf_count => compute_roots(&segment_shards.tail, leaf_len, leaf_count),
-        };
-
-        let to_digest = |(bundle_shard_hash, segment_shards_root)| ShardDigest {
+    /// Hashes the shards into the erasure tree, which is most of the cost of [`Self::encode`].
+    ///
+    /// # Panics
+    /// If `bundle_shards` and `segment_shards` have different codes.
+    pub fn commit(bundle_shards: BundleShards, segment_shards: SegmentShards) -> Self {
+        assert_eq!(bundle_shards.code(), segment_shards.code());
+        let to_digest = |(&bundle_shard_hash, segment_shards_root)| ShardDigest {
             bundle_shard_hash,
             segment_shards_root,
         };
-        let erasure_tree =
-            ErasureTree::new(bundle_hashes.into_iter().zip(segment_roots).map(to_digest));
-        Self { code, bundle_shards, segment_shards, erasure_tree }
+        let segment_roots = segment_shards.compute_roots();
+        let digests = bundle_shards.hash_rows().iter().zip(segment_roots).map(to_digest);
+        Self { erasure_tree: ErasureTree::new(digests), bundle_shards, segment_shards }
+    }
+
+    /// The code of the shards.
+    pub fn code(&self) -> Code {
+        self.bundle_shards.code()
     }
 
     /// The root that the work report commits to.
@@ -79,11 +78,10 @@ impl EncodedPackage {
 
     /// Returns shard `index`. Its data is not copied, so it keeps the package's buffers allocated.
     pub fn get_shard(&self, index: u16) -> Option<Shard> {
-        let index = self.code.check_index(index).ok()?;
         Some(Shard {
-            bundle_shard: self.bundle_shards.share_row(index),
-            segment_shards: self.segment_shards.share_row(index),
-            justification: self.erasure_tree.get_justification(index),
+            bundle_shard: self.bundle_shards.get_row(index)?,
+            segment_shards: self.segment_shards.get_row(index)?,
+            justification: self.erasure_tree.get_justification(index.into()),
         })
     }
 
@@ -127,69 +125,4 @@ pub fn verify_encoding(
         return Err(Error::InvalidEncoding);
     }
     Ok(package)
-}
-
-/// One row per shard index, stored as `head ++ tail` so that `head` can share the input.
-struct ShardMatrix {
-    head: Bytes,
-    tail: Bytes,
-    row_len: usize,
-}
-
-impl ShardMatrix {
-    /// Appends the parity rows. `write_originals` fills in the zeroed original rows after `head`.
-    fn encode(
-        code: Code,
-        row_len: usize,
-        head: Bytes,
-        write_originals: impl FnOnce(&mut [u8]),
-    ) -> Self {
-        let mut tail = vec![0; code.shard_count() * row_len - head.len()];
-        if row_len > 0 {
-            let (originals, parity) =
-                tail.split_at_mut(code.recovery_threshold() * row_len - head.len());
-            write_originals(originals);
-            let rows: Vec<_> = head.chunks(row_len).chain(originals.chunks(row_len)).collect();
-            encode_parity(code, &rows, parity);
-        }
-        Self { head, tail: tail.into(), row_len }
-    }
-
-    /// Returns the buffer that holds row `index`, and the row.
-    fn locate_row(&self, index: usize) -> (&Bytes, &[u8]) {
-        let offset = index * self.row_len;
-        match offset.checked_sub(self.head.len()) {
-            None => (&self.head, &self.head[offset..][..self.row_len]),
-            Some(offset) => (&self.tail, &self.tail[offset..][..self.row_len]),
-        }
-    }
-
-    fn get_row(&self, index: usize) -> &[u8] {
-        self.locate_row(index).1
-    }
-
-    fn share_row(&self, index: usize) -> Bytes {
-        let (buffer, row) = self.locate_row(index);
-        buffer.slice_ref(row)
-    }
-}
-
-fn encode_bundle(code: Code, bundle: &Bytes) -> ShardMatrix {
-    let row_len = code.bundle_shard_len(bundle.len());
-    let head_len = bundle.len() - bundle.len().checked_rem(row_len).unwrap_or(0);
-    let remainder = &bundle[head_len..];
-    ShardMatrix::encode(code, row_len, bundle.slice(..head_len), |originals| {
-        originals[..remainder.len()].copy_from_slice(remainder);
-    })
-}
-
-/// Encodes all segments in one pass: original row `i` concatenates shard `i` of every segment.
-fn encode_segments(code: Code, exports: &Exports) -> ShardMatrix {
-    let pages = exports.encode_proof_pages();
-    let segments: Vec<_> =
-        exports.data().chunks(SEGMENT_LEN).chain(pages.chunks(SEGMENT_LEN)).collect();
-    let shard_len = code.segment_shard_len();
-    ShardMatrix::encode(code, segments.len() * shard_len, Bytes::new(), |originals| {
-        transpose_cells(&segments, shard_len, originals);
-    })
 }

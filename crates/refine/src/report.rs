@@ -102,16 +102,27 @@ fn summarize_item(
 impl RefinedBundle {
     /// Erasure-codes the bundle and its exports with `code`, and builds the report.
     pub fn encode(self, code: Code) -> ComputedReport {
+        let exports = self.hash_exports();
+        let shards = EncodedPackage::encode(code, self.bundle.encoded(), &exports);
+        self.build_report(exports, shards)
+    }
+
+    /// Builds the segments tree over the exports, without copying them.
+    pub fn hash_exports(&self) -> Exports {
+        Exports::new(self.exports.clone())
+            .expect("the exports are whole segments, within the limit")
+    }
+
+    /// Builds the report. `exports` must come from [`Self::hash_exports`], and `shards` must encode
+    /// them with this bundle.
+    pub fn build_report(self, exports: Exports, shards: EncodedPackage) -> ComputedReport {
         let (package, encoded_bundle) = (self.bundle.package(), self.bundle.encoded());
-        let exports =
-            Exports::new(self.exports).expect("the exports are whole segments, within the limit");
-        let shards = EncodedPackage::encode(code, encoded_bundle, &exports);
         let report = WorkReport {
             package_spec: WorkPackageSpec {
                 hash: package.hash(),
                 len: encoded_bundle.len() as u32,
                 erasure_root: shards.erasure_root().into(),
-                erasure_shards: code.shard_count() as u16,
+                erasure_shards: shards.code().shard_count() as u16,
                 exports_root: exports.root().into(),
                 exports_count: package.export_count() as u16,
             },
