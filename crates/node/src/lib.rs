@@ -6,23 +6,24 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `server` | Routes each incoming stream to a service |
-//! | `guarantor` | Admits, shares and refines packages, scatters their shards and reports to builders |
+//! | `guarantor` | Admits, shares, refines and signs packages, and reports to builders |
 //! | `relay` | Forwards small shards to one row of validators, in batches |
-//! | `assurer` | Receives shards, and answers with assurances once they are durable |
+//! | `distribution` | Scatters shards and collects their assurances; receives and assures others' shards |
 //! | `reads` | Serves guarantees, shards, segments and bundles |
 //! | `tickets` | Makes, forwards and pools lottery tickets |
 //! | `signer` | Owns the secret keys and the signing log |
 //! | `custody` | Owns the store: ingests, looks up, backfills, repairs and expires records |
 //! | `chain` | Follows the schedule, checks the clock and keeps the mesh current |
 //! | `limits` | Shares memory between peers, and detects overload |
+//! | `timing` | Derives timeouts, intervals and delays from the parameters |
 //! | `supervisor` | Runs every task, and stops the node if one fails |
 //!
 //! Everything that a node takes from its host comes through an [`Environment`].
 
-mod assurer;
 mod chain;
 mod config;
 mod custody;
+mod distribution;
 mod environment;
 mod events;
 mod guarantor;
@@ -35,6 +36,7 @@ mod server;
 mod signer;
 mod supervisor;
 mod tickets;
+mod timing;
 
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;

@@ -15,9 +15,9 @@ use tokio::{sync::broadcast, time::sleep};
 
 use crate::{
     Environment, Event, Settings, Timeline,
-    assurer::Assurer,
     chain::{Chain, ClockChecker, Peers, ScheduleFollower, ScheduleLog},
     custody::{Custody, DataDirectory, DirectoryWatcher, Synchronizer},
+    distribution::{Assurer, Distributor},
     events::EventSender,
     guarantor::{Guarantor, GuarantorState},
     limits::LoadMonitor,
@@ -173,7 +173,14 @@ impl Node {
             chain: chain.clone(),
             custody: custody.clone(),
             signer: signer.clone(),
-            assurer: assurer.clone(),
+            distributor: Distributor {
+                chain: chain.clone(),
+                endpoint: endpoint.clone(),
+                assurer: assurer.clone(),
+                load: load.clone(),
+                supervisor: supervisor.clone(),
+                shard_relay: settings.shard_relay,
+            },
             endpoint: endpoint.clone(),
             recovery: recovery.clone(),
             refiner,

@@ -10,9 +10,9 @@ use coreguard_protocol::{
 use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
-    assurer::Assurer,
     chain::{Chain, ScheduleFollower},
     custody::{Custody, Synchronizer},
+    distribution::Assurer,
     guarantor::Guarantor,
     reads::Reads,
     relay::Relay,

@@ -29,12 +29,14 @@ pub use self::{
     agreement::ClockAgreement, clock::ClockChecker, peers::Peers, schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
+use crate::timing::Timing;
 
 /// The schedule and the slot clock, as one validator sees them.
 pub struct Chain {
     pub schedule: Arc<Schedule>,
     pub agreement: ClockAgreement,
     pub own_key: Public,
+    pub timing: Timing,
     clock: Arc<dyn Clock>,
     random_seed: Hash,
 }
@@ -47,6 +49,7 @@ impl Chain {
         random_seed: Hash,
     ) -> Self {
         Self {
+            timing: Timing::new(schedule.parameters()),
             schedule,
             agreement: ClockAgreement::new(clock.clone()),
             own_key,

@@ -8,7 +8,7 @@ use coreguard_protocol::{
 use coreguard_refine::BuilderAuthorizer;
 use tokio::time::{Instant, sleep};
 
-use super::{Guarantor, job::Job, rate_limit::Arrival, term::Term};
+use super::{Guarantor, handle::Job, job::JobState, rate_limit::Arrival, term::Term};
 use crate::limits::MemoryPermit;
 
 /// An overloaded lead admits an old package only if no other has arrived for this long.
@@ -51,7 +51,7 @@ impl Guarantor {
         job: &Job,
         sender: PeerId,
     ) -> Result<MemoryPermit, Refusal> {
-        let retry_delay = self.chain.parameters().slot_duration() / 4;
+        let retry_delay = self.chain.timing.overload_retry_delay;
         (self
             .state
             .package_memory
@@ -120,7 +120,7 @@ impl Guarantor {
     ) -> Result<Arc<Job>, Refusal> {
         let (now, key) = (Instant::now(), (package.hash(), term.guarantee_slot()));
         let mut jobs = self.state.jobs.lock();
-        jobs.retain(|_, job| job.deadline > now && !job.has_failed());
+        jobs.retain(|_, job| job.deadline > now && job.read(JobState::get_failure).is_none());
         if let Some(job) = jobs.get(&key) {
             return Ok(job.clone());
         }
@@ -150,13 +150,13 @@ impl Guarantor {
         arrival: Arrival,
         mut jobs: impl Iterator<Item = &'a Arc<Job>>,
     ) -> Result<(), Refusal> {
-        let parameters = self.chain.parameters();
+        let timing = &self.chain.timing;
         let required_idle_time =
-            parameters.slot_duration() * if arrival.is_recent() { 0 } else { BACKLOG_IDLE_SLOTS };
+            timing.slot * if arrival.is_recent() { 0 } else { BACKLOG_IDLE_SLOTS };
         if self.load.is_overloaded()
-            && jobs.any(|job| job.is_in_progress(parameters) || job.get_age() < required_idle_time)
+            && jobs.any(|job| job.is_in_progress() || job.get_age() < required_idle_time)
         {
-            return Err(Reason::Overloaded.retry_after(parameters.slot_duration() / 4));
+            return Err(Reason::Overloaded.retry_after(timing.overload_retry_delay));
         }
         Ok(())
     }

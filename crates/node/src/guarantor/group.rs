@@ -2,42 +2,41 @@
 //!
 //! Each guarantor ends up with everything, so any of them can finish the builder's receipt.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason, ValIndex, VerifiedGuarantee, codec,
-    messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, kind},
+    messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ReportSignature, kind},
 };
 use coreguard_refine::is_report_of;
 use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::{Guarantor, assurances::Provenance, job::Job};
-use crate::request::{Request, RequestError};
-
-/// Assurances are forwarded in batches, at an interval of this much per validator.
-const FORWARD_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(20);
+use super::{Guarantor, handle::Job};
+use crate::{
+    distribution::Provenance,
+    request::{Request, RequestError},
+};
 
 impl Guarantor {
-    pub(super) fn get_forward_interval(&self) -> Duration {
-        FORWARD_INTERVAL_PER_VALIDATOR * self.chain.parameters().validator_count.into()
-    }
-
-    /// Sends updates to both co-guarantors until `work` ends. This validator must have signed.
+    /// Sends `signed` and later updates to both co-guarantors until `work` ends.
     pub(super) async fn inform_group_during<T>(
         self: &Arc<Self>,
         job: &Arc<Job>,
+        signed: ReportSignature,
         work: impl Future<Output = T>,
     ) -> T {
         let finished = CancellationToken::new();
         for receiver in job.term.get_co_guarantors() {
             let (guarantor, job, finished) = (self.clone(), job.clone(), finished.clone());
             self.supervisor.spawn("group updates", async move {
-                let mut retry_delay = guarantor.chain.parameters().slot_duration() / 24;
-                while let Ok(Err(error)) =
-                    timeout_at(job.deadline, guarantor.send_updates(&job, receiver, &finished))
-                        .await
+                let mut retry_delay = guarantor.chain.timing.group_retry_delay;
+                while let Ok(Err(error)) = timeout_at(
+                    job.deadline,
+                    guarantor.send_updates(&job, signed, receiver, &finished),
+                )
+                .await
                 {
                     tracing::debug!(receiver, %error, "a group update failed");
                     if finished.run_until_cancelled(sleep(retry_delay)).await.is_none() {
@@ -54,6 +53,7 @@ impl Guarantor {
     async fn send_updates(
         &self,
         job: &Job,
+        signed: ReportSignature,
         receiver: ValIndex,
         finished: &CancellationToken,
     ) -> Result<(), RequestError> {
@@ -62,17 +62,16 @@ impl Guarantor {
             .open(&job.term.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical)
             .await?;
         stream.send(codec::encode(&job.package.hash())).await?;
-        let signed = job.state.borrow().signatures[&job.term.own_index];
         let is_released = job.term.check_release(self.chain.parameters(), self.chain.now()).is_ok();
         if is_released {
             stream.send(codec::encode(&GroupUpdate::Signed(signed))).await?;
         }
 
         if let Some(guarantee) =
-            finished.run_until_cancelled(job.wait_for(|state| state.guarantee.clone())).await
+            finished.run_until_cancelled(job.wait_for(|state| state.guarantee().cloned())).await
         {
             let receiver_report =
-                job.state.borrow().signatures.get(&receiver).map(|other| other.report_hash);
+                job.read(|state| state.get_signature(receiver)).map(|other| other.report_hash);
             // A receiver that signed the same report forms the guarantee from the signature above.
             if !is_released || receiver_report != Some(signed.report_hash) {
                 stream
@@ -83,14 +82,14 @@ impl Guarantor {
             }
         }
 
-        let (mut assurances, mut sent_count) = (job.assurances.subscribe(), 0);
+        let (mut assurances, mut sent_count) = (job.collector.subscribe(), 0);
         loop {
             let is_last = finished.is_cancelled();
             let batch = assurances.borrow_and_update().collected()[sent_count..].to_vec();
             sent_count += batch.len();
             if !batch.is_empty() {
                 stream.send(codec::encode(&GroupUpdate::Assured(batch))).await?;
-                sleep(self.get_forward_interval()).await;
+                sleep(self.chain.timing.forward_interval).await;
             }
             if is_last {
                 stream.finish();
@@ -113,7 +112,7 @@ impl Guarantor {
         {
             match codec::decode(&message)? {
                 GroupUpdate::Signed(signed) => job.add_signature(sender, signed)?,
-                GroupUpdate::Guaranteed(_) if job.state.borrow().guarantee.is_some() => {}
+                GroupUpdate::Guaranteed(_) if job.read(|state| state.guarantee().is_some()) => {}
                 GroupUpdate::Guaranteed(guarantee) => {
                     let guarantee = VerifiedGuarantee::verify(&*self.chain, *guarantee)?;
                     if !is_report_of(&job.package, guarantee.report()) {
@@ -122,7 +121,7 @@ impl Guarantor {
                     job.set_guarantee(guarantee);
                 }
                 GroupUpdate::Assured(batch) => {
-                    self.add_assurances(&job, batch, Provenance::Forwarded(sender))
+                    job.collector.insert(batch, Provenance::Forwarded(sender))
                 }
             }
         }

@@ -1,59 +1,48 @@
-//! One package in one term: the state that its streams and its pipeline share.
+//! One package in one term: a state machine without I/O. The driver and the job's streams feed it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use coreguard_protocol::{
-    CoreIndex, Package, Parameters, Reason, Refusal, SCATTER_SLOTS, SignedMessage, ValIndex,
-    VerifiedBundle, VerifiedGuarantee, get_guarantee_message,
-    messages::{Progress, ReportSignature, Stage},
+    Reason, Refusal, ValIndex, ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReportHash,
+    messages::{self, Progress, ReportSignature},
 };
-use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use jam_std_common::GUARANTEE_MIN_SIGNATURES;
 
-use super::{assurances::AssuranceSet, term::Term};
-use crate::{CpuTimes, Milestone, Timeline, chain::Chain};
+use crate::distribution::{GroupView, Presence};
 
-pub struct Job {
-    pub core: CoreIndex,
-    pub package: Package,
-    pub term: Term,
+pub struct JobState {
+    own_index: ValIndex,
     /// Whether the signing log held the package at admission.
-    pub was_signed: bool,
-    /// When a signature may no longer leave.
-    pub release_deadline: Instant,
-    /// When all work on the job has ended.
-    pub deadline: Instant,
-    pub state: watch::Sender<JobState>,
-    /// Apart from `state`, so that a thousand assurances do not wake every waiter each time.
-    pub assurances: watch::Sender<AssuranceSet>,
-    admission_instant: Instant,
-    timeline: Mutex<Timeline>,
+    was_signed: bool,
+    stage: Stage,
+    /// Verified signatures of the group, possibly of different reports.
+    signatures: BTreeMap<ValIndex, ReportSignature>,
+    /// The latest share to each co-guarantor that has not signed.
+    shares: BTreeMap<ValIndex, ShareState>,
+    /// The co-guarantors can form it in any stage.
+    guarantee: Option<VerifiedGuarantee>,
 }
 
+/// This guarantor's own progress, in order.
+enum Stage {
+    Receiving(Reception),
+    /// The bundle waits for the driver.
+    Verified(VerifiedBundle),
+    Computing,
+    Signed,
+    /// The scatter has ended with a quorum, which may be unverified.
+    Finished,
+    /// A resubmission gets a new job.
+    Failed(Refusal),
+}
+
+/// The progress of the uploads and shares that race to deliver the bundle.
 #[derive(Default)]
-pub struct JobState {
-    /// Uploads and shares that are being read.
+pub struct Reception {
     pub source_count: usize,
     /// The most bundle bytes that one source has delivered.
     pub received_len: usize,
     pub has_extrinsics: bool,
-    /// Whether a source delivered a verified bundle. The first one wins.
-    pub is_started: bool,
-    /// That bundle, until the pipeline takes it.
-    pub bundle: Option<VerifiedBundle>,
-    /// Verified signatures of the group, possibly of different reports.
-    pub signatures: BTreeMap<ValIndex, ReportSignature>,
-    /// The latest share to each co-guarantor.
-    pub shares: BTreeMap<ValIndex, ShareState>,
-    pub guarantee: Option<VerifiedGuarantee>,
-    /// Whether a quorum of assurances has been verified.
-    pub is_certified: bool,
-    /// Streams that report this job's status to a builder.
-    pub watcher_count: usize,
-    /// Whether the scatter has ended with a quorum, which may be unverified.
-    pub is_finished: bool,
-    /// Why the pipeline ended early. A resubmission then gets a new job.
-    pub failure: Option<Refusal>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,162 +51,218 @@ pub enum ShareState {
     Failed(Refusal),
 }
 
-impl Job {
-    pub fn new(
-        chain: &Chain,
-        core: CoreIndex,
-        package: Package,
-        term: Term,
-        is_lead: bool,
-        was_signed: bool,
-    ) -> Self {
-        let release_deadline = chain.get_instant(term.release_end_slot());
-        let timeline = Timeline {
-            package_hash: package.hash(),
-            core,
-            anchor_slot: package.anchor_slot(),
-            is_lead,
-            admission_time: chain.now(),
-            milestones: Vec::new(),
-            cpu_times: CpuTimes::default(),
-            refusal: None,
-        };
+impl JobState {
+    pub fn new(own_index: ValIndex, was_signed: bool) -> Self {
         Self {
+            own_index,
             was_signed,
-            core,
-            package,
-            term,
-            release_deadline,
-            deadline: release_deadline + chain.parameters().slot_duration() * SCATTER_SLOTS,
-            state: watch::Sender::default(),
-            assurances: watch::Sender::new(AssuranceSet::new(chain.parameters().validator_count)),
-            admission_instant: Instant::now(),
-            timeline: Mutex::new(timeline),
+            stage: Stage::Receiving(Reception::default()),
+            signatures: BTreeMap::new(),
+            shares: BTreeMap::new(),
+            guarantee: None,
         }
     }
 
-    /// Waits until `select` returns a value.
-    pub async fn wait_for<T>(&self, mut select: impl FnMut(&JobState) -> Option<T>) -> T {
-        let mut receiver = self.state.subscribe();
-        loop {
-            if let Some(value) = select(&receiver.borrow_and_update()) {
-                return value;
+    /// Applies `update`, unless the job needs no bundle any more.
+    pub fn update_reception(&mut self, update: impl FnOnce(&mut Reception)) {
+        if let Stage::Receiving(reception) = &mut self.stage {
+            update(reception);
+        }
+    }
+
+    /// Returns whether `bundle` is the first. Later ones are dropped.
+    pub fn handle_bundle(&mut self, bundle: VerifiedBundle) -> bool {
+        let is_first = self.is_receiving();
+        if is_first {
+            self.stage = Stage::Verified(bundle);
+        }
+        is_first
+    }
+
+    /// Returns the bundle, which must be [verified](Self::is_verified).
+    pub fn begin_computation(&mut self) -> VerifiedBundle {
+        match std::mem::replace(&mut self.stage, Stage::Computing) {
+            Stage::Verified(bundle) => bundle,
+            _ => unreachable!("only the driver leaves `Stage::Verified`"),
+        }
+    }
+
+    /// Keeps the first signature of `signer`, which must be verified.
+    pub fn handle_signature(&mut self, signer: ValIndex, signed: ReportSignature) {
+        self.signatures.entry(signer).or_insert(signed);
+        self.shares.remove(&signer);
+        if signer == self.own_index {
+            self.stage = Stage::Signed;
+        }
+    }
+
+    /// Keeps the first guarantee, and returns it.
+    pub fn handle_guarantee(&mut self, guarantee: VerifiedGuarantee) -> VerifiedGuarantee {
+        self.guarantee.get_or_insert(guarantee).clone()
+    }
+
+    pub fn handle_share(&mut self, receiver: ValIndex, share: ShareState) {
+        if !self.signatures.contains_key(&receiver) {
+            self.shares.insert(receiver, share);
+        }
+    }
+
+    /// Forgets the shares of an earlier upload, whose failures say nothing about a new one.
+    pub fn clear_shares(&mut self) {
+        self.shares.clear();
+    }
+
+    pub fn handle_end(&mut self, result: Result<(), Refusal>) {
+        self.stage = result.map_or_else(Stage::Failed, |()| Stage::Finished);
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        matches!(self.stage, Stage::Receiving(_))
+    }
+
+    pub fn is_verified(&self) -> bool {
+        matches!(self.stage, Stage::Verified(_))
+    }
+
+    /// Returns how the job ended, if it has.
+    pub fn get_result(&self) -> Option<Result<(), Refusal>> {
+        match self.stage {
+            Stage::Finished => Some(Ok(())),
+            Stage::Failed(refusal) => Some(Err(refusal)),
+            _ => None,
+        }
+    }
+
+    pub fn get_failure(&self) -> Option<Refusal> {
+        self.get_result()?.err()
+    }
+
+    pub fn get_source_count(&self) -> usize {
+        if let Stage::Receiving(reception) = &self.stage { reception.source_count } else { 0 }
+    }
+
+    /// Returns whether every source has failed before it delivered the bundle.
+    pub fn is_abandoned(&self) -> bool {
+        self.is_receiving() && self.get_source_count() == 0
+    }
+
+    pub fn get_signature(&self, signer: ValIndex) -> Option<ReportSignature> {
+        self.signatures.get(&signer).copied()
+    }
+
+    /// Returns the signatures for a guarantee of `report_hash`, once there are enough.
+    pub fn select_signatures(&self, report_hash: WorkReportHash) -> Option<Vec<ValSignature>> {
+        let signatures: Vec<_> = (self.signatures.iter())
+            .filter(|(_, signed)| signed.report_hash == report_hash)
+            .map(|(&val_index, signed)| ValSignature { val_index, signature: signed.signature })
+            .take(GUARANTEE_MIN_SIGNATURES)
+            .collect();
+        (signatures.len() == GUARANTEE_MIN_SIGNATURES).then_some(signatures)
+    }
+
+    pub fn guarantee(&self) -> Option<&VerifiedGuarantee> {
+        self.guarantee.as_ref()
+    }
+
+    pub fn needs_share(&self, receiver: ValIndex) -> bool {
+        !self.signatures.contains_key(&receiver)
+            && self.shares.get(&receiver) != Some(&ShareState::Active)
+    }
+
+    /// Returns the guarantee, or why a builder should not wait for one here.
+    pub fn get_guarantee_outcome(&self) -> Option<Result<VerifiedGuarantee, Refusal>> {
+        if let Some(outcome) = self.guarantee.clone().map(Ok).or(self.get_failure().map(Err)) {
+            return Some(outcome);
+        }
+        // `ConflictingReport` is the more useful answer, so a rerun reports its own outcome first.
+        let is_rerunning = self.was_signed && !self.signatures.contains_key(&self.own_index);
+        match Vec::from_iter(self.shares.values())[..] {
+            [ShareState::Failed(first), ShareState::Failed(second)] if !is_rerunning => {
+                Some(Err(explain_missing_cosigner([first.reason, second.reason]).into()))
             }
-            receiver.changed().await.expect("the job owns the sender");
+            _ => None,
         }
     }
 
-    pub async fn wait_until_started(&self) {
-        self.wait_for(|state| state.is_started.then_some(())).await;
-    }
-
-    /// Changes a counter that nobody waits for.
-    pub fn update_silently(&self, update: impl FnOnce(&mut JobState)) {
-        self.state.send_if_modified(|state| {
-            update(state);
-            false
-        });
-    }
-
-    /// Increments the counter that `select` returns, until the guard is dropped.
-    pub fn count(&self, select: fn(&mut JobState) -> &mut usize) -> impl Drop + use<'_> {
-        self.update_silently(|state| *select(state) += 1);
-        scopeguard::guard((), move |()| self.update_silently(|state| *select(state) -= 1))
-    }
-
-    /// Gives the pipeline its bundle, unless it has one. Returns whether this was the first.
-    pub fn start(&self, bundle: VerifiedBundle) -> bool {
-        self.record(Milestone::Verified);
-        self.state.send_if_modified(|state| {
-            let is_first = !std::mem::replace(&mut state.is_started, true);
-            if is_first {
-                state.bundle = Some(bundle);
+    pub fn get_progress(&self, assurance_count: usize) -> Progress {
+        use messages::Stage::{Importing, Receiving, Refining, Scattering, Signed};
+        let (stage, count) = match &self.stage {
+            _ if self.guarantee.is_some() => (Scattering, assurance_count),
+            Stage::Receiving(Reception { has_extrinsics, received_len, .. }) => {
+                (if *has_extrinsics { Importing } else { Receiving }, *received_len)
             }
-            is_first
-        })
-    }
-
-    /// Verifies and adds the signature of co-guarantor `signer`.
-    pub fn add_signature(&self, signer: ValIndex, signed: ReportSignature) -> Result<(), Reason> {
-        // The reply to a share and a group update both carry it.
-        if self.state.borrow().signatures.get(&signer) == Some(&signed) {
-            return Ok(());
-        }
-        // One verification takes less time than a hand-over to another thread.
-        let claim = SignedMessage {
-            signer: self.term.epoch.get_validator(signer).ed25519,
-            message: get_guarantee_message(signed.report_hash),
-            signature: signed.signature,
-        };
-        if !claim.is_valid() {
-            return Err(Reason::BadGuarantee);
-        }
-        self.state.send_modify(|state| _ = state.signatures.entry(signer).or_insert(signed));
-        Ok(())
-    }
-
-    /// Sets the guarantee, unless the job has one, and returns the job's guarantee.
-    pub fn set_guarantee(&self, guarantee: VerifiedGuarantee) -> VerifiedGuarantee {
-        self.record(Milestone::Guaranteed);
-        let mut result = guarantee;
-        self.state
-            .send_modify(|state| result = state.guarantee.get_or_insert(result.clone()).clone());
-        result
-    }
-
-    pub fn get_age(&self) -> Duration {
-        self.admission_instant.elapsed()
-    }
-
-    /// Returns whether the job has a source or a bundle, and no quorum yet.
-    pub fn is_in_progress(&self, parameters: &Parameters) -> bool {
-        let state = self.state.borrow();
-        (state.is_started || state.source_count > 0)
-            && self.assurances.borrow().len() < parameters.quorum()
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.state.borrow().failure.is_some()
-    }
-
-    pub fn get_progress(&self) -> Progress {
-        let state = self.state.borrow();
-        let (stage, count) = if state.guarantee.is_some() {
-            (Stage::Scattering, self.assurances.borrow().len())
-        } else if state.signatures.contains_key(&self.term.own_index) {
-            (Stage::Signed, 0)
-        } else if state.is_started {
-            (Stage::Refining, 0)
-        } else if state.has_extrinsics {
-            (Stage::Importing, state.received_len)
-        } else {
-            (Stage::Receiving, state.received_len)
+            _ if self.signatures.contains_key(&self.own_index) => (Signed, 0),
+            _ => (Refining, 0),
         };
         Progress { stage, count: count as u32 }
     }
+}
 
-    /// Notes the first time that the job reaches `milestone`.
-    pub fn record(&self, milestone: Milestone) {
-        let milestones = &mut self.timeline.lock().milestones;
-        if milestones.iter().all(|&(reached, _)| reached != milestone) {
-            milestones.push((milestone, self.get_age()));
+impl GroupView for JobState {
+    fn get_presence(&self, guarantor: ValIndex) -> Presence {
+        match self.shares.get(&guarantor) {
+            Some(ShareState::Failed(_)) => Presence::Absent,
+            _ if self.signatures.contains_key(&guarantor) => Presence::Signed,
+            _ => Presence::Unsigned,
         }
     }
+}
 
-    pub fn record_cpu_times(&self, cpu_times: CpuTimes) {
-        self.timeline.lock().cpu_times = cpu_times;
+/// Only a transient reason is passed on, so that a co-guarantor cannot end a builder's retries.
+fn explain_missing_cosigner(reasons: [Reason; 2]) -> Reason {
+    use Reason::{DiskFull, NoCosigner, Overloaded, RateLimited};
+    (reasons.into_iter())
+        .find(|reason| matches!(reason, DiskFull | Overloaded | RateLimited))
+        .unwrap_or(NoCosigner)
+}
+
+#[cfg(test)]
+mod tests {
+    use coreguard_protocol::Signature;
+
+    use super::*;
+
+    fn build_signature(report_byte: u8) -> ReportSignature {
+        let signature = Signature([0; 64].into());
+        ReportSignature { report_hash: [report_byte; 32].into(), signature }
     }
 
-    /// Notes why a source or the pipeline failed, unless an earlier failure explains it.
-    pub fn record_refusal(&self, refusal: Refusal) {
-        self.timeline.lock().refusal.get_or_insert(refusal);
+    fn get_reason(state: &JobState) -> Option<Reason> {
+        Some(state.get_guarantee_outcome()?.unwrap_err().reason)
     }
 
-    pub fn get_timeline(&self) -> Timeline {
-        let mut timeline = self.timeline.lock().clone();
-        if timeline.milestones.iter().any(|&(reached, _)| reached == Milestone::Assured) {
-            timeline.refusal = None;
+    #[test]
+    fn guarantee_needs_two_first_signatures_of_one_report() {
+        let mut state = JobState::new(0, false);
+        for (signer, report_byte) in [(0, 7), (1, 8), (1, 7)] {
+            state.handle_signature(signer, build_signature(report_byte));
         }
-        timeline
+        assert!(state.select_signatures([7; 32].into()).is_none());
+        state.handle_signature(2, build_signature(7));
+        let signatures = state.select_signatures([7; 32].into()).unwrap();
+        assert!(signatures.iter().map(|entry| entry.val_index).eq([0, 2]));
+    }
+
+    #[test]
+    fn builder_is_refused_only_while_both_shares_have_failed() {
+        let mut state = JobState::new(0, false);
+        state.handle_share(1, ShareState::Failed(Reason::Unauthorized.into()));
+        assert_eq!(get_reason(&state), None);
+        state.handle_share(2, ShareState::Failed(Reason::Unauthorized.into()));
+        assert_eq!(get_reason(&state), Some(Reason::NoCosigner));
+        state.handle_signature(2, build_signature(7));
+        state.handle_share(2, ShareState::Failed(Reason::DiskFull.into()));
+        assert_eq!(get_reason(&state), None);
+    }
+
+    #[test]
+    fn rerun_reports_its_own_failure_instead_of_the_failed_shares() {
+        let mut state = JobState::new(0, true);
+        for receiver in [1, 2] {
+            state.handle_share(receiver, ShareState::Failed(Reason::DiskFull.into()));
+        }
+        assert_eq!(get_reason(&state), None);
+        state.handle_end(Err(Reason::ConflictingReport.into()));
+        assert_eq!(get_reason(&state), Some(Reason::ConflictingReport));
     }
 }

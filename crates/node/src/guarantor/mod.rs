@@ -5,30 +5,23 @@
 //! | Step | Module |
 //! |---|---|
 //! | Check the package and find or create its job | `admission`, `term`, `rate_limit` |
-//! | Build the bundle from a builder's upload and the imports | `submission`, `imports` |
-//! | Stream the bundle to the co-guarantors, or receive it | `sharing`, `feed` |
-//! | Refine, code, log and sign | `pipeline` |
-//! | Exchange signatures and assurances | `group`, `assurances` |
-//! | Push the shards | `scatter`, `scatter_plan`, `push` |
+//! | Hold the job's state | `job`, `handle` |
+//! | Receive the bundle, fetch its imports and share it | `bundle` |
+//! | Refine, code, log, sign, and start the distribution | `driver` |
+//! | Exchange signatures and assurances | `group` |
 //! | Report to the builder | `status` |
 
 mod admission;
-mod assurances;
-mod feed;
+mod bundle;
+mod driver;
 mod group;
-mod imports;
+mod handle;
 mod job;
-mod pipeline;
-mod push;
 mod rate_limit;
-mod scatter;
-mod scatter_plan;
-mod sharing;
 mod status;
-mod submission;
 mod term;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_network::Endpoint;
 use coreguard_protocol::{Parameters, Slot, WorkPackageHash};
@@ -40,20 +33,19 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use self::{job::Job, rate_limit::RateLimiter};
+use self::{handle::Job, rate_limit::RateLimiter};
 use crate::{
     Settings, Timeline,
-    assurer::Assurer,
     chain::Chain,
     custody::Custody,
+    distribution::Distributor,
     events::EventSender,
     limits::{LoadMonitor, MemoryBudget},
     signer::Signer,
     supervisor::Supervisor,
+    timing::JOB_ARRIVAL_TIMEOUT,
 };
 
-/// How long a stream waits for the job that it names, which another stream may be about to create.
-const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A builder and both co-guarantors that all stall their uploads leave one share for the pipeline.
 const MEMORY_SHARE_COUNT: usize = 4;
 
@@ -61,7 +53,7 @@ pub struct Guarantor {
     pub chain: Arc<Chain>,
     pub custody: Arc<Custody>,
     pub signer: Arc<Signer>,
-    pub assurer: Arc<Assurer>,
+    pub distributor: Distributor,
     pub endpoint: Endpoint,
     pub recovery: Recovery,
     pub refiner: Arc<dyn Refiner>,

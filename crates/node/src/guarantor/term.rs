@@ -6,8 +6,7 @@ use coreguard_protocol::{
     ChainView, CoreIndex, Epoch, Group, Parameters, PeerDetails, Public, Reason, Slot, ValIndex,
 };
 
-/// Covers the time between the last check of a signature and its departure from the process.
-const RELEASE_MARGIN: Duration = Duration::from_millis(50);
+use crate::timing::RELEASE_MARGIN;
 
 /// The slots in which this validator and two others are the guarantors of one package.
 #[derive(Clone, Debug)]

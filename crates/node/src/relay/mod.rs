@@ -27,8 +27,8 @@ use tokio::{
 pub use self::rows::Rows;
 use crate::{
     ShardRelay,
-    assurer::Assurer,
     chain::Chain,
+    distribution::Assurer,
     limits::{LoadMonitor, MemoryBudget, MemoryPermit},
     request::{MESSAGE_TIMEOUT, Request, RequestError},
     supervisor::Supervisor,

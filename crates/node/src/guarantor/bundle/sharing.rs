@@ -4,24 +4,22 @@
 //! builder's upload. So the first co-guarantor relays it to the second as it arrives, and the lead
 //! offers the second a direct copy only when the relayed one should have arrived.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use coreguard_network::{CANCELLED, Error::Stopped, SendHalf, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
-    MAX_PACKAGE_LEN, Package, Reason, ValIndex, codec,
+    MAX_PACKAGE_LEN, Package, Reason, ValIndex, VerifiedBundle, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ReportSignature, ShareHeader, kind},
 };
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
-    Guarantor,
-    admission::Origin,
     feed::{Feed, FeedWriter},
     imports::ResolvedImports,
-    job::{Job, ShareState},
 };
 use crate::{
     Milestone,
+    guarantor::{Guarantor, admission::Origin, handle::Job, job::ShareState},
     request::{MESSAGE_TIMEOUT, Request, RequestError},
 };
 
@@ -44,15 +42,13 @@ impl Guarantor {
             (peer.is_unreachable, peer.rtt.unwrap_or(Duration::MAX))
         });
         let [relay, third] = co_guarantors;
-        job.update_silently(|state| {
-            state.shares.extend(co_guarantors.map(|index| (index, ShareState::Active)))
-        });
+        for index in co_guarantors {
+            job.update(|state| state.handle_share(index, ShareState::Active));
+        }
         let (guarantor, job) = (self.clone(), job.clone());
         self.supervisor.spawn("bundle share", async move {
             let direct_share = async {
-                let relay_failure = job.wait_for(|state| {
-                    matches!(state.shares.get(&relay), Some(ShareState::Failed(_))).then_some(())
-                });
+                let relay_failure = job.wait_until(|state| state.needs_share(relay));
                 tokio::select! {
                     biased;
                     () = relay_failure => {}
@@ -65,9 +61,27 @@ impl Guarantor {
         });
     }
 
+    /// Keeps offering the bundle to co-guarantors that have not signed, since its lead may have died.
+    pub(in crate::guarantor) async fn repeat_shares(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        bundle: &VerifiedBundle,
+    ) -> Infallible {
+        let mut delay = self.chain.timing.share_repeat_delay;
+        loop {
+            sleep(delay).await;
+            delay = self.chain.timing.slot.min(delay * 2);
+            for index in job.term.get_co_guarantors() {
+                if job.read(|state| state.needs_share(index)) {
+                    self.spawn_share(job, index, Feed::from_bundle(bundle));
+                }
+            }
+        }
+    }
+
     /// Sends `feed` to one co-guarantor, in the background.
-    pub(super) fn spawn_share(self: &Arc<Self>, job: &Arc<Job>, receiver: ValIndex, feed: Feed) {
-        job.update_silently(|state| _ = state.shares.insert(receiver, ShareState::Active));
+    fn spawn_share(self: &Arc<Self>, job: &Arc<Job>, receiver: ValIndex, feed: Feed) {
+        job.update(|state| state.handle_share(receiver, ShareState::Active));
         let (guarantor, job) = (self.clone(), job.clone());
         self.supervisor.spawn("bundle share", async move {
             guarantor.run_share(&job, receiver, kind::SHARE_BUNDLE, feed).await
@@ -86,21 +100,17 @@ impl Guarantor {
     }
 
     async fn run_share(&self, job: &Job, receiver: ValIndex, stream_kind: u8, feed: Feed) {
-        // Once the package is available, a co-guarantor that still lacks the bundle cannot help.
-        let is_obsolete = job.wait_for(|state| {
-            (state.signatures.contains_key(&receiver) || state.is_certified).then_some(())
-        });
         let share = self.send_share(job, receiver, stream_kind, feed);
         let result = tokio::select! {
             biased;
-            () = is_obsolete => return,
+            () = job.wait_until(|state| state.get_signature(receiver).is_some()) => return,
+            // Once the package is available, a co-guarantor that still lacks the bundle cannot help.
+            () = job.collector.wait_until_certified() => return,
             result = timeout_at(job.release_deadline, share) => result,
         };
         if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             tracing::debug!(receiver, %error, "a share failed");
-            job.state.send_modify(|state| {
-                _ = state.shares.insert(receiver, ShareState::Failed(error.0))
-            });
+            job.update(|state| state.handle_share(receiver, ShareState::Failed(error.0)));
         }
     }
 
@@ -166,16 +176,16 @@ impl Guarantor {
             writer.append_from(receiver, remaining_len).await?;
             timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??;
             job.record(Milestone::Received);
-            job.start(writer.finish().await?);
+            job.set_bundle(writer.finish().await?);
             Ok(())
         };
         if !self.race_source(&job, *peer, read_share).await? {
             receiver.stop(CANCELLED);
         }
 
-        let signed = job.wait_for(|state| match state.signatures.get(&job.term.own_index) {
-            Some(signed) => Some(Ok(*signed)),
-            None => state.failure.map(Err),
+        let signed = job.wait_for(|state| match state.get_signature(job.term.own_index) {
+            Some(signed) => Some(Ok(signed)),
+            None => state.get_failure().map(Err),
         });
         let signed = signed.await?;
         job.term.check_release(self.chain.parameters(), self.chain.now())?;

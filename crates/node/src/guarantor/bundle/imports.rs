@@ -13,11 +13,8 @@ use coreguard_recovery::{FetchOptions, ProvenSegment, SegmentId, SegmentSelectio
 use futures::future::try_join_all;
 use tokio::sync::watch;
 
-use super::{
-    Guarantor,
-    feed::{FeedWriter, PART_LEN},
-};
-use crate::ImportPath;
+use super::feed::{FeedWriter, PART_LEN};
+use crate::{ImportPath, guarantor::Guarantor};
 
 const SEGMENTS_PER_PART: usize = PART_LEN / SEGMENT_LEN;
 

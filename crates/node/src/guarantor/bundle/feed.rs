@@ -6,8 +6,10 @@ use coreguard_protocol::{Mappings, Reason, VerifiedBundle};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::{sync::watch, time::timeout};
 
-use super::job::Job;
-use crate::request::{MESSAGE_TIMEOUT, RequestError};
+use crate::{
+    guarantor::handle::Job,
+    request::{MESSAGE_TIMEOUT, RequestError},
+};
 
 /// Each hop delays a streamed bundle by one part: 2 ms at 500 Mbit/s.
 pub const PART_LEN: usize = 128 << 10;
@@ -48,8 +50,9 @@ impl<'a> FeedWriter<'a> {
     pub fn append(&mut self, part: Bytes) {
         self.written_len += part.len();
         self.parts.send_modify(|parts| parts.push(part));
-        self.job
-            .update_silently(|state| state.received_len = state.received_len.max(self.written_len));
+        self.job.update_reception(|reception| {
+            reception.received_len = reception.received_len.max(self.written_len)
+        });
     }
 
     /// Appends the next `len` bytes of the message that `receiver` is reading.

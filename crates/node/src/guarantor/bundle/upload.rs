@@ -10,14 +10,12 @@ use coreguard_protocol::{
 use tokio::time::timeout;
 
 use super::{
-    Guarantor,
-    admission::Origin,
     feed::{Feed, FeedWriter},
     imports::{ArrivedSegments, ResolvedImports},
-    job::Job,
 };
 use crate::{
     Milestone,
+    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState},
     request::{MESSAGE_TIMEOUT, Request, RequestError},
 };
 
@@ -53,10 +51,10 @@ impl Guarantor {
         sender: PeerId,
         read_source: impl Future<Output = Result<(), RequestError>>,
     ) -> Result<bool, RequestError> {
-        if job.state.borrow().is_started {
+        if !job.read(JobState::is_receiving) {
             return Ok(false);
         }
-        let _source = job.count(|state| &mut state.source_count);
+        let _source = job.register_source();
         let read_source = async {
             let _memory = self.reserve_bundle_memory(job, sender).await?;
             read_source.await
@@ -66,8 +64,8 @@ impl Guarantor {
             result = read_source => {
                 result.map(|()| true).inspect_err(|error| job.record_refusal(error.0))
             }
-            () = job.wait_until_started() => Ok(false),
             () = tokio::time::sleep_until(job.release_deadline) => Err(Reason::NotAssigned.into()),
+            () = job.wait_until(|state| !state.is_receiving()) => Ok(false),
         }
     }
 
@@ -78,10 +76,10 @@ impl Guarantor {
         receiver: &mut ReceiveHalf,
         mappings: Option<Mappings>,
     ) -> Result<(), RequestError> {
-        let source_count = job.state.borrow().source_count;
+        let source_count = job.read(JobState::get_source_count);
         if source_count >= MAX_SOURCE_COUNT {
             return Err(Reason::Overloaded
-                .retry_after(self.chain.parameters().slot_duration() / 4)
+                .retry_after(self.chain.timing.overload_retry_delay)
                 .into());
         }
         if !self
@@ -103,7 +101,7 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let package = &job.package;
         if is_only_source {
-            job.update_silently(|state| state.shares.clear());
+            job.update(JobState::clear_shares);
         }
         let imports = ResolvedImports::resolve(self, package).await?;
         job.record(Milestone::Resolved);
@@ -147,7 +145,7 @@ impl Guarantor {
         timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??;
 
         let bundle = writer.finish().await?;
-        if job.start(bundle.clone()) && !is_only_source {
+        if job.set_bundle(bundle.clone()) && !is_only_source {
             self.share(job, Feed::from_bundle(&bundle));
         }
         Ok(())
@@ -175,7 +173,7 @@ async fn receive_extrinsics(
 ) -> Result<(), RequestError> {
     receive_part(writer, receiver, job.package.extrinsics_len(), Reason::BadExtrinsic).await?;
     job.record(Milestone::Received);
-    job.update_silently(|state| state.has_extrinsics = true);
+    job.update_reception(|reception| reception.has_extrinsics = true);
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Delivers shards of one job to their assurers: one directly (CE 204), or a row's through its relay (CE 212).
+//! Delivers shards of one package to their assurers: one directly (CE 204), or a row's through its relay (CE 212).
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,11 +9,11 @@ use coreguard_protocol::{
     Assurance, Epoch, PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShardParts, kind},
 };
-
 use coreguard_recovery::exchange;
+use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
-use super::{Guarantor, assurances::Provenance, job::Job};
+use super::{Collector, Distributor, Provenance, plan::Push};
 use crate::{
     custody::Arrival,
     relay::Rows,
@@ -24,10 +24,10 @@ const LIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// With a third of the validators down, all of these are dead in one of 729 cases.
 const PROBED_RELAY_COUNT: usize = 6;
 
-/// What every push of one job needs.
+/// What every push of one package needs.
 pub struct Pusher<'a> {
-    guarantor: &'a Guarantor,
-    job: &'a Job,
+    distributor: &'a Distributor,
+    collector: &'a Collector,
     guarantee: VerifiedGuarantee,
     encoded_guarantee: Bytes,
     shards: Arc<EncodedPackage>,
@@ -35,23 +35,36 @@ pub struct Pusher<'a> {
 
 impl<'a> Pusher<'a> {
     pub fn new(
-        guarantor: &'a Guarantor,
-        job: &'a Job,
+        distributor: &'a Distributor,
+        collector: &'a Collector,
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
     ) -> Self {
-        Self { guarantor, job, encoded_guarantee: guarantee.encode(), guarantee, shards }
+        Self { distributor, collector, encoded_guarantee: guarantee.encode(), guarantee, shards }
     }
 
-    pub async fn push_directly(
+    /// Performs `push`, and adds its assurances to the collector.
+    pub async fn deliver(&self, push: Push, class: TrafficClass) -> Result<(), RequestError> {
+        let Distributor { chain, load, .. } = self.distributor;
+        let delivery = match push.relay_rank {
+            Some(rank) => self.push_through_relay(&push.validators, rank, class).left_future(),
+            None => self.push_directly(push.validators[0], class).right_future(),
+        };
+        timeout(load.scale_duration(chain.timing.push_timeout), delivery).await?
+    }
+
+    async fn push_directly(
         &self,
         validator: ValIndex,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let (endpoint, shard) = (&self.guarantor.endpoint, self.get_shard(validator));
+        let (endpoint, shard) = (&self.distributor.endpoint, self.get_shard(validator));
         let holder = self.get_holders()?.get_validator(validator).to_peer();
         let assurance = if holder.id == endpoint.local_id() {
-            self.guarantor.assurer.assure(Arrival::new(self.guarantee.clone(), Some(shard))).await?
+            self.distributor
+                .assurer
+                .assure(Arrival::new(self.guarantee.clone(), Some(shard)))
+                .await?
         } else {
             let mut stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;
             let Shard { bundle_shard, segment_shards, justification } = shard;
@@ -72,13 +85,13 @@ impl<'a> Pusher<'a> {
     }
 
     /// Sends the shards of `validators`, all of one row, to that row's reachable relay of rank `rank`.
-    pub async fn push_through_relay(
+    async fn push_through_relay(
         &self,
         validators: &[ValIndex],
         rank: usize,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let Guarantor { chain, endpoint, load, supervisor, .. } = self.guarantor;
+        let Distributor { chain, endpoint, load, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
         let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
         let list_relays = || -> Vec<PeerDetails> {
@@ -130,7 +143,7 @@ impl<'a> Pusher<'a> {
             .iter()
             .map(|&validator| (validator, self.get_shard(validator).into()))
             .collect();
-        let mut stream = self.guarantor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
+        let mut stream = self.distributor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
         stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {
@@ -140,12 +153,12 @@ impl<'a> Pusher<'a> {
     }
 
     fn get_holders(&self) -> Result<Arc<Epoch>, Reason> {
-        self.guarantor.chain.get_assuring_epoch(&self.guarantee)
+        self.distributor.chain.get_assuring_epoch(&self.guarantee)
     }
 
     fn get_shard(&self, validator: ValIndex) -> Shard {
         let shard_index =
-            self.guarantor.chain.parameters().get_shard_index(self.job.core, validator);
+            self.distributor.chain.parameters().get_shard_index(self.guarantee.core(), validator);
         self.shards.get_shard(shard_index).expect("every validator index has a shard")
     }
 
@@ -158,7 +171,7 @@ impl<'a> Pusher<'a> {
         if !assurances.iter().all(|assurance| validators.contains(&assurance.validator)) {
             return Err(Reason::Malformed.into());
         }
-        self.guarantor.add_assurances(self.job, assurances, Provenance::Collected);
+        self.collector.insert(assurances, Provenance::Collected);
         Ok(())
     }
 }

@@ -1,31 +1,27 @@
-//! A job's main task: refine, code, log, sign, form the guarantee and scatter.
+//! Drives a job through its stages: refine, code, log, sign, form the guarantee and scatter.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
-    Reason, ReportGuarantee, SEGMENT_LEN, ValSignature, VerifiedBundle, VerifiedGuarantee,
-    WorkReport, WorkReportHash, hex::to_hex,
+    Reason, ReportGuarantee, SEGMENT_LEN, VerifiedBundle, VerifiedGuarantee, WorkReport,
+    WorkReportHash, hex::to_hex, messages::ReportSignature,
 };
 use coreguard_refine::{ComputedReport, refine_bundle};
 use coreguard_runtime::{Pool, get_thread_cpu_time, run_blocking};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::timeout_at;
 
-use super::{
-    Guarantor,
-    feed::Feed,
-    job::{Job, ShareState},
-};
+use super::{Guarantor, handle::Job, job::JobState};
 use crate::{CpuTimes, Event, Milestone, request::RequestError};
 
 impl Guarantor {
     pub(super) async fn run_job(self: Arc<Self>, job: Arc<Job>) {
         let (package_hash, core) = (to_hex(&job.package.hash()), job.core);
-        if let Err(RequestError(refusal)) = self.run_pipeline(&job).await {
+        let result = self.run_stages(&job).await.map_err(|error| error.0);
+        job.update(|state| state.handle_end(result));
+        if let Err(refusal) = result {
             job.record_refusal(refusal);
-            job.state.send_modify(|state| state.failure = Some(refusal));
         }
-        job.state.send_modify(|state| state.is_finished = state.failure.is_none());
         let timeline = job.get_timeline();
         match timeline.refusal {
             Some(refusal) => {
@@ -39,11 +35,9 @@ impl Guarantor {
         self.events.emit(Event::PackageFinished(Box::new(timeline)));
     }
 
-    async fn run_pipeline(self: &Arc<Self>, job: &Arc<Job>) -> Result<(), RequestError> {
-        timeout_at(job.release_deadline, job.wait_until_started()).await?;
-        let mut bundle = None;
-        job.update_silently(|state| bundle = state.bundle.take());
-        let bundle = bundle.expect("a started job has a bundle, and only this task takes it");
+    async fn run_stages(self: &Arc<Self>, job: &Arc<Job>) -> Result<(), RequestError> {
+        timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
+        let bundle = job.update(JobState::begin_computation);
 
         let code = self.chain.parameters().code();
         let data_len = bundle.encoded().len() + job.package.export_count() * SEGMENT_LEN;
@@ -56,7 +50,7 @@ impl Guarantor {
             self.compute_report(job, bundle.clone()).await?;
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         let report_hash = report.hash();
-        self.sign_report(job, report_hash).await?;
+        let signed = self.sign_report(job, report_hash).await?;
         let expiry_slot = self.chain.parameters().get_expiry_slot(job.package.anchor_slot());
         self.custody.cache.insert(bundle.encoded().clone(), exports, &shards, expiry_slot);
 
@@ -73,9 +67,9 @@ impl Guarantor {
                     "both co-guarantors signed a different report",
                 ));
             }
-            self.scatter(job, guarantee, shards.clone()).await
+            Ok(self.distributor.scatter(job.to_scatter_task(), guarantee, shards.clone()).await?)
         };
-        self.inform_group_during(job, guarantee_and_scatter).await?;
+        self.inform_group_during(job, signed, guarantee_and_scatter).await?;
         // While `shards` is allocated, so that its memory is not the memory touched.
         self.custody.cache.prefault_growth().await;
         Ok(())
@@ -106,12 +100,12 @@ impl Guarantor {
         &self,
         job: &Job,
         report_hash: WorkReportHash,
-    ) -> Result<(), RequestError> {
+    ) -> Result<ReportSignature, RequestError> {
         let signed = self.signer.sign_report(&job.package, report_hash).await?;
         job.term.check_release(self.chain.parameters(), self.chain.now())?;
         job.record(Milestone::Signed);
-        job.state.send_modify(|state| _ = state.signatures.insert(job.term.own_index, signed));
-        Ok(())
+        job.update(|state| state.handle_signature(job.term.own_index, signed));
+        Ok(signed)
     }
 
     /// Waits for a second signature of `report`, never for the third, or for the group's guarantee.
@@ -121,51 +115,15 @@ impl Guarantor {
         report: WorkReport,
     ) -> Result<VerifiedGuarantee, RequestError> {
         let report_hash = report.hash();
-        let (existing, signatures) = job
-            .wait_for(|state| {
-                let signatures: Vec<ValSignature> = (state.signatures.iter())
-                    .filter(|(_, signed)| signed.report_hash == report_hash)
-                    .map(|(&val_index, signed)| ValSignature {
-                        val_index,
-                        signature: signed.signature,
-                    })
-                    .take(2)
-                    .collect();
-                (state.guarantee.is_some() || signatures.len() == 2)
-                    .then(|| (state.guarantee.clone(), signatures))
-            })
-            .await;
-        if let Some(guarantee) = existing {
-            return Ok(guarantee);
-        }
+        let signatures = tokio::select! {
+            biased;
+            guarantee = job.wait_for(|state| state.guarantee().cloned()) => return Ok(guarantee),
+            signatures = job.wait_for(|state| state.select_signatures(report_hash)) => signatures,
+        };
         // The guarantee may be the first message in which this validator's signature leaves.
         job.term.check_release(self.chain.parameters(), self.chain.now())?;
         let signatures = signatures.try_into().expect("a guarantee has room for three signatures");
         let guarantee = ReportGuarantee { report, slot: job.term.guarantee_slot(), signatures };
         Ok(job.set_guarantee(VerifiedGuarantee::verify(&*self.chain, guarantee)?))
-    }
-
-    /// Keeps offering the bundle to co-guarantors that have not signed, since its lead may have died.
-    async fn repeat_shares(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        bundle: &VerifiedBundle,
-    ) -> Infallible {
-        let slot_duration = self.chain.parameters().slot_duration();
-        let mut delay = slot_duration / 12;
-        loop {
-            sleep(delay).await;
-            delay = slot_duration.min(delay * 2);
-            for index in job.term.get_co_guarantors() {
-                let needs_share = {
-                    let state = job.state.borrow();
-                    !state.signatures.contains_key(&index)
-                        && state.shares.get(&index) != Some(&ShareState::Active)
-                };
-                if needs_share {
-                    self.spawn_share(job, index, Feed::from_bundle(bundle));
-                }
-            }
-        }
     }
 }

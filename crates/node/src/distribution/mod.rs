@@ -1,0 +1,63 @@
+//! Distribution: shards in, a verified certificate out.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `targets` | Divides the assurers between the three guarantors |
+//! | `plan` | Decides which shard to push when, with all retries and takeovers |
+//! | `scatter` | Runs the plan |
+//! | `push` | Delivers shards, directly or through a relay |
+//! | `collector` | Collects and verifies the assurances |
+//! | `receive` | The assurer's side |
+
+mod collector;
+mod plan;
+mod push;
+mod receive;
+mod scatter;
+mod targets;
+
+use std::sync::Arc;
+
+use coreguard_network::Endpoint;
+use coreguard_protocol::{CoreIndex, Group, ValIndex};
+use tokio::{sync::watch, time::Instant};
+
+pub use self::{
+    collector::{Collector, Provenance},
+    receive::Assurer,
+};
+use crate::{ShardRelay, chain::Chain, limits::LoadMonitor, supervisor::Supervisor};
+
+pub struct Distributor {
+    pub chain: Arc<Chain>,
+    pub endpoint: Endpoint,
+    pub assurer: Arc<Assurer>,
+    pub load: Arc<LoadMonitor>,
+    pub supervisor: Supervisor,
+    pub shard_relay: ShardRelay,
+}
+
+/// One guarantor's part in the distribution of one package.
+pub struct ScatterTask<'a, G> {
+    pub core: CoreIndex,
+    pub group: Group,
+    pub own_index: ValIndex,
+    /// When the scatter fails if it has no quorum.
+    pub deadline: Instant,
+    pub group_view: watch::Receiver<G>,
+    pub collector: &'a Collector,
+}
+
+/// What a guarantor knows about the other two.
+pub trait GroupView {
+    fn get_presence(&self, guarantor: ValIndex) -> Presence;
+}
+
+/// How likely a guarantor is to push its own third, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    /// It is unreachable, or has refused the bundle.
+    Absent,
+    Unsigned,
+    Signed,
+}

@@ -1,0 +1,384 @@
+//! Which shard to push when: a state machine without I/O.
+//!
+//! Each guarantor pushes its own third at once, and half the third of an absent co-guarantor. Two
+//! thirds are one assurance short of the quorum, so a guarantor whose third is done takes over
+//! enough of the others' to reach it. After the quorum, it takes over whatever stays unassured.
+//!
+//! A slow network must not cause more traffic, or overload would sustain itself. So a takeover is
+//! timed by how long the own third took, retries back off, and a relayed shard is never retried
+//! directly.
+
+use std::time::Duration;
+
+use coreguard_protocol::ValIndex;
+use tokio::time::Instant;
+
+use super::{
+    GroupView, Presence,
+    targets::{Duty, Target},
+};
+use crate::timing::Timing;
+
+/// Doubling the takeover this often covers every validator.
+const MAX_TAKEOVER_ROUND: u32 = 10;
+/// A retry that another signer is expected to make waits this many times longer.
+const BACKUP_RETRY_FACTOR: u32 = 4;
+
+pub struct ScatterPlan {
+    quorum: usize,
+    timing: Timing,
+    /// The time between a relay's rounds, if the shards are relayed.
+    relay_interval: Option<Duration>,
+    start: Instant,
+    targets: Vec<TargetState>,
+    /// When half of the own third had answered, which measures how long a healthy third takes.
+    median_instant: Option<Instant>,
+    quorum_instant: Option<Instant>,
+}
+
+struct TargetState {
+    target: Target,
+    assured_count: usize,
+    is_in_flight: bool,
+    attempt_count: u32,
+    last_completion: Instant,
+}
+
+/// Shards to send in one stream.
+pub struct Push {
+    pub target_index: usize,
+    /// One validator, or members of one row in ascending order.
+    pub validators: Vec<ValIndex>,
+    /// How many of the row's reachable relays to skip, or `None` for a direct push.
+    pub relay_rank: Option<usize>,
+}
+
+/// What to do after a call of [`ScatterPlan::poll`].
+#[derive(Default)]
+pub struct Actions {
+    /// Most urgent first.
+    pub pushes: Vec<Push>,
+    /// The targets whose pushes are in flight although all their validators have assured.
+    pub obsolete_targets: Vec<usize>,
+    /// When to poll again, unless the view changes or a push ends sooner.
+    pub timeout: Option<Instant>,
+}
+
+/// What the guarantor knows when it polls the plan.
+pub trait ScatterView: GroupView {
+    fn get_assured_count(&self) -> usize;
+    fn is_assured(&self, validator: ValIndex) -> bool;
+    fn is_overloaded(&self) -> bool;
+}
+
+impl ScatterPlan {
+    pub fn new(
+        quorum: usize,
+        timing: Timing,
+        targets: Vec<Target>,
+        relay_interval: Option<Duration>,
+        start: Instant,
+    ) -> Self {
+        let to_state = |target| TargetState {
+            target,
+            assured_count: 0,
+            is_in_flight: false,
+            attempt_count: 0,
+            last_completion: start,
+        };
+        Self {
+            quorum,
+            timing,
+            relay_interval,
+            start,
+            targets: targets.into_iter().map(to_state).collect(),
+            median_instant: None,
+            quorum_instant: None,
+        }
+    }
+
+    pub fn quorum_instant(&self) -> Option<Instant> {
+        self.quorum_instant
+    }
+
+    pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Actions {
+        self.observe(now, view);
+        let (mut actions, mut ready) = (Actions::default(), Vec::new());
+        for (index, state) in self.targets.iter().enumerate() {
+            match (state.is_in_flight, state.count_unassured()) {
+                (true, 0) => actions.obsolete_targets.push(index),
+                (true, _) | (false, 0) => {}
+                (false, _) => {
+                    let presence = view.get_presence(state.target.owner);
+                    match self.get_ready_instant(state, presence, view.is_overloaded()) {
+                        Some(instant) if instant <= now => {
+                            let is_takeover = !state.target.is_assigned(presence);
+                            ready.push((is_takeover, state.attempt_count, presence, index));
+                        }
+                        instant => actions.limit_timeout(instant),
+                    }
+                }
+            }
+        }
+        let (mut takeover_count, next_round) = self.get_takeover_allowance(now, view);
+        if takeover_count == 0 && ready.iter().any(|&(is_takeover, ..)| is_takeover) {
+            ready.retain(|&(is_takeover, ..)| !is_takeover);
+            actions.limit_timeout(next_round);
+        }
+        ready.sort_unstable();
+        for (is_takeover, attempt_count, presence, target_index) in ready {
+            let state = &mut self.targets[target_index];
+            if is_takeover {
+                if takeover_count == 0 {
+                    actions.limit_timeout(next_round);
+                    break;
+                }
+                takeover_count = takeover_count.saturating_sub(state.count_unassured());
+            }
+            state.is_in_flight = true;
+            let validators =
+                state.target.validators.clone().filter(|&index| !view.is_assured(index)).collect();
+            // An owner that has signed and is late may be waiting for a faulty relay.
+            let is_relay_suspect = is_takeover && presence == Presence::Signed;
+            let relay_rank =
+                self.relay_interval.map(|_| attempt_count as usize + usize::from(is_relay_suspect));
+            actions.pushes.push(Push { target_index, validators, relay_rank });
+        }
+        actions
+    }
+
+    /// Notes that the push to `target_index` ended. Shards that stay unassured are pushed again.
+    pub fn handle_completion(&mut self, now: Instant, target_index: usize) {
+        let state = &mut self.targets[target_index];
+        state.is_in_flight = false;
+        state.attempt_count += 1;
+        state.last_completion = now;
+    }
+
+    fn observe(&mut self, now: Instant, view: &impl ScatterView) {
+        for state in &mut self.targets {
+            let validators = state.target.validators.clone();
+            state.assured_count = validators.filter(|&index| view.is_assured(index)).count();
+        }
+        self.quorum_instant =
+            (view.get_assured_count() >= self.quorum).then(|| self.quorum_instant.unwrap_or(now));
+        let own_third = self.targets.iter().take_while(|state| state.target.duty == Duty::Own);
+        let answered = own_third.clone().filter(|state| state.assured_count > 0);
+        let pending =
+            own_third.filter(|state| state.assured_count == 0 && state.attempt_count == 0);
+        if self.median_instant.is_none() && answered.count() >= pending.count() {
+            self.median_instant = Some(now);
+        }
+    }
+
+    /// Returns when the next push to an idle target may start, or `None` if none will.
+    fn get_ready_instant(
+        &self,
+        state: &TargetState,
+        owner_presence: Presence,
+        is_overloaded: bool,
+    ) -> Option<Instant> {
+        let (timing, duty) = (&self.timing, state.target.duty);
+        // The rest of a row that its relay has served is probably down.
+        let is_served = state.assured_count > 0;
+        let not_before = match self.quorum_instant {
+            // Those validators will pull their shards when they are back.
+            Some(_) if is_served => return None,
+            Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
+            None if is_served && duty != Duty::Own => self.start + timing.slot / 2,
+            None => self.start,
+        };
+        let is_responsible = duty == Duty::Own || owner_presence != Presence::Signed;
+        let mut backoff = match (state.attempt_count.checked_sub(1), self.relay_interval) {
+            (None, _) => Duration::ZERO,
+            (Some(retry_count), Some(_)) => timing.relay_retry_delay * (1 << retry_count.min(3)),
+            (Some(retry_count), None) => timing.push_retry_delay * (1 << retry_count.min(4)),
+        } * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
+        // Under overload, a late push is far likelier to be queued than to be lost.
+        if is_overloaded && (state.attempt_count > 0 || !is_responsible) {
+            backoff = backoff.max(2 * timing.slot);
+        }
+        Some(not_before.max(state.last_completion + backoff))
+    }
+
+    /// Returns how many more shards of other thirds may be in flight, and when that number grows.
+    fn get_takeover_allowance(
+        &self,
+        now: Instant,
+        view: &impl ScatterView,
+    ) -> (usize, Option<Instant>) {
+        let deficit = self.quorum.saturating_sub(view.get_assured_count());
+        if deficit == 0 {
+            return (usize::MAX, None);
+        }
+        let Some(median_instant) = self.median_instant else { return (0, None) };
+        let round_duration = median_instant - self.start
+            + self.timing.forward_delay
+            + self.relay_interval.unwrap_or_default() / 2;
+        let round = ((now - self.start).as_nanos() / round_duration.as_nanos()) as u32;
+        // The other healthy guarantor covers the other half of the deficit.
+        let allowance = (round.checked_sub(2))
+            .map_or(0, |overdue| (deficit.div_ceil(2) + 1) << overdue.min(MAX_TAKEOVER_ROUND));
+        let takeovers = (self.targets.iter())
+            .filter(|state| state.target.duty != Duty::Own && state.is_in_flight);
+        let in_flight_count = takeovers.map(TargetState::count_unassured).sum();
+        (allowance.saturating_sub(in_flight_count), Some(self.start + round_duration * (round + 1)))
+    }
+}
+
+impl TargetState {
+    fn count_unassured(&self) -> usize {
+        self.target.validators.len() - self.assured_count
+    }
+}
+
+impl Actions {
+    fn limit_timeout(&mut self, limit: Option<Instant>) {
+        self.timeout = self.timeout.into_iter().chain(limit).min();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use coreguard_protocol::{Group, Parameters};
+
+    use super::*;
+    use crate::{distribution::targets::list_targets, relay::Rows};
+
+    const GROUP: Group = [5, 400, 1_000];
+    const LATENCY: Duration = Duration::from_millis(100);
+    const TICK: Duration = Duration::from_millis(10);
+
+    #[derive(Default)]
+    struct Model {
+        assured: BTreeSet<ValIndex>,
+        signers: Vec<ValIndex>,
+        is_overloaded: bool,
+    }
+
+    impl GroupView for Model {
+        fn get_presence(&self, guarantor: ValIndex) -> Presence {
+            if self.signers.contains(&guarantor) { Presence::Signed } else { Presence::Unsigned }
+        }
+    }
+
+    impl ScatterView for Model {
+        fn get_assured_count(&self) -> usize {
+            self.assured.len()
+        }
+
+        fn is_assured(&self, validator: ValIndex) -> bool {
+            self.assured.contains(&validator)
+        }
+
+        fn is_overloaded(&self) -> bool {
+            self.is_overloaded
+        }
+    }
+
+    fn build_plan(own_index: ValIndex, is_relayed: bool, start: Instant) -> ScatterPlan {
+        let parameters = Parameters::new(1_023, Duration::ZERO);
+        let timing = Timing { forward_delay: TICK, ..Timing::new(&parameters) };
+        let targets = list_targets(
+            &parameters,
+            7,
+            GROUP,
+            own_index,
+            is_relayed.then(|| Rows::new(&parameters)),
+        );
+        ScatterPlan::new(
+            parameters.quorum(),
+            timing,
+            targets,
+            is_relayed.then_some(Duration::ZERO),
+            start,
+        )
+    }
+
+    /// Runs the plans of `signers` for one slot. A push to a dead validator or relay never ends.
+    /// Returns the time to the quorum, the number of pushes and the number of assurances.
+    fn simulate(
+        signers: &[ValIndex],
+        is_relayed: bool,
+        is_dead: impl Fn(ValIndex) -> bool,
+    ) -> (Duration, usize, usize) {
+        let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
+        let rows = Rows::new(&parameters);
+
+        let mut plans: Vec<_> =
+            signers.iter().map(|&own| build_plan(own, is_relayed, start)).collect();
+        let mut model = Model { signers: signers.to_vec(), ..Model::default() };
+        let mut pushes: Vec<(Instant, usize, Push)> = Vec::new();
+        for now in (0..600).map(|tick| start + TICK * tick) {
+            for (_, sender, push) in pushes.iter().filter(|&&(due, ..)| due == now) {
+                let first = push.validators[0];
+                if !is_dead(
+                    push.relay_rank
+                        .map_or(first, |rank| rows.list_relays(first, 0).nth(rank).unwrap()),
+                ) {
+                    model
+                        .assured
+                        .extend(push.validators.iter().filter(|&&validator| !is_dead(validator)));
+                    plans[*sender].handle_completion(now, push.target_index);
+                }
+            }
+            for (sender, plan) in plans.iter_mut().enumerate() {
+                pushes.extend(
+                    plan.poll(now, &model)
+                        .pushes
+                        .into_iter()
+                        .map(|push| (now + LATENCY, sender, push)),
+                );
+            }
+        }
+        (plans[0].quorum_instant().unwrap() - start, pushes.len(), model.assured.len())
+    }
+
+    #[test]
+    fn overload_postpones_retries_and_takeovers() {
+        let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
+        let mut plan = build_plan(GROUP[0], false, start);
+        let mut model = Model { signers: GROUP.to_vec(), is_overloaded: true, ..Model::default() };
+        plan.poll(start, &model)
+            .pushes
+            .iter()
+            .for_each(|push| plan.handle_completion(start, push.target_index));
+        assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.is_empty());
+        model.is_overloaded = false;
+        assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.len() >= 341);
+    }
+
+    #[test]
+    fn healthy_group_sends_one_push_per_row() {
+        assert_eq!(simulate(&GROUP, true, |_| false), (LATENCY, 33, 1_023));
+    }
+
+    #[test]
+    fn takeover_avoids_the_relay_that_an_owner_waits_for() {
+        let is_dead = |validator| validator < 15 * 31 && validator % 31 == 0;
+        let (time_to_quorum, _, assured_count) = simulate(&GROUP, true, is_dead);
+        assert_eq!(assured_count, 1_023 - 15);
+        assert!(time_to_quorum < Duration::from_secs(3), "{time_to_quorum:?}");
+    }
+
+    #[test]
+    fn healthy_group_pushes_each_shard_once() {
+        assert_eq!(simulate(&GROUP, false, |_| false), (LATENCY, 1_023, 1_023));
+    }
+
+    #[test]
+    fn absent_guarantor_delays_the_quorum_by_one_takeover_and_duplicates_nothing() {
+        assert_eq!(simulate(&GROUP[..2], false, |_| false), (3 * LATENCY + 2 * TICK, 1_023, 1_023));
+    }
+
+    #[test]
+    fn quorum_is_reached_when_only_a_quorum_is_alive() {
+        let is_dead =
+            |validator| validator == 1_000 || (100..440).contains(&validator) && validator != 400;
+        let (time_to_quorum, _, assured_count) = simulate(&GROUP[..2], false, is_dead);
+        assert_eq!(assured_count, 683);
+        assert!(time_to_quorum <= 8 * LATENCY, "{time_to_quorum:?}");
+    }
+}

@@ -1,0 +1,117 @@
+//! Runs one package's pushes, as its `ScatterPlan` directs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use coreguard_coding::EncodedPackage;
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{Reason, ValIndex, VerifiedGuarantee};
+use futures::{FutureExt, StreamExt, future::abortable, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+use super::{
+    Distributor, GroupView, Presence, ScatterTask,
+    collector::AssuranceSet,
+    plan::{ScatterPlan, ScatterView},
+    push::Pusher,
+    targets::list_targets,
+};
+use crate::relay::{Rows, get_relay_interval};
+
+struct View<'a, G> {
+    assurances: &'a AssuranceSet,
+    group: &'a G,
+    is_overloaded: bool,
+}
+
+impl<G: GroupView> GroupView for View<'_, G> {
+    fn get_presence(&self, guarantor: ValIndex) -> Presence {
+        self.group.get_presence(guarantor)
+    }
+}
+
+impl<G: GroupView> ScatterView for View<'_, G> {
+    fn get_assured_count(&self) -> usize {
+        self.assurances.len()
+    }
+
+    fn is_assured(&self, validator: ValIndex) -> bool {
+        self.assurances.contains(validator)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+}
+
+impl Distributor {
+    /// Pushes `shards` until every validator has assured, or until a while after a quorum has.
+    /// `task.collector` has the certificate as soon as it exists.
+    pub async fn scatter(
+        &self,
+        task: ScatterTask<'_, impl GroupView>,
+        guarantee: VerifiedGuarantee,
+        shards: Arc<EncodedPackage>,
+    ) -> Result<(), Reason> {
+        let ScatterTask { core, group, own_index, mut group_view, collector, .. } = task;
+        let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
+        let start = Instant::now();
+        let relay_interval = get_relay_interval(parameters, self.shard_relay, &guarantee);
+        let rows = relay_interval.map(|_| Rows::new(parameters));
+        let targets = list_targets(parameters, core, group, own_index, rows);
+        let mut plan =
+            ScatterPlan::new(parameters.quorum(), timing, targets, relay_interval, start);
+        let pusher = Pusher::new(self, collector, guarantee, shards);
+        let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
+        let (mut assurances, mut full_disks) = (collector.subscribe(), BTreeSet::new());
+        loop {
+            let now = Instant::now();
+            let actions = plan.poll(
+                now,
+                &View {
+                    assurances: &assurances.borrow_and_update(),
+                    group: &*group_view.borrow_and_update(),
+                    is_overloaded: self.load.is_overloaded(),
+                },
+            );
+            let (class, deadline) = match plan.quorum_instant() {
+                Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),
+                None => (TrafficClass::Shards, task.deadline.min(start + timing.scatter_timeout)),
+            };
+            if now >= deadline || collector.borrow().is_final() {
+                break;
+            }
+            for push in actions.pushes {
+                let (target_index, validator) = (push.target_index, push.validators[0]);
+                let (delivery, abort_handle) = abortable(pusher.deliver(push, class));
+                abort_handles.insert(target_index, abort_handle);
+                pushes.push(delivery.map(move |result| (target_index, validator, result)));
+            }
+            actions.obsolete_targets.iter().for_each(|index| abort_handles[index].abort());
+
+            // One poll of the plan serves all the pushes that have ended.
+            let mut completions = pushes.by_ref().ready_chunks(parameters.validator_count.into());
+            tokio::select! {
+                biased;
+                Some(completions) = completions.next() => {
+                    for (target_index, validator, result) in completions {
+                        if matches!(result, Ok(Err(error)) if error.0.reason == Reason::DiskFull) {
+                            full_disks.insert(validator);
+                        }
+                        plan.handle_completion(Instant::now(), target_index);
+                    }
+                }
+                Ok(()) = assurances.changed() => {}
+                Ok(()) = group_view.changed() => {}
+                () = sleep_until(actions.timeout.unwrap_or(deadline).min(deadline)) => {}
+            }
+        }
+        match parameters.quorum().saturating_sub(collector.borrow().len()) {
+            0 => Ok(()),
+            deficit if deficit <= full_disks.len() => Err(Reason::DiskFull),
+            _ => Err(Reason::NoQuorum),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The node's timeouts, intervals and delays, and the relations between them.
+
+use std::time::Duration;
+
+use coreguard_protocol::{Parameters, SCATTER_SLOTS};
+
+/// How long a stream waits for the job that it names, which another stream may be about to create.
+pub const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time between two `Status::Progress` messages of a new job.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// Covers the time between the last check of a signature and its departure from the process.
+pub const RELEASE_MARGIN: Duration = Duration::from_millis(50);
+
+/// Short slots do not make a link or a disk faster.
+const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
+const FORWARD_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(20);
+/// Covers the scheduling delays of two guarantors.
+const MIN_FORWARD_DELAY: Duration = Duration::from_millis(20);
+
+/// The durations that depend on a network's parameters.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub slot: Duration,
+
+    /// When a builder that was refused as `Overloaded` may return.
+    pub overload_retry_delay: Duration,
+    /// How long a signer waits for a second signature before it shares the bundle again.
+    pub share_repeat_delay: Duration,
+    /// The first delay after a failed stream of group updates.
+    pub group_retry_delay: Duration,
+
+    /// The time between two batches of assurances to a co-guarantor.
+    pub forward_interval: Duration,
+    /// The time that a co-guarantor's assurances need to reach this guarantor.
+    pub forward_delay: Duration,
+    pub push_timeout: Duration,
+    /// The first delay after a failed direct push.
+    pub push_retry_delay: Duration,
+    /// The first delay after a push that a relay did not complete.
+    pub relay_retry_delay: Duration,
+    /// After the quorum, how long a guarantor leaves a shard to the guarantor before it in rank.
+    pub backup_delay: Duration,
+    /// How long a scatter lasts without a quorum.
+    pub scatter_timeout: Duration,
+    /// How long a scatter lasts after its quorum. A validator then finds and pulls its shard itself.
+    pub scatter_linger: Duration,
+}
+
+impl Timing {
+    pub fn new(parameters: &Parameters) -> Self {
+        let slot = parameters.slot_duration();
+        let forward_interval = FORWARD_INTERVAL_PER_VALIDATOR * parameters.validator_count.into();
+        let timing = Self {
+            slot,
+
+            overload_retry_delay: slot / 4,
+            share_repeat_delay: slot / 12,
+            group_retry_delay: slot / 24,
+
+            forward_interval,
+            forward_delay: MIN_FORWARD_DELAY.max(2 * forward_interval),
+            push_timeout: MIN_PUSH_TIMEOUT.max(slot),
+            push_retry_delay: slot / 24,
+            relay_retry_delay: slot / 4,
+            backup_delay: slot / 6,
+            scatter_timeout: slot * SCATTER_SLOTS,
+            scatter_linger: slot * 2,
+        };
+        timing.assert_relations();
+        timing
+    }
+
+    fn assert_relations(&self) {
+        assert!(self.forward_interval < self.forward_delay);
+        // The second backup pushes, and retries through another relay, before the scatter ends.
+        assert!(2 * self.backup_delay + 4 * self.relay_retry_delay < self.scatter_linger);
+        // A lost signature is sent again before the bundle is.
+        assert!(self.group_retry_delay < self.share_repeat_delay);
+    }
+}
