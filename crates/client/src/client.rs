@@ -6,15 +6,14 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use coreguard_network::{
     Endpoint, EndpointConfig, Role, TrafficClass, bind_socket, quinn::AsyncUdpSocket,
 };
 use coreguard_protocol::{
     ChainView, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot, ValIndex,
-    codec::{self, Decode, Encode},
 };
-use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher, exchange};
+use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
+use coreguard_request::{Method, ReplyOf, RequestOf, call};
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -186,19 +185,14 @@ impl Client {
         }
     }
 
-    /// Sends at most one message on a stream of `kind`, and decodes the one message of the response.
-    pub(crate) async fn send_request<T: Decode + Encode>(
+    /// Sends a small `request` to `peer`, and returns the only reply.
+    pub(crate) async fn call<M: Method>(
         &self,
         peer: PeerDetails,
-        kind: u8,
-        request: Option<Bytes>,
-        max_response_len: usize,
-    ) -> Result<T, RequestError> {
-        let class = TrafficClass::Critical;
-        let response = exchange(&self.endpoint, &peer, kind, class, request, max_response_len);
-        let response =
-            timeout(REQUEST_TIMEOUT, response).await.map_err(|_| RequestError::Timeout)?;
-        Ok(codec::decode(&response?)?)
+        request: &RequestOf<M>,
+    ) -> Result<ReplyOf<M>, RequestError> {
+        timeout(REQUEST_TIMEOUT, call::<M>(&self.endpoint, &peer, TrafficClass::Critical, request))
+            .await?
     }
 
     /// Returns all validator indices in random order.

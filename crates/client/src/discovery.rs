@@ -2,9 +2,9 @@
 
 use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot};
-use futures::{StreamExt, stream, stream::FuturesUnordered};
-use tokio::time::sleep;
+use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot, Validator};
+use coreguard_request::Fanout;
+use futures::{StreamExt, stream};
 
 use crate::{Client, Error};
 
@@ -71,27 +71,17 @@ impl Client {
     async fn search_new_records(&self, epochs: Range<EpochIndex>) -> Result<bool, Error> {
         let missing = self.schedule.find_missing(epochs.clone());
         let roster = self.schedule.get_last_record().roster;
-        let is_answered = |peer, delay: Duration| async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
+        let is_answered = |peer| async move {
             self.schedule_fetcher.fetch_page(&peer, missing.unwrap_or_default()).await.is_ok()
         };
-        let sampled: FuturesUnordered<_> = (self.shuffle_validators().into_iter())
-            .map(|index| roster.validators[usize::from(index)].to_peer())
-            // A bootstrap peer's address is newer than the record's.
-            .filter(|peer| self.bootstrap_peers.iter().all(|other| other.id != peer.id))
-            .enumerate()
-            .map(|(rank, peer)| {
-                is_answered(peer, DOUBLING_INTERVAL * (rank / SAMPLE_SIZE + 1).ilog2())
-            })
-            .collect();
+        let mut peers = Vec::from_iter(roster.validators.iter().map(Validator::to_peer));
+        // A bootstrap peer's address is newer than the record's.
+        peers.retain(|peer| self.bootstrap_peers.iter().all(|other| other.id != peer.id));
+        self.shuffle(&mut peers);
+        let sampled = Fanout::new(peers.into_iter().map(is_answered), SAMPLE_SIZE)
+            .widen_every(DOUBLING_INTERVAL);
         // Replaced validators may still answer with old records, so these are always awaited.
-        let named: FuturesUnordered<_> = self
-            .bootstrap_peers
-            .iter()
-            .map(|peer| is_answered(peer.clone(), Duration::ZERO))
-            .collect();
+        let named = Fanout::all(Vec::from(&*self.bootstrap_peers).into_iter().map(is_answered));
         let mut answers =
             stream::select(sampled.filter(|&is_ok| ready(is_ok)).take(SAMPLE_SIZE), named);
         let mut has_answer = false;

@@ -1,10 +1,9 @@
 //! Errors of the client outside a submission.
 
 use coreguard_protocol::{
-    CertificateError, CoreIndex, EpochIndex, Reason, Refusal, ScheduleError, ValIndex,
-    WorkPackageHash, WorkReportHash, codec::DecodeError, hex::to_hex, messages::GuaranteeKey,
+    CertificateError, CoreIndex, EpochIndex, Reason, ValIndex, WorkPackageHash, WorkReportHash,
+    hex::to_hex, messages::GuaranteeKey,
 };
-use coreguard_recovery::find_refusal;
 use coreguard_refine::ReportError;
 
 use crate::ClockOffset;
@@ -62,26 +61,4 @@ pub enum Error {
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Recovery(#[from] coreguard_recovery::Error),
-}
-
-/// Why one request to one validator failed.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum RequestError {
-    #[error("refused: {0}")]
-    Refused(Refusal),
-    #[error(transparent)]
-    Transport(coreguard_network::Error),
-    #[error("the request timed out")]
-    Timeout,
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    #[error(transparent)]
-    Schedule(#[from] ScheduleError),
-}
-
-impl From<coreguard_network::Error> for RequestError {
-    fn from(error: coreguard_network::Error) -> Self {
-        find_refusal(&error).map_or(Self::Transport(error), Self::Refused)
-    }
 }

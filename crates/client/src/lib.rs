@@ -41,7 +41,8 @@ mod work;
 pub use audit::Audit;
 pub use client::{Client, ClientConfig, LOOPBACK_MBIT};
 pub use coreguard_recovery::Source;
-pub use error::{Error, RequestError};
+pub use coreguard_request::CallError as RequestError;
+pub use error::Error;
 pub use read::is_published_file;
 pub use status::{NetworkStatus, ReplacedValidator, ValidatorStatus};
 pub use submit::{

@@ -4,12 +4,10 @@ use std::{collections::BTreeSet, future::ready, ops::Range};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Assurance, CoreIndex, Epoch, Slot, ValIndex, VerifiedGuarantee, codec,
-    messages::{
-        GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN,
-        MAX_LISTED_GUARANTEES, MAX_SMALL_MESSAGE_LEN, kind,
-    },
+    Assurance, CoreIndex, Epoch, Slot, ValIndex, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES},
 };
+use coreguard_request::methods::{GetAssurance, ListGuarantees};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::join_all, stream};
 
@@ -149,16 +147,9 @@ impl Client {
         request: ListRequest,
     ) -> Result<Vec<(ValIndex, Vec<ListPosition>)>, Error> {
         let fetch_page = |lister| async move {
-            let (validator, message) = (epoch.get_validator(lister), Some(codec::encode(&request)));
-            let ListResponse { is_synced, entries } = self
-                .send_request(
-                    validator.to_peer(),
-                    kind::LIST_GUARANTEES,
-                    message,
-                    MAX_LIST_RESPONSE_LEN,
-                )
-                .await
-                .ok()?;
+            let peer = epoch.get_validator(lister).to_peer();
+            let ListResponse { is_synced, entries } =
+                self.call::<ListGuarantees>(peer, &request).await.ok()?;
             let is_ordered = entries.is_sorted_by(|left, right| left < right)
                 && entries.first().is_none_or(|first| Some(*first) > request.after);
             (is_synced && is_ordered).then_some((lister, entries))
@@ -189,13 +180,8 @@ impl Client {
 
     async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> usize {
         let requests = (0..).zip(&epoch.roster().validators).map(|(index, validator)| async move {
-            let request = Some(codec::encode(&guarantee.report_hash()));
-            let response = self.send_request(
-                validator.to_peer(),
-                kind::GET_ASSURANCE,
-                request,
-                MAX_SMALL_MESSAGE_LEN,
-            );
+            let report_hash = guarantee.report_hash();
+            let response = self.call::<GetAssurance>(validator.to_peer(), &report_hash);
             response.await.ok().filter(|assurance: &Assurance| assurance.validator == index)
         });
         let assurances: Vec<_> = join_all(requests).await.into_iter().flatten().collect();

@@ -3,12 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Epoch, EpochIndex, Group, Slot, Tenure, ValIndex, Validator, codec, list_tenures,
-    messages::{
-        CustodyStatus, LotteryStatus, MAX_LOTTERY_STATUS_LEN, MAX_SMALL_MESSAGE_LEN, NodeStatus,
-        kind,
-    },
+    CoreIndex, Epoch, EpochIndex, Group, Slot, Tenure, ValIndex, Validator, list_tenures,
+    messages::{CustodyStatus, LotteryStatus, NodeStatus},
 };
+use coreguard_request::methods::{GetCustodyStatus, GetLotteryStatus, GetNodeStatus};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -110,8 +108,7 @@ impl Client {
         &self,
         validator: &Validator,
     ) -> Result<NodeStatus, RequestError> {
-        self.send_request(validator.to_peer(), kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN)
-            .await
+        self.call::<GetNodeStatus>(validator.to_peer(), &()).await
     }
 
     /// Asks one validator how complete its shards are. The answer is that validator's word.
@@ -119,13 +116,7 @@ impl Client {
         &self,
         validator: &Validator,
     ) -> Result<CustodyStatus, RequestError> {
-        self.send_request(
-            validator.to_peer(),
-            kind::GET_CUSTODY_STATUS,
-            None,
-            MAX_SMALL_MESSAGE_LEN,
-        )
-        .await
+        self.call::<GetCustodyStatus>(validator.to_peer(), &()).await
     }
 
     /// Asks one validator for its tickets of `epoch`: the current epoch or, by default, the next.
@@ -135,14 +126,7 @@ impl Client {
         validator: &Validator,
         epoch: Option<EpochIndex>,
     ) -> Result<LotteryStatus, RequestError> {
-        let request = Some(codec::encode(&epoch));
-        self.send_request(
-            validator.to_peer(),
-            kind::GET_LOTTERY_STATUS,
-            request,
-            MAX_LOTTERY_STATUS_LEN,
-        )
-        .await
+        self.call::<GetLotteryStatus>(validator.to_peer(), &epoch).await
     }
 
     pub(crate) async fn time_node_status(

@@ -1,6 +1,6 @@
 //! An incoming stream, and the error with which its handler refuses it.
 
-use std::{fmt::Display, time::Duration};
+use std::{fmt::Display, marker::PhantomData, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{Incoming, PeerId, ReceiveHalf, SendHalf, TrafficClass};
@@ -8,6 +8,7 @@ use coreguard_protocol::{
     GuaranteeError, PackageError, Reason, Refusal,
     codec::{self, Decode, DecodeError, Encode},
 };
+use coreguard_request::{CallError, Method, ReplyOf, RequestOf, format::Format, to_refusal};
 use tokio::time::{error::Elapsed, timeout};
 
 use crate::limits::{MemoryBudget, MemoryPermit};
@@ -77,14 +78,11 @@ impl Request {
         Ok(message)
     }
 
-    /// Receives the request's last message, a sequence without a length prefix.
-    pub async fn receive_last_sequence<T: Decode + Encode>(
+    async fn send_all(
         &mut self,
-        max_len: usize,
-    ) -> Result<Vec<T>, RequestError> {
-        let message = self.receive_bytes(max_len).await?;
-        self.receive_end().await?;
-        Ok(codec::decode_sequence(&message)?)
+        messages: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(), RequestError> {
+        Ok(timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??)
     }
 
     /// Sends `messages` and finishes the stream.
@@ -92,7 +90,7 @@ impl Request {
         &mut self,
         messages: impl IntoIterator<Item = Bytes>,
     ) -> Result<(), RequestError> {
-        timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??;
+        self.send_all(messages).await?;
         self.sender.finish();
         Ok(())
     }
@@ -105,6 +103,46 @@ impl Request {
     pub fn refuse(mut self, refusal: Refusal) {
         self.sender.reset(refusal.to_stream_code());
         self.receiver.stop(refusal.to_stream_code());
+    }
+}
+
+/// A [`Request`] whose kind is that of method `M`.
+pub struct Call<'a, M> {
+    pub request: &'a mut Request,
+    method: PhantomData<M>,
+}
+
+impl<'a, M: Method> Call<'a, M> {
+    pub fn new(request: &'a mut Request) -> Self {
+        Self { request, method: PhantomData }
+    }
+
+    /// Receives the whole request.
+    pub async fn receive(&mut self) -> Result<RequestOf<M>, RequestError> {
+        self.receive_limited(usize::MAX).await
+    }
+
+    /// As [`Self::receive`], with a `max_len` below the method's limit.
+    pub async fn receive_limited(&mut self, max_len: usize) -> Result<RequestOf<M>, RequestError> {
+        let receive = M::Request::receive(&mut self.request.receiver, max_len);
+        let value = timeout(MESSAGE_TIMEOUT, receive).await??;
+        self.request.receive_end().await?;
+        Ok(value)
+    }
+
+    /// Sends some of several replies.
+    pub async fn send_all(&mut self, replies: &[ReplyOf<M>]) -> Result<(), RequestError> {
+        self.request.send_all(Vec::from_iter(replies.iter().flat_map(M::Reply::encode))).await
+    }
+
+    /// Ends the stream after the replies so far.
+    pub fn finish(self) {
+        self.request.sender.finish();
+    }
+
+    /// Sends the only reply.
+    pub async fn reply(self, reply: &ReplyOf<M>) -> Result<(), RequestError> {
+        self.request.reply_all(M::Reply::encode(reply)).await
     }
 }
 
@@ -124,6 +162,12 @@ impl RequestError {
 impl From<Reason> for RequestError {
     fn from(reason: Reason) -> Self {
         Self(reason.into())
+    }
+}
+
+impl From<CallError> for RequestError {
+    fn from(error: CallError) -> Self {
+        Self(error.into())
     }
 }
 
@@ -153,7 +197,7 @@ impl From<Elapsed> for RequestError {
 
 impl From<coreguard_network::Error> for RequestError {
     fn from(error: coreguard_network::Error) -> Self {
-        Self(coreguard_recovery::to_refusal(error))
+        Self(to_refusal(error))
     }
 }
 

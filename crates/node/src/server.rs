@@ -7,6 +7,7 @@ use coreguard_protocol::{
     Reason,
     messages::{NodeStatus, kind},
 };
+use coreguard_request::{Method, methods};
 use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
     guarantor::Guarantor,
     reads::Reads,
     relay::Relay,
-    request::{Request, RequestError},
+    request::{Call, Request, RequestError},
     signer::Signer,
     supervisor::Supervisor,
     tickets::Tickets,
@@ -71,9 +72,12 @@ impl Server {
     }
 
     /// Serves CE 209. A syncing node answers too, so that a restart of all nodes cannot deadlock.
-    async fn serve_status(&self, request: &mut Request) -> Result<(), RequestError> {
-        request.receive_end().await?;
-        request.reply(&self.get_node_status()).await
+    async fn serve_status(
+        &self,
+        mut call: Call<'_, methods::GetNodeStatus>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        call.reply(&self.get_node_status()).await
     }
 
     async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
@@ -85,9 +89,10 @@ impl Server {
         handler.await
     }
 
+    /// Routes the streams whose handlers read one message at a time, and all others as calls.
     fn route<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         use Access::{Anyone, Validators};
-        let Self { guarantor, assurer, relay, reads, schedule, synchronizer, tickets, .. } = self;
+        let Self { guarantor, assurer, relay, tickets, .. } = self;
         Some(match request.kind {
             kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => {
                 (Anyone, guarantor.handle_submission(request).boxed())
@@ -101,33 +106,6 @@ impl Server {
             kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),
             kind::PUSH_SHARDS => (Validators, assurer.handle_batch(request).boxed()),
             kind::RELAY_SHARDS => (Validators, relay.handle_shards(request).boxed()),
-            kind::ANNOUNCE_GUARANTEE => {
-                (Validators, synchronizer.handle_announcement(request).boxed())
-            }
-
-            kind::GET_REPORT => (Anyone, reads.serve_report(request).boxed()),
-            kind::FIND_GUARANTEES => (Anyone, reads.serve_guarantees(request).boxed()),
-            kind::SURVEY_KEY => (Anyone, reads.serve_survey(request).boxed()),
-            kind::GET_ASSURANCE => (Anyone, reads.serve_assurance(request).boxed()),
-            kind::CONFIRM_SPANS => (Anyone, reads.serve_span_check(request).boxed()),
-            kind::LIST_GUARANTEES => (Anyone, reads.serve_list(request).boxed()),
-            kind::GET_SHARD => (Validators, reads.serve_shard(request).boxed()),
-            kind::COPY_SHARDS => (Validators, reads.serve_shard_copies(request).boxed()),
-            kind::CHECK_SHARDS => (Validators, reads.serve_shard_check(request).boxed()),
-            kind::GET_BUNDLE_SHARD => (Anyone, reads.serve_bundle_shard(request).boxed()),
-            kind::GET_SEGMENT_SHARDS
-            | kind::GET_JUSTIFIED_SEGMENT_SHARDS
-            | kind::GET_HELD_SEGMENT_SHARDS => {
-                (Anyone, reads.serve_segment_shards(request).boxed())
-            }
-            kind::GET_BUNDLE => (Anyone, reads.serve_bundle(request).boxed()),
-            kind::GET_SEGMENTS => (Anyone, reads.serve_segments(request).boxed()),
-
-            kind::GET_CUSTODY_STATUS => (Anyone, synchronizer.serve_status(request).boxed()),
-            kind::GET_NODE_STATUS => (Anyone, self.serve_status(request).boxed()),
-            kind::GET_SCHEDULE => (Anyone, schedule.serve_schedule(request).boxed()),
-            kind::GET_SCHEDULE_RANGE => (Anyone, schedule.serve_schedule_range(request).boxed()),
-            kind::OFFER_SCHEDULE => (Anyone, schedule.handle_schedule_offer(request).boxed()),
 
             kind::GET_LOTTERY_STATUS => (Anyone, tickets.serve_status(request).boxed()),
             kind::SUBMIT_TICKET => (Validators, tickets.handle_submission(request).boxed()),
@@ -136,7 +114,47 @@ impl Server {
             kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
                 (Validators, tickets.handle_forward(request).boxed())
             }
-            _ => return None,
+            _ => return self.route_call(request),
         })
+    }
+
+    fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
+        let Self { reads, schedule, synchronizer, .. } = self;
+        macro_rules! route {
+            ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
+                match request.kind {
+                    $(methods::$method::KIND => {
+                        let call = Call::<methods::$method>::new(request);
+                        Some((Access::$access, $service.$handler(call).boxed()))
+                    })+
+                    _ => None,
+                }
+            };
+        }
+        route! {
+            AnnounceGuarantee: Validators => synchronizer.handle_announcement,
+            GetReport: Anyone => reads.serve_report,
+            FindGuarantees: Anyone => reads.serve_guarantees,
+            SurveyKey: Anyone => reads.serve_survey,
+            ListGuarantees: Anyone => reads.serve_list,
+            ConfirmSpans: Anyone => reads.serve_span_check,
+            GetAssurance: Anyone => reads.serve_assurance,
+
+            GetShard: Validators => reads.serve_shard,
+            CopyShards: Validators => reads.serve_shard_copies,
+            CheckShards: Validators => reads.serve_shard_check,
+            GetBundleShard: Anyone => reads.serve_bundle_shard,
+            GetSegmentShards: Anyone => reads.serve_segment_shards,
+            GetJustifiedSegmentShards: Anyone => reads.serve_segment_shards,
+            GetHeldSegmentShards: Anyone => reads.serve_segment_shards,
+            GetBundle: Anyone => reads.serve_bundle,
+            GetSegments: Anyone => reads.serve_segments,
+
+            GetNodeStatus: Anyone => self.serve_status,
+            GetCustodyStatus: Anyone => synchronizer.serve_status,
+            GetSchedule: Anyone => schedule.serve_schedule,
+            GetScheduleRange: Anyone => schedule.serve_schedule_range,
+            OfferSchedule: Anyone => schedule.handle_schedule_offer,
+        }
     }
 }

@@ -5,19 +5,19 @@ use coreguard_coding::{
     Commitment, EncodedPackage, Exports, Shard, verify_bundle_shard, verify_encoding,
 };
 use coreguard_protocol::{
-    SEGMENT_LEN, VerifiedGuarantee, codec,
-    messages::{MAX_JUSTIFICATION_LEN, ShardRequest, kind},
+    SEGMENT_LEN, VerifiedGuarantee,
+    messages::{MAX_JUSTIFICATION_LEN, ShardRequest},
 };
+use coreguard_request::methods::{GetBundle, GetBundleShard, GetShard};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::try_join;
 use tokio::time::sleep;
 
 use crate::{
-    Error, FetchOptions, Recovery, Source, exchange,
+    Error, FetchOptions, Recovery, Source,
     gather::{Failure, MAX_GUARANTOR_SLOWDOWN, race_with_fallback},
     peers::Holder,
     recovery::Fetch,
-    send_request,
 };
 
 /// The data from two sources, the decoder's output, and all shards of the re-encoding.
@@ -177,11 +177,8 @@ impl Recovery {
         commitment: Commitment,
         fetch: Fetch,
     ) -> Result<(Bytes, Holder), Failure> {
-        let (endpoint, len) = (&self.inner.endpoint, commitment.bundle_len);
-        let request = codec::encode(&commitment.erasure_root);
-        let bundle =
-            exchange(endpoint, &holder.to_peer(), kind::GET_BUNDLE, fetch.class, request, len)
-                .await?;
+        let (request, len) = (commitment.erasure_root.into(), commitment.bundle_len);
+        let bundle = self.call_holder::<GetBundle>(holder, fetch, &request, len).await?;
         if bundle.len() == len { Ok((bundle, holder)) } else { Err(Failure::Invalid) }
     }
 
@@ -192,13 +189,11 @@ impl Recovery {
         shard_index: u16,
         fetch: Fetch,
     ) -> Result<(u16, Bytes), Failure> {
-        let (endpoint, request) = (&self.inner.endpoint, encode_request(&commitment, shard_index));
-        let mut stream =
-            send_request(endpoint, &holder.to_peer(), kind::GET_BUNDLE_SHARD, fetch.class, request)
-                .await?;
-        let shard = stream.receive(commitment.code.bundle_shard_len(commitment.bundle_len)).await?;
-        let justification = stream.receive(MAX_JUSTIFICATION_LEN).await?;
-        stream.receive_end().await?;
+        let request = build_request(&commitment, shard_index);
+        let max_len =
+            commitment.code.bundle_shard_len(commitment.bundle_len).max(MAX_JUSTIFICATION_LEN);
+        let (shard, justification) =
+            self.call_holder::<GetBundleShard>(holder, fetch, &request, max_len).await?;
         run_blocking(fetch.select_pool(Pool::Short), move || {
             verify_bundle_shard(&commitment, shard_index, &shard, &justification)?;
             Ok((shard_index, shard))
@@ -213,17 +208,11 @@ impl Recovery {
         shard_index: u16,
         fetch: Fetch,
     ) -> Result<Shard, Failure> {
-        let (endpoint, request) = (&self.inner.endpoint, encode_request(&commitment, shard_index));
-        let mut stream =
-            send_request(endpoint, &holder.to_peer(), kind::GET_SHARD, fetch.class, request)
-                .await?;
-        let max_len = commitment.code.bundle_shard_len(get_data_len(&commitment));
-        let shard = Shard {
-            bundle_shard: stream.receive(max_len).await?,
-            segment_shards: stream.receive(max_len).await?,
-            justification: stream.receive(MAX_JUSTIFICATION_LEN).await?,
-        };
-        stream.receive_end().await?;
+        let request = build_request(&commitment, shard_index);
+        let max_len = commitment.get_shard_len().max(MAX_JUSTIFICATION_LEN);
+        let (bundle_shard, segment_shards, justification) =
+            self.call_holder::<GetShard>(holder, fetch, &request, max_len).await?;
+        let shard = Shard { bundle_shard, segment_shards, justification };
         run_blocking(fetch.select_pool(Pool::Short), move || {
             shard.verify(&commitment, shard_index)?;
             Ok(shard)
@@ -249,8 +238,8 @@ async fn check_encoding(
     .await
 }
 
-fn encode_request(commitment: &Commitment, shard_index: u16) -> Bytes {
-    codec::encode(&ShardRequest { erasure_root: commitment.erasure_root.into(), shard_index })
+fn build_request(commitment: &Commitment, shard_index: u16) -> ShardRequest {
+    ShardRequest { erasure_root: commitment.erasure_root.into(), shard_index }
 }
 
 /// Returns the length of all that is erasure-coded: the bundle, the exports and their proof pages.

@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{
-    Assurance, Certificate, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, kind},
-};
+use coreguard_protocol::{Assurance, Certificate, VerifiedGuarantee};
+use coreguard_request::{call, methods::GetAssurance};
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{
-    Error, FetchOptions, Recovery, Source, exchange, gather::Failure, peers::Holder,
-    recovery::Fetch,
+    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
 };
 
 impl Recovery {
@@ -28,12 +25,9 @@ impl Recovery {
         let previous_epoch = self.get_latest_epoch()?.index().saturating_sub(1);
         let epoch = previous_epoch.max(self.get_guarantee_epoch(guarantee));
         let request_assurance = |holder: Holder| async move {
-            let request = codec::encode(&guarantee.report_hash());
-            let (endpoint, max_len) = (&self.inner.endpoint, MAX_SMALL_MESSAGE_LEN);
-            let reply =
-                exchange(endpoint, &holder.to_peer(), kind::GET_ASSURANCE, class, request, max_len)
-                    .await?;
-            let assurance: Assurance = codec::decode(&reply)?;
+            let (endpoint, report_hash) = (&self.inner.endpoint, guarantee.report_hash());
+            let assurance =
+                call::<GetAssurance>(endpoint, &holder.to_peer(), class, &report_hash).await?;
             let (chain, guarantee) = (self.inner.chain.clone(), guarantee.clone());
             let verify = move || Assurance::verify_all(&*chain, &guarantee, epoch, &[assurance])[0];
             let is_valid =

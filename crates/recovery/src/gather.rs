@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use coreguard_protocol::{ValIndex, codec::DecodeError};
+use coreguard_request::CallError;
 use futures::{
     FutureExt, StreamExt,
     future::{Either, select},
@@ -14,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    Recovery, find_refusal,
+    Recovery,
     hedge::{Hedge, Plan, Policy},
     peers::Holder,
 };
@@ -36,14 +37,23 @@ pub(crate) enum Failure {
     Invalid,
 }
 
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Self {
+        use coreguard_network::Error::{MessageTooLarge, UnexpectedData, UnexpectedEnd};
+        match error {
+            CallError::Transport(MessageTooLarge { .. } | UnexpectedData | UnexpectedEnd)
+            | CallError::Decode(_) => Self::Invalid,
+            CallError::Refused(refusal) => Self::Unanswered {
+                retry_delay: Duration::from_millis(refusal.retry_after_ms.into()),
+            },
+            _ => Self::Unanswered { retry_delay: Duration::ZERO },
+        }
+    }
+}
+
 impl From<coreguard_network::Error> for Failure {
     fn from(error: coreguard_network::Error) -> Self {
-        use coreguard_network::Error::{MessageTooLarge, UnexpectedData, UnexpectedEnd};
-        if matches!(error, MessageTooLarge { .. } | UnexpectedData | UnexpectedEnd) {
-            return Self::Invalid;
-        }
-        let retry_after_ms = find_refusal(&error).map_or(0, |refusal| refusal.retry_after_ms);
-        Self::Unanswered { retry_delay: Duration::from_millis(retry_after_ms.into()) }
+        CallError::from(error).into()
     }
 }
 

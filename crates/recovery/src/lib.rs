@@ -21,8 +21,9 @@ mod segments;
 mod survey;
 mod types;
 
+pub use coreguard_request::{find_refusal, to_refusal};
 pub use error::Error;
-pub use exchange::{exchange, find_refusal, send_request, to_refusal};
+pub use exchange::{exchange, send_request};
 pub use recovery::Recovery;
 pub use schedule::{ScheduleFetchError, ScheduleFetcher};
 pub use segments::{ProgressHandler, ProvenSegment, SegmentId, SegmentSelection};

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{ChainView, EpochIndex, Parameters, PeerId, Slot, VerifiedGuarantee};
+use coreguard_request::{CallError, Method, ReplyOf, RequestOf, start_call};
 use coreguard_runtime::{ByteBudget, BytePermit, Clock, Pool};
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -12,7 +13,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Error, FetchOptions, LocalSource, RecoveryConfig, ScheduleFetcher, Source, Stats,
-    peers::PeerHistory, segments::SharedDownloads,
+    peers::{Holder, PeerHistory},
+    segments::SharedDownloads,
 };
 
 /// The memory of one request besides its messages.
@@ -126,6 +128,18 @@ impl Recovery {
 
     pub(crate) fn get_transfer_time(&self, byte_count: usize) -> Duration {
         get_transfer_time(byte_count, self.inner.config.link_mbit)
+    }
+
+    /// Returns the only reply of `holder` to `request`, in messages of at most `max_len` bytes.
+    pub(crate) async fn call_holder<M: Method>(
+        &self,
+        holder: Holder,
+        fetch: Fetch,
+        request: &RequestOf<M>,
+        max_len: usize,
+    ) -> Result<ReplyOf<M>, CallError> {
+        let (endpoint, peer) = (&self.inner.endpoint, holder.to_peer());
+        start_call::<M>(endpoint, &peer, fetch.class, request).await?.receive_last(max_len).await
     }
 
     pub(crate) fn update_stats(&self, update: impl FnOnce(&mut Stats)) {

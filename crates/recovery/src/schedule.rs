@@ -4,13 +4,14 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot, codec,
-    messages::{GuaranteeLookup, MAX_RECORD_LIST_LEN, ScheduleRequest, kind},
+    ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot,
+    messages::{GuaranteeLookup, ScheduleRequest},
 };
+use coreguard_request::{CallError, call, methods::GetScheduleRange};
 use coreguard_runtime::{Pool, run_blocking};
-use tokio::time::{error::Elapsed, timeout};
+use tokio::time::timeout;
 
-use crate::{Recovery, exchange};
+use crate::Recovery;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first peers in the order of latency have just answered a lookup.
@@ -21,9 +22,7 @@ const MAX_HISTORY_PEER_COUNT: usize = 6;
 #[allow(missing_docs)]
 pub enum ScheduleFetchError {
     #[error(transparent)]
-    Transport(#[from] coreguard_network::Error),
-    #[error(transparent)]
-    Timeout(#[from] Elapsed),
+    Call(#[from] CallError),
     #[error(transparent)]
     Invalid(#[from] ScheduleError),
 }
@@ -59,9 +58,9 @@ impl ScheduleFetcher {
         peer: &PeerDetails,
         request: ScheduleRequest,
     ) -> Result<(), ScheduleFetchError> {
-        let (kind, message) = (kind::GET_SCHEDULE_RANGE, codec::encode(&request));
-        let reply = exchange(&self.endpoint, peer, kind, self.class, message, MAX_RECORD_LIST_LEN);
-        let (page, schedule) = (timeout(PAGE_TIMEOUT, reply).await??, self.schedule.clone());
+        let reply = call::<GetScheduleRange>(&self.endpoint, peer, self.class, &request);
+        let page = timeout(PAGE_TIMEOUT, reply).await.map_err(CallError::from)??;
+        let schedule = self.schedule.clone();
         Ok(run_blocking(Pool::Short, move || schedule.insert_page(&request, &page)).await?)
     }
 }

@@ -2,13 +2,17 @@
 //!
 //! Timeouts use `tokio::time`. Only slot arithmetic reads the [`Clock`].
 
+mod backoff;
 mod budget;
 mod clock;
+mod rate_limiter;
 mod reading;
 mod workers;
 
+pub use backoff::Backoff;
 pub use budget::{ByteBudget, BytePermit};
 pub use clock::{Clock, SystemClock, TokioClock, get_thread_cpu_time};
+pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
 pub use workers::{
     LatencyModel, Pool, enable_inline_execution, enable_inline_execution_with_latency, run_blocking,

@@ -7,8 +7,8 @@ use std::{
 
 use coreguard_protocol::{
     ChainView, EpochIndex, Parameters, Public, Roster, ValIndex, Validator, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, kind},
 };
+use coreguard_request::methods::OfferSchedule;
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -148,9 +148,8 @@ impl Client {
             if records.0.is_empty() {
                 return Some(peer_end);
             }
-            let (peer, offer) = (answer.validator.to_peer(), Some(codec::encode(&records)));
-            let reply = self.send_request(peer, kind::OFFER_SCHEDULE, offer, MAX_SMALL_MESSAGE_LEN);
-            let new_end = reply.await.ok()?;
+            let (peer, offer) = (answer.validator.to_peer(), codec::encode(&records));
+            let new_end = self.call::<OfferSchedule>(peer, &offer).await.ok()?;
             if new_end >= own_end || new_end <= peer_end {
                 return Some(new_end).filter(|&end| end <= self.schedule.end_epoch());
             }

@@ -7,10 +7,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{
     DISTRIBUTION_SLOTS, MAX_CLOCK_SKEW, Package, Reason, Refusal, Slot, ValIndex, Validator,
-    VerifiedGuarantee, VerifiedReceipt, codec,
-    messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_LEN, MAX_GUARANTEES_PER_KEY, kind},
+    VerifiedGuarantee, VerifiedReceipt,
+    messages::{GuaranteeKey, GuaranteeLookup},
 };
 use coreguard_refine::BuilderAuthorizer;
+use coreguard_request::methods::FindGuarantees;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 
@@ -169,11 +170,8 @@ impl Client {
     ) -> Option<Answer> {
         let (parameters, start) = (self.parameters(), Instant::now());
         let time = Duration::from_millis(self.fetch_node_status(validator).await.ok()?.time_ms);
-        let request = Some(codec::encode(&GuaranteeKey::Package(package.hash())));
-        let max_len = MAX_GUARANTEES_PER_KEY * MAX_GUARANTEE_LEN;
-        let lookup =
-            self.send_request(validator.to_peer(), kind::FIND_GUARANTEES, request, max_len);
-        match lookup.await.ok()? {
+        let keys = vec![GuaranteeKey::Package(package.hash())];
+        match self.call::<FindGuarantees>(validator.to_peer(), &keys).await.ok()? {
             GuaranteeLookup::Found(guarantees) => {
                 let mut guarantees = guarantees.into_iter();
                 let guarantee = guarantees.find(|found| package.matches_report(&found.report))?;

@@ -1,12 +1,11 @@
 //! Compares the clock and the schedule with those of peers.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use coreguard_protocol::{
-    ChainView, MAX_CLOCK_SKEW, PeerDetails, Public,
-    messages::{MAX_SMALL_MESSAGE_LEN, NodeStatus, kind},
-};
-use futures::{StreamExt, stream};
+use coreguard_protocol::{ChainView, MAX_CLOCK_SKEW, PeerDetails, Public};
+use coreguard_request::{Fanout, methods::GetNodeStatus};
+use coreguard_runtime::Backoff;
+use futures::StreamExt;
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -16,7 +15,7 @@ use crate::supervisor::Supervisor;
 const CONCURRENT_QUERY_COUNT: usize = 16;
 /// The nearest peers answer first, and are the likeliest to share this clock's error.
 const MIN_POLL_DURATION: Duration = Duration::from_millis(300);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_RETRY_DELAY);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// This many disagreeing peers in a row suggest that the local clock has drifted.
 const MAX_CONSECUTIVE_DISAGREEMENTS: usize = 3;
@@ -77,13 +76,14 @@ impl ClockChecker {
                 continue;
             }
             let this = &self;
-            let agreeing_count = stream::iter(self.peers.sample(&mut rng).collect::<Vec<_>>())
-                .map(|peer| async move { this.compare_with(&peer).await })
-                .buffer_unordered(CONCURRENT_QUERY_COUNT)
-                .filter(|&comparison| ready(comparison == Some(true)))
-                .take(required_count)
-                .count()
-                .await;
+            let comparisons = self
+                .peers
+                .sample(&mut rng)
+                .map(|peer| async move { this.compare_with(&peer).await?.then_some(()) });
+            let agreeing_count = Fanout::new(comparisons, CONCURRENT_QUERY_COUNT)
+                .collect_answers(required_count)
+                .await
+                .len();
             if agreeing_count == required_count && !self.has_clock_jumped(time, instant) {
                 self.chain.agreement.confirm_expiry_time(time, instant);
             }
@@ -102,13 +102,14 @@ impl ClockChecker {
         let required_count = parameters.recovery_threshold();
         let (mut time, mut instant) = (self.chain.now(), Instant::now());
         let mut agreeing: BTreeSet<Public> = BTreeSet::new();
-        let mut retry_delay = MIN_RETRY_DELAY;
-        loop {
+        for retry_index in 0.. {
+            let mut retry_delay = BACKOFF.get_delay(retry_index, self.chain.own_key);
             let peers: Vec<_> =
                 self.peers.sample(rng).filter(|peer| !agreeing.contains(&peer.id.0)).collect();
-            let mut comparisons = stream::iter(peers)
-                .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) })
-                .buffer_unordered(CONCURRENT_QUERY_COUNT);
+            let comparisons = peers
+                .into_iter()
+                .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) });
+            let mut comparisons = Fanout::new(comparisons, CONCURRENT_QUERY_COUNT);
             let mut disagreeing_count = 0;
             let earliest_end = Instant::now() + MIN_POLL_DURATION;
             loop {
@@ -153,18 +154,13 @@ impl ClockChecker {
                 retry_delay = MAX_RETRY_DELAY.max(parameters.slot_duration() / 2);
             }
             sleep(retry_delay).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 3 / 2);
         }
     }
 
     /// Fetches any records that `peer` has in addition, and returns whether its clock agrees.
     async fn compare_with(&self, peer: &PeerDetails) -> Option<bool> {
         let send_time = self.chain.now();
-        let status: NodeStatus = self
-            .peers
-            .query(peer, kind::GET_NODE_STATUS, None, MAX_SMALL_MESSAGE_LEN)
-            .await
-            .ok()?;
+        let status = self.peers.call::<GetNodeStatus>(peer, &()).await.ok()?;
         let plausible_times =
             send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.chain.now() + MAX_CLOCK_SKEW;
         self.schedule.fetch_schedule(peer, status.schedule_end_epoch).await;

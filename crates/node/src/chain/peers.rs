@@ -2,13 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use coreguard_network::{Endpoint, TrafficClass};
-use coreguard_protocol::{
-    ChainView, PeerDetails,
-    codec::{self, Decode, Encode},
-};
-use coreguard_recovery::exchange;
+use coreguard_protocol::{ChainView, PeerDetails};
+use coreguard_request::{Method, ReplyOf, RequestOf, call};
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
@@ -50,17 +46,13 @@ impl Peers {
         connected_count >= self.chain.parameters().quorum() - 1
     }
 
-    /// Sends `message`, if any, and decodes the one reply.
-    pub async fn query<T: Decode + Encode>(
+    /// Sends `request` to `peer`, and returns the only reply.
+    pub async fn call<M: Method>(
         &self,
         peer: &PeerDetails,
-        stream_kind: u8,
-        message: Option<Bytes>,
-        max_reply_len: usize,
-    ) -> Result<T, RequestError> {
-        let endpoint = &self.endpoint;
-        let reply =
-            exchange(endpoint, peer, stream_kind, TrafficClass::Background, message, max_reply_len);
-        Ok(codec::decode(&timeout(REQUEST_TIMEOUT, reply).await??)?)
+        request: &RequestOf<M>,
+    ) -> Result<ReplyOf<M>, RequestError> {
+        let reply = call::<M>(&self.endpoint, peer, TrafficClass::Background, request);
+        Ok(timeout(REQUEST_TIMEOUT, reply).await??)
     }
 }

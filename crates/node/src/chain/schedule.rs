@@ -5,10 +5,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, Reason, RecordList, Schedule, ScheduleError, codec,
-    messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN, MAX_SMALL_MESSAGE_LEN},
+    ChainView, EpochIndex, PeerDetails, PeerId, Reason, RecordList, Schedule, ScheduleError, codec,
+    messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN},
 };
 use coreguard_recovery::{ScheduleFetchError, ScheduleFetcher};
+use coreguard_request::methods::{GetSchedule, GetScheduleRange, OfferSchedule};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -16,7 +17,7 @@ use tokio::time::sleep;
 use super::{Chain, Peers, ScheduleLog};
 use crate::{
     limits::MemoryBudget,
-    request::{Request, RequestError},
+    request::{Call, RequestError},
     supervisor::Supervisor,
 };
 
@@ -57,43 +58,52 @@ impl ScheduleFollower {
     }
 
     /// Serves CE 210.
-    pub async fn serve_schedule(&self, request: &mut Request) -> Result<(), RequestError> {
-        let first_epoch = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+    pub async fn serve_schedule(
+        &self,
+        mut call: Call<'_, GetSchedule>,
+    ) -> Result<(), RequestError> {
+        let first_epoch = call.receive().await?;
         let encode =
             move |schedule: &Schedule| codec::encode(&schedule.get_record_message(first_epoch));
-        self.reply_with_records(request, encode).await
+        let records = self.encode_records(call.request.peer, encode).await;
+        call.reply(&records).await
     }
 
     /// Serves CE 233.
-    pub async fn serve_schedule_range(&self, request: &mut Request) -> Result<(), RequestError> {
-        let range = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        self.reply_with_records(request, move |schedule| schedule.encode_page(&range)).await
+    pub async fn serve_schedule_range(
+        &self,
+        mut call: Call<'_, GetScheduleRange>,
+    ) -> Result<(), RequestError> {
+        let range = call.receive().await?;
+        let encode = move |schedule: &Schedule| schedule.encode_page(&range);
+        let records = self.encode_records(call.request.peer, encode).await;
+        call.reply(&records).await
     }
 
-    async fn reply_with_records(
+    async fn encode_records(
         &self,
-        request: &mut Request,
+        peer: PeerId,
         encode: impl FnOnce(&Schedule) -> Bytes + Send + 'static,
-    ) -> Result<(), RequestError> {
-        let permit = self.reply_budget.acquire(request.peer, MAX_RECORD_LIST_LEN).await;
+    ) -> Bytes {
+        let _permit = self.reply_budget.acquire(peer, MAX_RECORD_LIST_LEN).await;
         let schedule = self.chain.schedule.clone();
-        let message = run_blocking(Pool::Short, move || encode(&schedule)).await;
-        drop(permit);
-        request.reply_all([message]).await
+        run_blocking(Pool::Short, move || encode(&schedule)).await
     }
 
     /// Serves CE 211. Anyone may offer records, since the authority's signature is what counts.
-    pub async fn handle_schedule_offer(&self, request: &mut Request) -> Result<(), RequestError> {
-        let message = request.receive_bytes(MAX_RECORD_LIST_LEN).await?;
-        let permit = self.offer_budget.acquire(request.peer, MAX_RECORD_LIST_LEN).await;
+    pub async fn handle_schedule_offer(
+        &self,
+        mut call: Call<'_, OfferSchedule>,
+    ) -> Result<(), RequestError> {
+        let message = call.receive().await?;
+        let permit = self.offer_budget.acquire(call.request.peer, MAX_RECORD_LIST_LEN).await;
         let schedule = self.chain.schedule.clone();
         let add_records =
             run_blocking(Pool::Short, move || add_offered_records(&schedule, &message));
         self.update_mesh_after(add_records).await?;
         let end_epoch = self.save_schedule().await?;
         drop(permit);
-        request.receive_end().await?;
-        request.reply(&end_epoch).await
+        call.reply(&end_epoch).await
     }
 
     /// Fetches records from `peer` until the schedule reaches `end_epoch` or the peer has no more.

@@ -2,21 +2,26 @@
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Reason, ReportGuarantee, VerifiedGuarantee,
-    messages::{GuaranteeKey, ListPosition, MAX_GUARANTEE_LEN},
+    Reason, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition},
 };
+use coreguard_request::methods::AnnounceGuarantee;
 
 use super::{Arrival, Origin, Synchronizer};
-use crate::request::{Request, RequestError};
+use crate::request::{Call, RequestError};
 
 impl Synchronizer {
     /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
-    pub async fn handle_announcement(&self, request: &mut Request) -> Result<(), RequestError> {
-        let guarantee: ReportGuarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
+    pub async fn handle_announcement(
+        &self,
+        mut call: Call<'_, AnnounceGuarantee>,
+    ) -> Result<(), RequestError> {
+        let guarantee = call.receive().await?;
         let arrival = Arrival::from_unverified(guarantee, None);
         let guarantee = self.custody.ingest.store(Origin::Live, arrival).await?.guarantee;
-        request.sender.finish();
-        self.transfers.pulls.run(request.peer, || self.pull_announced_shard(guarantee)).await;
+        let peer = call.request.peer;
+        call.finish();
+        self.transfers.pulls.run(peer, || self.pull_announced_shard(guarantee)).await;
         Ok(())
     }
 

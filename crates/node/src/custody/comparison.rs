@@ -11,12 +11,12 @@ use std::{
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    MAX_CLOCK_SKEW, PeerDetails, Public, Reason, codec,
+    MAX_CLOCK_SKEW, PeerDetails, Public, Reason,
     messages::{
-        ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS, MAX_LIST_RESPONSE_LEN,
-        MAX_LISTED_GUARANTEES, kind,
+        ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS, MAX_LISTED_GUARANTEES,
     },
 };
+use coreguard_request::methods::ListGuarantees;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -174,9 +174,7 @@ impl<'a> Comparison<'a> {
     /// Returns `None` for a page outside its request, which could move a pass backwards or past
     /// unchecked slots.
     async fn list(&self, peer: &PeerDetails, request: ListRequest) -> Option<ListResponse> {
-        let (peers, message) = (&self.synchronizer.peers, Some(codec::encode(&request)));
-        let response: ListResponse =
-            peers.query(peer, kind::LIST_GUARANTEES, message, MAX_LIST_RESPONSE_LEN).await.ok()?;
+        let response = self.synchronizer.peers.call::<ListGuarantees>(peer, &request).await.ok()?;
         let is_requested = |entry: &ListPosition| {
             (request.first_slot..request.end_slot).contains(&entry.anchor_slot)
                 && Some(*entry) > request.after

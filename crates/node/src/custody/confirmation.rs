@@ -11,22 +11,22 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    PeerDetails, Reason, Refusal, ValIndex, VerifiedGuarantee, codec, list_tenures,
-    messages::{ListPosition, ListSpan, MAX_SPANS, MAX_SPANS_LEN, kind},
+    PeerDetails, Reason, Refusal, ValIndex, VerifiedGuarantee, list_tenures,
+    messages::{ListPosition, ListSpan, MAX_SPANS},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use coreguard_request::{Fanout, methods::ConfirmSpans};
+use futures::StreamExt;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{Arrival, Origin, Synchronizer};
 use crate::request::RequestError;
 
-/// The queries in flight. It doubles whenever the poll makes no progress for `WIDENING_DELAY`.
+/// The queries in flight. It doubles at each `WIDENING_INTERVAL`.
 const INITIAL_QUERY_COUNT: usize = 64;
-const WIDENING_DELAY: Duration = Duration::from_millis(300);
+const WIDENING_INTERVAL: Duration = Duration::from_millis(300);
 /// A slot's 341 entries are single after two splits.
 const PARTS_PER_SPAN: usize = 32;
 /// Many validators may poll at once, so the interval grows with V squared: 3 s at 1,023.
@@ -111,36 +111,32 @@ impl Synchronizer {
 
     /// Unlike with a `Pacer`, a wait that is cancelled delays no later poll.
     async fn wait_for_poll_turn(&self) {
-        let mut next_poll = self.transfers.next_poll.lock().await;
-        if let Some(instant) = next_poll.filter(|&instant| instant > Instant::now()) {
-            sleep_until(instant).await;
-        }
         let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
-        *next_poll = Some(Instant::now() + POLL_INTERVAL_PER_PAIR * pair_count);
+        let mut polls = self.transfers.polls.lock().await;
+        while let Err(delay) = polls.try_charge(Instant::now(), POLL_INTERVAL_PER_PAIR * pair_count)
+        {
+            sleep(delay).await;
+        }
     }
 
     /// Asks until every span is confirmed, or nobody is left.
     async fn poll_spans(&self, spans: &[&[ListPosition]]) -> Poll {
-        let request = &codec::encode_sequence(spans.iter().filter_map(|span| ListSpan::new(span)));
-        let mut queries = self.list_holders().map(|(validator, peer)| async move {
-            (validator, self.check_spans(&peer, spans, request.clone()).await)
+        let request = &Vec::from_iter(spans.iter().filter_map(|span| ListSpan::new(span)));
+        let queries = self.list_holders().map(|(validator, peer)| async move {
+            (validator, self.check_spans(&peer, spans, request).await)
         });
         let threshold = self.chain.parameters().confirmation_threshold();
         let mut poll =
             Poll { holders: vec![BTreeSet::new(); spans.len()], responders: BTreeSet::new() };
-        let (mut running, mut query_count) = (FuturesUnordered::new(), INITIAL_QUERY_COUNT);
-        while poll.holders.iter().any(|holders| holders.len() < threshold) {
-            running.extend(queries.by_ref().take(query_count - running.len()));
-            match timeout(self.load.scale_duration(WIDENING_DELAY), running.next()).await {
-                Ok(Some((validator, Ok(matches)))) => {
-                    poll.responders.insert(validator);
-                    for (holders, is_held) in poll.holders.iter_mut().zip(matches) {
-                        holders.extend(is_held.then_some(validator));
-                    }
-                }
-                Ok(Some((_, Err(_)))) => {}
-                Ok(None) => break,
-                Err(_) => query_count = query_count.saturating_mul(2),
+        let mut replies = Fanout::new(queries, INITIAL_QUERY_COUNT)
+            .widen_every(self.load.scale_duration(WIDENING_INTERVAL));
+        while poll.holders.iter().any(|holders| holders.len() < threshold)
+            && let Some((validator, reply)) = replies.next().await
+        {
+            let Ok(matches) = reply else { continue };
+            poll.responders.insert(validator);
+            for (holders, is_held) in poll.holders.iter_mut().zip(matches) {
+                holders.extend(is_held.then_some(validator));
             }
         }
         poll
@@ -151,9 +147,9 @@ impl Synchronizer {
         &self,
         peer: &PeerDetails,
         spans: &[&[ListPosition]],
-        request: Bytes,
+        request: &Vec<ListSpan>,
     ) -> Result<Vec<bool>, RequestError> {
-        let reply = self.peers.query(peer, kind::CONFIRM_SPANS, Some(request), MAX_SPANS_LEN).await;
+        let reply = self.peers.call::<ConfirmSpans>(peer, request).await;
         if reply != Err(Reason::Unsupported.into()) {
             return reply;
         }

@@ -8,10 +8,10 @@ use std::{sync::Arc, time::Duration};
 use coreguard_coding::Shard;
 use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{
-    PeerDetails, Slot, Tenure, VerifiedGuarantee, codec, list_tenures,
-    messages::{ListPosition, MAX_JUSTIFICATION_LEN, MAX_REQUESTED_POSITIONS, ShardParts, kind},
+    PeerDetails, Slot, Tenure, VerifiedGuarantee, list_tenures,
+    messages::{ListPosition, MAX_JUSTIFICATION_LEN, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_recovery::send_request;
+use coreguard_request::{methods::CopyShards, start_call};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -138,17 +138,16 @@ impl Synchronizer {
         peer: &PeerDetails,
         guarantees: Vec<VerifiedGuarantee>,
     ) -> Result<Vec<(VerifiedGuarantee, Shard)>, RequestError> {
-        let request = codec::encode_sequence(guarantees.iter().map(ListPosition::from));
+        let request = Vec::from_iter(guarantees.iter().map(ListPosition::from));
         let (endpoint, class) = (&self.peers.endpoint, TrafficClass::Background);
-        let mut stream = send_request(endpoint, peer, kind::COPY_SHARDS, class, request).await?;
+        let mut replies = start_call::<CopyShards>(endpoint, peer, class, &request).await?;
         let mut shards = Vec::new();
         for guarantee in guarantees {
             let shard_len = guarantee.get_commitment(self.chain.parameters()).get_shard_len();
-            let message = stream.receive(shard_len + MAX_JUSTIFICATION_LEN).await?;
-            let parts: Option<ShardParts> = codec::decode(&message)?;
+            let parts = replies.receive(shard_len + MAX_JUSTIFICATION_LEN).await?;
             shards.extend(parts.map(|parts| (guarantee, parts.into())));
         }
-        stream.receive_end().await?;
+        replies.receive_end().await?;
         Ok(shards)
     }
 }

@@ -12,6 +12,7 @@ use coreguard_protocol::{
     codec::{self, Encode},
     messages::{ListPosition, ListRequest, MAX_LISTED_GUARANTEES},
 };
+use coreguard_runtime::Backoff;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
     StreamExt,
@@ -245,14 +246,15 @@ impl Synchronizer {
             }
             self.load.defer(self.chain.parameters().slot_duration() * MAX_DEFERRAL_SLOTS).await;
         }
-        let mut retry_delay = RETRY_DELAY;
+        let backoff = Backoff::new(RETRY_DELAY, self.chain.parameters().slot_duration());
+        let mut retry_index = 0;
         loop {
             match self.try_reconcile_page(request, requirements, order).await {
                 Ok(last) => return last.map(|last| continue_after(request, last)),
                 Err(error) => tracing::debug!(%error, ?request, "cannot compare listings"),
             }
-            sleep(retry_delay).await;
-            retry_delay = self.chain.parameters().slot_duration().min(retry_delay * 2);
+            sleep(backoff.get_delay(retry_index, self.chain.own_key)).await;
+            retry_index += 1;
         }
     }
 

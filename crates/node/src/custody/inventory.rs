@@ -14,13 +14,14 @@ use coreguard_protocol::{
     Slot, ValIndex,
     messages::{CustodyStatus, ListPosition},
 };
+use coreguard_request::methods::GetCustodyStatus;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{Synchronizer, catalog::to_list_position, recoverability::Verdicts};
-use crate::request::{Request, RequestError};
+use crate::request::{Call, RequestError};
 
 /// One job scans the index for about 10 ms at full load.
 const SLOTS_PER_SCAN: Slot = 256;
@@ -122,9 +123,12 @@ impl Inventory {
 
 impl Synchronizer {
     /// Serves CE 230.
-    pub async fn serve_status(&self, request: &mut Request) -> Result<(), RequestError> {
-        request.receive_end().await?;
-        request.reply(&self.get_custody_status()).await
+    pub async fn serve_status(
+        &self,
+        mut call: Call<'_, GetCustodyStatus>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        call.reply(&self.get_custody_status()).await
     }
 
     pub fn get_custody_status(&self) -> CustodyStatus {

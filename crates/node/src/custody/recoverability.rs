@@ -13,10 +13,11 @@ use std::{
 };
 
 use coreguard_protocol::{
-    PeerDetails, Slot, ValIndex, codec, list_tenures,
-    messages::{ListPosition, MAX_POSITIONS_LEN, MAX_REQUESTED_POSITIONS, kind},
+    PeerDetails, Slot, ValIndex, list_tenures,
+    messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use futures::{StreamExt, stream};
+use coreguard_request::{Fanout, methods::CheckShards};
+use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 
 use super::Synchronizer;
@@ -133,17 +134,14 @@ impl Synchronizer {
 
     async fn update_verdicts(&self, positions: &[ListPosition], own_index: ValIndex, slot: Slot) {
         let parameters = self.chain.parameters();
-        let presences: Vec<Vec<Presence>> = stream::iter(0..parameters.validator_count)
-            .map(|validator| self.poll_index(validator, positions, slot))
-            .buffered(CONCURRENT_QUERY_COUNT)
-            .collect()
-            .await;
+        let polls = (0..parameters.validator_count)
+            .map(|index| async move { (index, self.poll_index(index, positions, slot).await) });
+        let presences: BTreeMap<_, _> = Fanout::new(polls, CONCURRENT_QUERY_COUNT).collect().await;
         let mut verdicts = self.inventory.verdicts.lock();
         for (column, &position) in positions.iter().enumerate() {
             let is_sufficient = |least: Presence| {
-                let count = presences.iter().filter(|row| row[column] >= least).count();
-                count >= parameters.recovery_threshold()
-                    || presences[usize::from(own_index)][column] >= least
+                let count = presences.values().filter(|row| row[column] >= least).count();
+                count >= parameters.recovery_threshold() || presences[&own_index][column] >= least
             };
             let may_gain_holders = position.anchor_slot >= self.get_settled_limit(slot);
             let verdict = if is_sufficient(Presence::Yes) {
@@ -190,8 +188,7 @@ impl Synchronizer {
         peer: &PeerDetails,
         positions: &[ListPosition],
     ) -> Result<Vec<bool>, RequestError> {
-        let message = Some(codec::encode_sequence(positions));
-        self.peers.query(peer, kind::CHECK_SHARDS, message, MAX_POSITIONS_LEN).await
+        self.peers.call::<CheckShards>(peer, &positions.to_vec()).await
     }
 }
 

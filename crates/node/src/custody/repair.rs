@@ -9,11 +9,8 @@ use coreguard_coding::Shard;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Slot, VerifiedGuarantee, messages::ListPosition};
 use coreguard_recovery::{Error, FetchOptions, Source};
-use futures::{
-    Stream, StreamExt,
-    future::ready,
-    stream::{self, FuturesUnordered},
-};
+use coreguard_request::Fanout;
+use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -167,14 +164,12 @@ impl Synchronizer {
     /// Returns whether a sample suggests that R validators hold a shard, or `None` without peers.
     async fn sample_holders(&self, position: ListPosition) -> Option<bool> {
         let (parameters, mut rng) = (self.chain.parameters(), self.chain.create_rng("holders"));
-        let queries: FuturesUnordered<_> = (self.peers.sample(&mut rng).take(HOLDER_SAMPLE_SIZE))
-            .map(
-                |peer| async move { self.check_shards(&peer, &[position]).await == Ok(vec![true]) },
-            )
-            .collect();
-        let required_count = (NonZero::new(queries.len())?.get() * parameters.recovery_threshold())
+        let peers = Vec::from_iter(self.peers.sample(&mut rng).take(HOLDER_SAMPLE_SIZE));
+        let required_count = (NonZero::new(peers.len())?.get() * parameters.recovery_threshold())
             .div_ceil(parameters.validator_count.into());
-        let holders = queries.filter(|&is_held| ready(is_held)).take(required_count);
-        Some(holders.count().await == required_count)
+        let queries = peers.into_iter().map(|peer| async move {
+            (self.check_shards(&peer, &[position]).await == Ok(vec![true])).then_some(())
+        });
+        Some(Fanout::all(queries).collect_answers(required_count).await.len() == required_count)
     }
 }

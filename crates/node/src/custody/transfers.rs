@@ -9,7 +9,7 @@ use std::{
 use coreguard_coding::Shard;
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{Reason, VerifiedGuarantee, messages::ListPosition};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,8 +24,8 @@ pub struct Transfers {
     pub(super) requests: Pacer,
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PeerTurns,
-    /// When the next confirmation poll may start.
-    pub(super) next_poll: tokio::sync::Mutex<Option<Instant>>,
+    /// Spaces the confirmation polls.
+    pub(super) polls: tokio::sync::Mutex<RateLimiter>,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
     restored_bytes: AtomicU64,
@@ -40,21 +40,12 @@ impl Transfers {
 
 /// Starts operations in order of arrival, each when the cost of the earlier ones has elapsed.
 #[derive(Default)]
-pub struct Pacer {
-    next_start: Mutex<Option<Instant>>,
-}
+pub struct Pacer(Mutex<RateLimiter>);
 
 impl Pacer {
     pub async fn wait_for_turn(&self, cost: Duration) {
-        sleep_until(self.replace_cost(Duration::ZERO, cost)).await;
-    }
-
-    /// Returns when the next operation could start before the change.
-    fn replace_cost(&self, old_cost: Duration, new_cost: Duration) -> Instant {
-        let (now, mut next_start) = (Instant::now(), self.next_start.lock());
-        let backlog = next_start.map_or(Duration::ZERO, |start| start - now);
-        *next_start = Some(now + (backlog + new_cost).saturating_sub(old_cost));
-        now + backlog
+        let start = self.0.lock().reserve(Instant::now(), cost);
+        sleep_until(start).await;
     }
 }
 
@@ -116,7 +107,9 @@ impl Synchronizer {
         let result = download.await;
         let [old_cost, new_cost] = [expected_len, result.as_deref().map_or(0, get_total_len)]
             .map(|len| get_transfer_time(len, self.settings.repair_mbit.get()));
-        self.transfers.bandwidth.replace_cost(old_cost, new_cost);
+        let (now, mut limiter) = (Instant::now(), self.transfers.bandwidth.0.lock());
+        limiter.reserve(now, new_cost);
+        limiter.refund(now, old_cost);
         result
     }
 

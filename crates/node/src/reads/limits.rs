@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{PeerId, Reason, Refusal};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -26,9 +26,7 @@ pub struct Lane {
     memory: MemoryBudget,
     turns: PeerTurns,
     link_mbit: u32,
-    max_cache_backlog: Duration,
-    /// When the replies from the cache so far would end at their allowed rate.
-    cache_backlog_end: Mutex<Instant>,
+    cache_rate: Mutex<RateLimiter>,
 }
 
 /// One request's access to its [`Lane`].
@@ -45,8 +43,7 @@ impl Lane {
             memory: MemoryBudget::new(LANE_MEMORY_BYTES, PEER_MEMORY_BYTES),
             turns: PeerTurns::default(),
             link_mbit,
-            max_cache_backlog,
-            cache_backlog_end: Mutex::new(Instant::now()),
+            cache_rate: Mutex::new(RateLimiter::new(max_cache_backlog)),
         }
     }
 
@@ -79,14 +76,9 @@ impl Quota<'_> {
     /// Counts `len` bytes from the cache, or refuses them if the backlog is too long. The reader
     /// then turns to the shards, whose load falls on all validators instead of three.
     pub fn admit_cached_reply(&self, len: usize) -> Result<(), Refusal> {
-        let (now, mut backlog_end) = (Instant::now(), self.lane.cache_backlog_end.lock());
-        let backlog = *backlog_end - now;
-        if backlog > self.lane.max_cache_backlog {
-            return Err(Reason::Overloaded.retry_after(backlog - self.lane.max_cache_backlog));
-        }
-        let transfer_time = get_transfer_time(len, self.lane.link_mbit);
-        *backlog_end = now + backlog + transfer_time * CACHE_RATE_DIVISOR;
-        Ok(())
+        let cost = get_transfer_time(len, self.lane.link_mbit) * CACHE_RATE_DIVISOR;
+        let result = self.lane.cache_rate.lock().try_charge(Instant::now(), cost);
+        result.map_err(|delay| Reason::Overloaded.retry_after(delay))
     }
 }
 

@@ -16,11 +16,12 @@ use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Reason, messages::kind};
 use coreguard_recovery::LocalSource;
+use coreguard_request::{Method, ReplyOf, format::Format};
 
 use crate::{
     chain::Chain,
     custody::{Catalog, Custody},
-    request::{Request, RequestError},
+    request::{Call, RequestError},
     signer::Signer,
 };
 
@@ -42,9 +43,9 @@ pub struct Reads {
 }
 
 /// One read in progress.
-struct Read<'a> {
+struct Read<'a, M> {
     reads: &'a Reads,
-    request: &'a mut Request,
+    call: Call<'a, M>,
     quota: Quota<'a>,
 }
 
@@ -64,8 +65,9 @@ impl Reads {
         }
     }
 
-    /// Assigns `request` to its lane and traffic class.
-    fn start_read<'a>(&'a self, request: &'a mut Request) -> Read<'a> {
+    /// Assigns `call` to its lane and traffic class.
+    fn start_read<'a, M>(&'a self, call: Call<'a, M>) -> Read<'a, M> {
+        let request = &mut *call.request;
         let (lane, class) = match request.kind {
             kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS | kind::CONFIRM_SPANS => {
                 (&self.bulk_lane, TrafficClass::Background)
@@ -87,11 +89,11 @@ impl Reads {
         if request.kind == kind::GET_SEGMENT_SHARDS {
             request.sender.set_fan_in(self.chain.parameters().recovery_threshold());
         }
-        Read { reads: self, quota: lane.enter(request.peer), request }
+        Read { reads: self, quota: lane.enter(request.peer), call }
     }
 }
 
-impl Read<'_> {
+impl<M: Method> Read<'_, M> {
     /// Runs `job` off the executor. What it does not find may be in a range that is not synced.
     async fn run_job<T: Send + 'static>(
         &self,
@@ -112,9 +114,10 @@ impl Read<'_> {
         self.reads.custody.is_synced()
     }
 
-    /// Reserves the memory for `messages`, sends them and finishes the stream.
-    async fn reply(mut self, messages: Vec<Bytes>) -> Result<(), RequestError> {
+    /// Reserves the memory for `reply`, sends it and finishes the stream.
+    async fn reply(mut self, reply: &ReplyOf<M>) -> Result<(), RequestError> {
+        let messages = Vec::from_iter(M::Reply::encode(reply));
         self.quota.reserve_memory(messages.iter().map(Bytes::len).sum()).await?;
-        self.request.reply_all(messages).await
+        self.call.request.reply_all(messages).await
     }
 }

@@ -3,17 +3,19 @@
 use bytes::Bytes;
 use coreguard_coding::{Code, Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
-    Reason, codec,
-    messages::{
-        MAX_JUSTIFICATION_LEN, MAX_READ_REQUEST_LEN, MAX_REQUESTED_SEGMENT_SHARDS,
-        MAX_SMALL_MESSAGE_LEN, SegmentShardsRequest, ShardRequest, kind,
-    },
+    Reason,
+    messages::{MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest, kind},
+};
+use coreguard_request::{
+    Method,
+    format::Format,
+    methods::{GetAssurance, GetBundleShard, GetShard},
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
     custody::Catalog,
-    request::{Request, RequestError},
+    request::{Call, RequestError},
 };
 
 /// CE 140 reads and hashes all of a record's segment shards, so its jobs cover fewer records.
@@ -28,9 +30,9 @@ struct SegmentShardsReply {
 
 impl Reads {
     /// Serves CE 137: this validator's own shard, or any shard of a package that it signed.
-    pub async fn serve_shard(&self, request: &mut Request) -> Result<(), RequestError> {
-        let requested: ShardRequest = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let read = self.start_read(request);
+    pub async fn serve_shard(&self, mut call: Call<'_, GetShard>) -> Result<(), RequestError> {
+        let requested = call.receive().await?;
+        let read = self.start_read(call);
         let stored =
             read.run_job(move |catalog| catalog.read_shard(&catalog.find_shard(requested)?));
         let Shard { bundle_shard, segment_shards, justification } = match stored.await {
@@ -41,43 +43,51 @@ impl Reads {
                 shards.copy_shard(requested.shard_index).ok_or(Reason::IndexOutOfRange)?
             }
         };
-        read.reply(vec![bundle_shard, segment_shards, justification]).await
+        read.reply(&(bundle_shard, segment_shards, justification)).await
     }
 
     /// Serves CE 206: repeats an assurance, after checking that the shard is still intact.
-    pub async fn serve_assurance(&self, request: &mut Request) -> Result<(), RequestError> {
-        let report_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let read = self.start_read(request);
+    pub async fn serve_assurance(
+        &self,
+        mut call: Call<'_, GetAssurance>,
+    ) -> Result<(), RequestError> {
+        let report_hash = call.receive().await?;
+        let read = self.start_read(call);
         let shard = read.run_job(move |catalog| catalog.check_shard(report_hash)).await?;
-        read.reply(vec![codec::encode(&self.signer.sign_assurance(&shard)?)]).await
+        read.reply(&self.signer.sign_assurance(&shard)?).await
     }
 
     /// Serves CE 138.
-    pub async fn serve_bundle_shard(&self, request: &mut Request) -> Result<(), RequestError> {
-        let requested = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let read = self.start_read(request);
+    pub async fn serve_bundle_shard(
+        &self,
+        mut call: Call<'_, GetBundleShard>,
+    ) -> Result<(), RequestError> {
+        let requested = call.receive().await?;
+        let read = self.start_read(call);
         let stored =
             read.run_job(move |catalog| catalog.read_bundle_shard(&catalog.find_shard(requested)?));
         let (bundle_shard, digest, justification) = stored.await?;
-        read.reply(vec![bundle_shard, justify_bundle_shard(&justification, &digest)]).await
+        read.reply(&(bundle_shard, justify_bundle_shard(&justification, &digest))).await
     }
 
     /// Serves CE 139, 140 and 207.
-    pub async fn serve_segment_shards(&self, request: &mut Request) -> Result<(), RequestError> {
-        let parts: Vec<SegmentShardsRequest> =
-            request.receive_last_sequence(MAX_READ_REQUEST_LEN).await?;
+    pub async fn serve_segment_shards<M>(&self, mut call: Call<'_, M>) -> Result<(), RequestError>
+    where
+        M: Method<Request: Format<Value = Vec<SegmentShardsRequest>>, Reply: Format<Value = Bytes>>,
+    {
+        let parts = call.receive().await?;
         let shard_count: usize = parts.iter().map(|part| part.segment_indices.len()).sum();
         if shard_count.max(parts.len()) > MAX_REQUESTED_SEGMENT_SHARDS {
             return Err(Reason::Oversize.into());
         }
-        let stream_kind = request.kind;
-        let (proof_len, parts_per_job) = match stream_kind {
+
+        let (proof_len, parts_per_job) = match M::KIND {
             kind::GET_JUSTIFIED_SEGMENT_SHARDS => {
                 (MAX_JUSTIFICATION_LEN, JUSTIFIED_RECORDS_PER_JOB)
             }
             _ => (0, LOOKUPS_PER_JOB),
         };
-        let mut read = self.start_read(request);
+        let mut read = self.start_read(call);
         let code = self.chain.parameters().code();
         read.quota.reserve_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
 
@@ -85,12 +95,14 @@ impl Reads {
         while parts.len() > 0 {
             let batch: Vec<_> = parts.by_ref().take(parts_per_job).collect();
             let job = move |catalog: &Catalog| {
-                batch.iter().try_for_each(|part| reply.append(catalog, code, stream_kind, part))?;
+                batch.iter().try_for_each(|part| reply.append(catalog, code, M::KIND, part))?;
                 Ok(reply)
             };
             reply = read.run_job(job).await?;
         }
-        read.request.reply_all([reply.shards.into()].into_iter().chain(reply.justifications)).await
+        read.call.send_all(&[vec![reply.shards.into()], reply.justifications].concat()).await?;
+        read.call.finish();
+        Ok(())
     }
 }
 

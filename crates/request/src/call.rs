@@ -1,0 +1,118 @@
+//! The initiator's side of a [`Method`]. The caller applies any timeout.
+
+use std::marker::PhantomData;
+
+use coreguard_network::{Endpoint, Error, PeerDetails, ReceiveHalf, TrafficClass};
+use coreguard_protocol::{Reason, Refusal, codec::DecodeError};
+use tokio::time::error::Elapsed;
+
+use crate::{Method, ReplyOf, RequestOf, format::Format};
+
+/// Why one request to one peer failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CallError {
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    #[error(transparent)]
+    Transport(Error),
+    #[error("the request timed out")]
+    Timeout,
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// The replies to a request that has been sent.
+pub struct Replies<M> {
+    receiver: ReceiveHalf,
+    method: PhantomData<M>,
+}
+
+/// Sends `request` to `peer`, and returns the only reply.
+pub async fn call<M: Method>(
+    endpoint: &Endpoint,
+    peer: &PeerDetails,
+    class: TrafficClass,
+    request: &RequestOf<M>,
+) -> Result<ReplyOf<M>, CallError> {
+    start_call::<M>(endpoint, peer, class, request).await?.receive_last(usize::MAX).await
+}
+
+/// Sends `request` to `peer`, for a caller that expects several replies or knows their length.
+pub async fn start_call<M: Method>(
+    endpoint: &Endpoint,
+    peer: &PeerDetails,
+    class: TrafficClass,
+    request: &RequestOf<M>,
+) -> Result<Replies<M>, CallError> {
+    let (mut sender, receiver) = endpoint.open(peer, M::KIND, class).await?.split();
+    sender.send_all(M::Request::encode(request)).await?;
+    sender.finish();
+    Ok(Replies { receiver, method: PhantomData })
+}
+
+impl<M: Method> Replies<M> {
+    /// Receives the next reply. `max_len` can lower the method's limit on each message.
+    pub async fn receive(&mut self, max_len: usize) -> Result<ReplyOf<M>, CallError> {
+        M::Reply::receive(&mut self.receiver, max_len).await
+    }
+
+    /// As [`Self::receive`], and fails unless the stream then ends.
+    pub async fn receive_last(mut self, max_len: usize) -> Result<ReplyOf<M>, CallError> {
+        let reply = self.receive(max_len).await?;
+        self.receive_end().await?;
+        Ok(reply)
+    }
+
+    /// Fails unless the stream ends here.
+    pub async fn receive_end(mut self) -> Result<(), CallError> {
+        Ok(self.receiver.receive_end().await?)
+    }
+}
+
+impl From<Error> for CallError {
+    fn from(error: Error) -> Self {
+        find_refusal(&error).map_or(Self::Transport(error), Self::Refused)
+    }
+}
+
+impl From<Elapsed> for CallError {
+    fn from(_: Elapsed) -> Self {
+        Self::Timeout
+    }
+}
+
+/// The peer's refusal, or else the reason that describes the error best.
+impl From<CallError> for Refusal {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::Refused(refusal) => refusal,
+            CallError::Transport(error) => to_refusal(error),
+            CallError::Timeout => Reason::Timeout.into(),
+            CallError::Decode(error) => error.into(),
+        }
+    }
+}
+
+/// Returns the refusal with which the peer ended the stream, if it gave one.
+pub fn find_refusal(error: &Error) -> Option<Refusal> {
+    match *error {
+        Error::Reset(code) | Error::Stopped(code) => Refusal::from_stream_code(code),
+        _ => None,
+    }
+}
+
+/// Returns the peer's refusal, or else the reason that describes `error` best.
+pub fn to_refusal(error: Error) -> Refusal {
+    find_refusal(&error).unwrap_or_else(|| {
+        Refusal::from(match error {
+            Error::MessageTooLarge { .. } => Reason::Oversize,
+            Error::UnexpectedEnd | Error::UnexpectedData => Reason::Malformed,
+            Error::Unreachable(_)
+            | Error::ConnectionLost(_)
+            | Error::Reset(_)
+            | Error::Stopped(_) => Reason::Timeout,
+            _ => Reason::LocalFailure,
+        })
+    })
+}

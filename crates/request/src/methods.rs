@@ -1,0 +1,101 @@
+//! Every stream kind that consists of a request and its reply. [`kind`] documents each one.
+//!
+//! The streams that carry a bundle or a pushed shard are not here: their recipient acts on each
+//! message, or reserves its memory, before the next arrives.
+
+use coreguard_protocol::{
+    Assurance, EpochIndex, ErasureRoot, ReportGuarantee, Signature, WorkReport, WorkReportHash,
+    messages::*,
+};
+
+use crate::format::{Encoded, Format, Raw, Sequence};
+
+/// A stream kind, with the formats of its two directions.
+pub trait Method: Send + Sync + 'static {
+    /// The stream's first byte.
+    const KIND: u8;
+    /// What the initiator sends before it finishes its direction.
+    type Request: Format;
+    /// What the acceptor sends. A few methods send it several times.
+    type Reply: Format;
+}
+
+/// The decoded request of method `M`.
+pub type RequestOf<M> = <<M as Method>::Request as Format>::Value;
+/// The decoded reply of method `M`.
+pub type ReplyOf<M> = <<M as Method>::Reply as Format>::Value;
+
+type Small<T> = Encoded<T, MAX_SMALL_MESSAGE_LEN>;
+type ReadRequests<T> = Sequence<T, MAX_READ_REQUEST_LEN>;
+type Positions = Sequence<ListPosition, MAX_POSITIONS_LEN>;
+type Justification = Raw<MAX_JUSTIFICATION_LEN>;
+/// Encoded schedule records, which are too long to decode on the executor.
+type Records = Raw<MAX_RECORD_LIST_LEN>;
+/// The caller knows the length from a report, and lowers the limit to it.
+type Data = Raw<MAX_DATA_LEN>;
+
+macro_rules! define_methods {
+    ($($(#[$doc:meta])* $name:ident = $kind:ident: $request:ty => $reply:ty;)+) => {$(
+        #[doc = concat!("[`kind::", stringify!($kind), "`].")]
+        $(#[$doc])*
+        pub struct $name;
+
+        impl Method for $name {
+            const KIND: u8 = kind::$kind;
+            type Request = $request;
+            type Reply = $reply;
+        }
+    )+};
+}
+
+define_methods! {
+    AnnounceGuarantee = ANNOUNCE_GUARANTEE: Encoded<ReportGuarantee, MAX_GUARANTEE_LEN> => ();
+    GetReport = GET_REPORT: Small<WorkReportHash> => Encoded<WorkReport, MAX_GUARANTEE_LEN>;
+    /// It has one reply per key.
+    FindGuarantees = FIND_GUARANTEES:
+        ReadRequests<GuaranteeKey> => Encoded<GuaranteeLookup, MAX_LOOKUP_LEN>;
+    SurveyKey = SURVEY_KEY: Small<SurveyRequest> => Encoded<Vec<ListPosition>, MAX_HOLDINGS_LEN>;
+    ListGuarantees = LIST_GUARANTEES:
+        Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
+    ConfirmSpans = CONFIRM_SPANS:
+        Sequence<ListSpan, MAX_SPANS_LEN> => Encoded<Vec<bool>, MAX_SPANS_LEN>;
+    GetAssurance = GET_ASSURANCE: Small<WorkReportHash> => Small<Assurance>;
+
+    PushShards = PUSH_SHARDS:
+        Raw<MAX_BATCH_LEN> => Encoded<Vec<(WorkReportHash, Assurance)>, MAX_BATCH_REPLY_LEN>;
+    GetShard = GET_SHARD: Small<ShardRequest> => (Data, Data, Justification);
+    /// It has one reply per position.
+    CopyShards = COPY_SHARDS: Positions => Encoded<Option<ShardParts>, MAX_DATA_LEN>;
+    CheckShards = CHECK_SHARDS: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
+    GetBundleShard = GET_BUNDLE_SHARD: Small<ShardRequest> => (Data, Justification);
+    GetSegmentShards = GET_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;
+    /// The first reply has the segment shards, and each further one the justification of one.
+    GetJustifiedSegmentShards = GET_JUSTIFIED_SEGMENT_SHARDS:
+        ReadRequests<SegmentShardsRequest> => Data;
+    GetHeldSegmentShards = GET_HELD_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;
+    GetBundle = GET_BUNDLE: Small<ErasureRoot> => Data;
+    GetSegments = GET_SEGMENTS: ReadRequests<SegmentsRequest> => (Data, Data);
+
+    GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
+    GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
+    GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;
+    GetScheduleRange = GET_SCHEDULE_RANGE: Small<ScheduleRequest> => Records;
+    OfferSchedule = OFFER_SCHEDULE: Records => Small<EpochIndex>;
+
+    SubmitTicket = SUBMIT_TICKET: Small<TicketMessage> => ();
+    ForwardTicket = FORWARD_TICKET: Small<TicketMessage> => ();
+    ForwardAcknowledgedTicket = FORWARD_ACKNOWLEDGED_TICKET:
+        Small<TicketMessage> => Small<Signature>;
+    DelegateTicket = DELEGATE_TICKET:
+        Encoded<Delegation, MAX_DELEGATION_LEN> => Encoded<ProxyReport, MAX_PROXY_REPORT_LEN>;
+    FetchTickets = FETCH_TICKETS: Encoded<PoolRequest, MAX_POOL_REQUEST_LEN>
+        => Encoded<Vec<TicketEnvelope>, MAX_FETCHED_TICKETS_LEN>;
+    GetLotteryStatus = GET_LOTTERY_STATUS:
+        Small<Option<EpochIndex>> => Encoded<LotteryStatus, MAX_LOTTERY_STATUS_LEN>;
+}
+
+/// A bound on a bundle, on all of a package's exports, and on one whole shard.
+const MAX_DATA_LEN: usize = 16 << 20;
+const MAX_LOOKUP_LEN: usize = MAX_GUARANTEES_PER_KEY * MAX_GUARANTEE_LEN;
+/// At 255 tickets for each of 1,023 validators. The acceptor lowers it to its network's count.
+const MAX_POOL_REQUEST_LEN: usize = 8 << 20;
