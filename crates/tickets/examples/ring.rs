@@ -43,9 +43,17 @@ fn main() {
     let verifier = measure("build verifier", 3, || RingVerifier::new(&ring));
     let prover = measure("build prover", 3, || RingProver::new(&ring));
     let ticket = measure("prove", 3, || prover.prove(0, &get_secret(0), ENTROPY, 0));
+    // Copies of one ticket would share their points, and so cost less.
+    let prove = |index| prover.prove(index as usize, &get_secret(index), ENTROPY, index as u8 % 2);
+    let mut tickets: Vec<_> = (0..60).map(prove).collect();
     drop(prover);
     measure("compute ID", 500, || ticket.id());
-    measure("verify", 500, || {
-        verifier.verify(ENTROPY, ticket.clone()).expect("the proof is valid")
-    });
+    for len in [1, 12, 60] {
+        let verify = || verifier.verify_batch(ENTROPY, &tickets[..len]);
+        assert!(!measure(&format!("verify {len}"), 50, verify).contains(&None));
+    }
+    // The last point of another proof fails only the pairing check, which is the most costly.
+    tickets[30].signature.0[736..].copy_from_slice(&ticket.signature.0[736..]);
+    let results = measure("60, 1 invalid", 20, || verifier.verify_batch(ENTROPY, &tickets));
+    assert_eq!(results.iter().flatten().count(), 59);
 }

@@ -1,16 +1,19 @@
 //! The ring proof's polynomial commitment scheme, with its verifier on `blst`.
 //!
-//! Encodings and the pairing equation are those of `w3f-pcs`'s KZG. Two things make it faster:
-//! `blst`'s assembly, and commitments that stay unevaluated sums until the pairing, so that a proof
-//! costs one multi-scalar multiplication instead of five. See `journal/tickets.md`.
+//! Encodings and the pairing equation are those of `w3f-pcs`'s KZG. Commitments stay unevaluated
+//! sums and openings are deferred, so that any number of proofs costs two multi-scalar
+//! multiplications and one pairing check. See `journal/ticket-batches.md`.
 
 use std::{
+    cell::RefCell,
+    collections::BTreeMap,
     iter::Sum,
     ops::{Add, Mul, Sub},
     sync::LazyLock,
 };
 
 use ark_vrf::{
+    Suite,
     reexports::{
         ark_ff::{Field, PrimeField},
         ark_serialize::{
@@ -19,7 +22,7 @@ use ark_vrf::{
         },
         ark_std::rand::Rng,
     },
-    suites::bandersnatch::{BandersnatchSha512Ell2, BaseField as Fr},
+    suites::bandersnatch::{AffinePoint, BandersnatchSha512Ell2, BaseField as Fr, RingProofParams},
 };
 use blstrs::{Bls12, G1Affine, G1Projective, G2Affine, G2Prepared, Scalar};
 use jam_std_common::bandersnatch::ring_vrf::RingContext;
@@ -28,6 +31,9 @@ use w3f_pcs::{
     Poly,
     pcs::{Commitment, PCS},
 };
+use w3f_ring_proof::{ArkTranscript, RingProof, ring_verifier::RingVerifier};
+
+use crate::pedersen::Curve;
 
 type ReferenceKzg = ark_vrf::ring::Kzg<BandersnatchSha512Ell2>;
 
@@ -47,13 +53,13 @@ fn encode_compressed(value: &impl CanonicalSerialize) -> Vec<u8> {
 }
 
 /// Converts a valid value to a type that has the same encoding.
-pub(crate) fn transcode<T: CanonicalDeserialize>(value: &impl CanonicalSerialize) -> T {
+fn transcode<T: CanonicalDeserialize>(value: &impl CanonicalSerialize) -> T {
     T::deserialize_compressed(encode_compressed(value).as_slice()).expect("the value is valid")
 }
 
 /// A point of G1's prime-order subgroup, as a sum of points with coefficients.
 #[derive(Clone, Debug)]
-pub(crate) struct Combination(Vec<(G1Affine, Fr)>);
+struct Combination(Vec<(G1Affine, Fr)>);
 
 impl Combination {
     fn evaluate(&self) -> G1Affine {
@@ -64,10 +70,13 @@ impl Combination {
             [] => G1Affine::default(),
             [(point, coefficient)] if coefficient == Fr::ONE => point,
             _ => {
-                let terms = self
-                    .0
-                    .iter()
-                    .map(|&(point, scalar)| (G1Projective::from(point), convert(scalar)));
+                // The proofs of a batch share the generator and the ring's commitments.
+                let mut terms = BTreeMap::new();
+                for &(point, scalar) in &self.0 {
+                    terms.entry(point.to_compressed()).or_insert((point, Fr::from(0))).1 += scalar;
+                }
+                let terms = (terms.into_values())
+                    .map(|(point, scalar)| (G1Projective::from(point), convert(scalar)));
                 let (points, scalars): (Vec<_>, Vec<_>) = terms.unzip();
                 G1Projective::multi_exp(&points, &scalars).into()
             }
@@ -169,9 +178,9 @@ impl Valid for Combination {
     }
 }
 
-/// KZG over JAM's reference string.
+/// KZG over JAM's reference string. It is private because its `verify` only defers the opening.
 #[derive(Clone)]
-pub(crate) struct Kzg;
+struct Kzg;
 
 impl PCS<Fr> for Kzg {
     type C = Combination;
@@ -199,42 +208,58 @@ impl PCS<Fr> for Kzg {
         y: Fr,
         proof: Combination,
     ) -> Result<(), ()> {
-        check_pairing(get_residue(commitment, x, y, &proof), proof)
-    }
-
-    /// Checks the openings of one ring proof. `rng` is its transcript, which has absorbed them all.
-    fn batch_verify<R: Rng>(
-        _: &Self::VK,
-        commitments: Vec<Combination>,
-        xs: Vec<Fr>,
-        ys: Vec<Fr>,
-        proofs: Vec<Combination>,
-        rng: &mut R,
-    ) -> Result<(), ()> {
-        let residues: Vec<_> = (commitments.into_iter().enumerate())
-            .map(|(index, commitment)| {
-                get_residue(commitment, xs[index], ys[index], &proofs[index])
-            })
-            .collect();
-        let draw_weight = |index| if index == 0 { Fr::ONE } else { rng.r#gen::<u128>().into() };
-        let weights: Vec<_> = (0..residues.len()).map(draw_weight).collect();
-        check_pairing(
-            Combination::combine(&weights, &residues),
-            Combination::combine(&weights, &proofs),
-        )
+        static GENERATOR: LazyLock<Combination> =
+            LazyLock::new(|| transcode(&RingContext::params().pcs.powers_in_g1[0]));
+        let residue = GENERATOR.clone() * y - commitment - proof.clone() * x;
+        DEFERRED_OPENINGS.with_borrow_mut(|openings| openings.push(Opening { residue, proof }));
+        Ok(())
     }
 }
 
-/// Returns `y G - commitment - x proof`, which is `-trapdoor proof` if the polynomial maps `x` to `y`.
-fn get_residue(commitment: Combination, x: Fr, y: Fr, proof: &Combination) -> Combination {
-    static GENERATOR: LazyLock<Combination> =
-        LazyLock::new(|| transcode(&RingContext::params().pcs.powers_in_g1[0]));
-    GENERATOR.clone() * y - commitment - proof.clone() * x
+thread_local! {
+    /// The output of [`Kzg::verify`], to which the `PCS` trait gives neither state nor a return value.
+    static DEFERRED_OPENINGS: RefCell<Vec<Opening>> = const { RefCell::new(Vec::new()) };
 }
 
-fn check_pairing(residue: Combination, proof: Combination) -> Result<(), ()> {
+/// The claim that a committed polynomial maps `x` to `y`.
+pub(crate) struct Opening {
+    /// `y G - commitment - x proof`, which is `-trapdoor proof` if the claim is true.
+    residue: Combination,
+    proof: Combination,
+}
+
+/// Reduces proofs of membership in one ring to their openings.
+pub(crate) struct MembershipDecoder(RingVerifier<Fr, Kzg, Curve>);
+
+impl MembershipDecoder {
+    pub fn new(parameters: RingProofParams, ring: &[AffinePoint]) -> Self {
+        let key = transcode(&parameters.verifier_key(ring));
+        let transcript = ArkTranscript::new(BandersnatchSha512Ell2::SUITE_ID);
+        Self(RingVerifier::init(key, parameters.piop, transcript))
+    }
+
+    /// Returns the openings that hold if `bytes` prove that `key_commitment` hides a key of the ring.
+    pub fn decode_openings(
+        &self,
+        key_commitment: AffinePoint,
+        bytes: &[u8],
+    ) -> Option<[Opening; 2]> {
+        let proof = RingProof::<Fr, Kzg>::deserialize_compressed(bytes).ok()?;
+        let is_well_formed = self.0.verify(proof, key_commitment);
+        DEFERRED_OPENINGS.take().try_into().ok().filter(|_| is_well_formed)
+    }
+}
+
+/// Returns whether all `openings` hold. Each has a fresh random weight of 128 bits.
+pub(crate) fn verify_openings<'a>(openings: impl Iterator<Item = &'a Opening>) -> bool {
+    let apply_weight = |opening: &Opening| {
+        let weight = Fr::from(rand::random::<u128>());
+        (opening.residue.clone() * weight, opening.proof.clone() * weight)
+    };
+    let (residues, proofs): (Vec<_>, Vec<_>) = openings.map(apply_weight).unzip();
+    let [residue, proof] =
+        [residues, proofs].map(|parts| Combination::sum(parts.into_iter()).evaluate());
     let [generator, trapdoor] = &*G2_POWERS;
-    let terms = [(&residue.evaluate(), generator), (&proof.evaluate(), trapdoor)];
-    let product = Bls12::multi_miller_loop(&terms).final_exponentiation();
-    bool::from(product.is_identity()).then_some(()).ok_or(())
+    let product = Bls12::multi_miller_loop(&[(&residue, generator), (&proof, trapdoor)]);
+    product.final_exponentiation().is_identity().into()
 }

@@ -11,6 +11,7 @@
 mod forwarder;
 mod kzg;
 mod lottery;
+mod pedersen;
 mod penalties;
 mod pool;
 mod ring;

@@ -3,14 +3,15 @@
 //! `jam-std-common` supplies the reference string and the prover. Its verifier is not used, because
 //! it decodes curve points without subgroup checks: a validator could add a low-order point to its
 //! output and obtain several IDs for one attempt.
+//!
+//! `ark-vrf`'s batch verifier is not used either: it derives a ring proof's weight from that proof
+//! alone, so a forger knows each weight before choosing the rest of the batch.
+
+use std::collections::BTreeMap;
 
 use ark_vrf::{
-    Suite,
-    pedersen::Verifier as _,
     reexports::ark_serialize::CanonicalDeserialize,
-    suites::bandersnatch::{
-        self as suite, AffinePoint, BandersnatchSha512Ell2, BaseField, RingProofParams,
-    },
+    suites::bandersnatch::{self as suite, AffinePoint, RingProofParams},
 };
 use coreguard_protocol::{
     Hash,
@@ -18,11 +19,10 @@ use coreguard_protocol::{
 };
 use jam_std_common::bandersnatch::{Message, Public, Secret, ring_vrf::RingContext};
 
-use w3f_ring_proof::{ArkTranscript, RingProof, ring_verifier};
-
-use crate::kzg::{Kzg, transcode};
-
-type Curve = ark_vrf::CurveConfig<BandersnatchSha512Ell2>;
+use crate::{
+    kzg::{self, MembershipDecoder, Opening},
+    pedersen::{self, Equation},
+};
 
 /// A ticket whose proof has been checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,27 +49,64 @@ impl VerifiedTicket {
 }
 
 /// Checks tickets against one ring.
-pub struct RingVerifier(ring_verifier::RingVerifier<BaseField, Kzg, Curve>);
+pub struct RingVerifier(MembershipDecoder);
+
+/// What remains to check of a ticket whose points are all in their prime-order subgroups.
+struct Claim {
+    /// The ticket's index in its batch.
+    index: usize,
+    equations: [Equation; 2],
+    openings: [Opening; 2],
+}
 
 impl RingVerifier {
-    /// Commits to `ring`, which takes about as long as 100 verifications.
+    /// Commits to `ring`, which takes about as long as 100 single verifications.
     pub fn new(ring: &[Public]) -> Self {
-        let parameters = build_parameters(ring.len());
-        let key = transcode(&parameters.verifier_key(&decode_ring(ring)));
-        let transcript = ArkTranscript::new(BandersnatchSha512Ell2::SUITE_ID);
-        Self(ring_verifier::RingVerifier::init(key, parameters.piop, transcript))
+        Self(MembershipDecoder::new(build_parameters(ring.len()), &decode_ring(ring)))
     }
 
     /// Returns the ticket if a member of the ring made it for `entropy`.
     pub fn verify(&self, entropy: Hash, envelope: TicketEnvelope) -> Option<VerifiedTicket> {
-        let mut bytes = envelope.signature.0.as_slice();
-        let output = suite::Output::deserialize_compressed(&mut bytes).ok()?;
-        let key_proof = suite::PedersenProof::deserialize_compressed(&mut bytes).ok()?;
-        let input = get_seal_message(entropy, envelope.attempt).using_encoded(suite::Input::new)?;
-        suite::Public::verify(input, output, [], &key_proof).ok()?;
-        let ring_proof = RingProof::<BaseField, Kzg>::deserialize_compressed(bytes).ok()?;
-        let is_member = self.0.verify(ring_proof, key_proof.key_commitment());
-        is_member.then(|| VerifiedTicket::from_trusted(envelope))
+        self.verify_batch(entropy, &[envelope]).pop()?
+    }
+
+    /// Returns the result of [`Self::verify`] for each of `envelopes`, at a lower cost per ticket.
+    pub fn verify_batch(
+        &self,
+        entropy: Hash,
+        envelopes: &[TicketEnvelope],
+    ) -> Vec<Option<VerifiedTicket>> {
+        let mut inputs = BTreeMap::new();
+        let hash_to_curve =
+            |&attempt: &u8| get_seal_message(entropy, attempt).using_encoded(suite::Input::new);
+        let decode_claim = |(index, envelope): (usize, &TicketEnvelope)| {
+            let input = (*inputs.entry(envelope.attempt).or_insert_with_key(hash_to_curve))?;
+            let mut bytes = envelope.signature.0.as_slice();
+            let (key_commitment, equations) = pedersen::decode_equations(input.0, &mut bytes)?;
+            Some(Claim {
+                index,
+                equations,
+                openings: self.0.decode_openings(key_commitment, bytes)?,
+            })
+        };
+        let claims: Vec<_> = envelopes.iter().enumerate().filter_map(decode_claim).collect();
+        let mut tickets = vec![None; envelopes.len()];
+        for index in find_valid_indices(&claims) {
+            tickets[index] = Some(VerifiedTicket::from_trusted(envelopes[index].clone()));
+        }
+        tickets
+    }
+}
+
+/// Bisects `claims`. One invalid claim in `n` adds `2 log2(n)` checks, and any number less than `2 n`.
+fn find_valid_indices(claims: &[Claim]) -> Vec<usize> {
+    let is_valid = claims.is_empty()
+        || pedersen::verify_equations(claims.iter().flat_map(|claim| &claim.equations))
+            && kzg::verify_openings(claims.iter().flat_map(|claim| &claim.openings));
+    match claims.len() {
+        _ if is_valid => claims.iter().map(|claim| claim.index).collect(),
+        1 => Vec::new(),
+        len => claims.chunks(len.div_ceil(2)).flat_map(find_valid_indices).collect(),
     }
 }
 

@@ -4,13 +4,13 @@ use std::{env, fs, path::Path};
 
 use ark_vrf::{
     reexports::{
-        ark_ec::CurveGroup,
+        ark_ec::{AffineRepr, CurveGroup},
         ark_ff::{AdditiveGroup, Field},
         ark_serialize::{CanonicalDeserialize, CanonicalSerialize},
     },
     ring::Prover,
     suites::bandersnatch::{
-        AffinePoint, BaseField, Input, Output, RingProof, RingProofParams, Secret,
+        AffinePoint, BaseField, Input, Output, RingProof, RingProofParams, ScalarField, Secret,
     },
 };
 use coreguard_protocol::{codec, hex::parse_hex, messages::TicketEnvelope};
@@ -92,6 +92,58 @@ fn proof_with_a_point_of_another_proof_is_rejected() {
             assert!(RingProof::deserialize_compressed(&altered.signature.0[32..]).is_ok());
             assert!(verifier.verify(lottery.entropy(), altered).is_none(), "{offset}");
         }
+    }
+}
+
+/// Returns two copies of `ticket`, with `delta` added to and subtracted from the field at `offset`.
+fn shift_field<T>(ticket: &TicketEnvelope, offset: usize, delta: T) -> [TicketEnvelope; 2]
+where
+    T: AdditiveGroup,
+{
+    [delta, -delta].map(|delta| {
+        let mut shifted = ticket.clone();
+        let field = &mut shifted.signature.0[offset..];
+        let value = T::deserialize_compressed(&*field).expect("a field starts at offset");
+        (value + delta).serialize_compressed(field).expect("the length is unchanged");
+        shifted
+    })
+}
+
+/// No challenge depends on the two responses or the two opening proofs, so each pair has opposite
+/// errors, and a batch check with equal weights accepts it.
+#[test]
+fn opposite_errors_of_two_proofs_do_not_cancel() {
+    let lottery = build_lottery(6, 1);
+    let verifier = RingVerifier::new(&lottery.get_ring());
+    let ticket = prove_ticket(&lottery, 0, 0);
+    let generator = RingContext::params().pcs.powers_in_g1[0].into_group();
+    let response_pairs = [128, 160].map(|offset| shift_field(&ticket, offset, ScalarField::ONE));
+    let opening_pairs = [688, 736].map(|offset| shift_field(&ticket, offset, generator));
+    let accepted_counts = [response_pairs, opening_pairs].map(|pairs| {
+        pairs.map(|pair| verifier.verify_batch(lottery.entropy(), &pair).iter().flatten().count())
+    });
+    assert_eq!(accepted_counts, [[0; 2]; 2]);
+}
+
+#[test]
+fn batch_rejects_exactly_its_invalid_tickets() {
+    let lottery = build_lottery(6, 1);
+    let verifier = RingVerifier::new(&lottery.get_ring());
+    let tickets =
+        [(0, 0), (0, 1), (1, 0)].map(|(member, attempt)| prove_ticket(&lottery, member, attempt));
+    // The output, a response, a commitment, and two evaluations.
+    let offsets = [0, 128, 200, 400, 656];
+    for invalid_mask in 0..1 << offsets.len() {
+        let (mut batch, mut expected) = (Vec::new(), Vec::new());
+        for (index, offset) in offsets.into_iter().enumerate() {
+            let (mut ticket, flipped_bit) = (tickets[index % 3].clone(), invalid_mask >> index & 1);
+            ticket.signature.0[offset] ^= flipped_bit;
+            expected.push((flipped_bit == 0).then(|| ticket.body()));
+            batch.push(ticket);
+        }
+        let results = verifier.verify_batch(lottery.entropy(), &batch);
+        let bodies: Vec<_> = results.into_iter().map(|ticket| Some(ticket?.body())).collect();
+        assert_eq!(bodies, expected, "{invalid_mask:05b}");
     }
 }
 
