@@ -110,6 +110,7 @@ impl Server {
             kind::GET_LOTTERY_STATUS => (Anyone, tickets.serve_status(request).boxed()),
             kind::SUBMIT_TICKET => (Validators, tickets.handle_submission(request).boxed()),
             kind::FETCH_TICKETS => (Validators, tickets.serve_tickets(request).boxed()),
+            kind::QUERY_TICKET => (Validators, tickets.serve_acknowledgement(request).boxed()),
             kind::DELEGATE_TICKET => (Validators, tickets.handle_delegation(request).boxed()),
             kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
                 (Validators, tickets.handle_forward(request).boxed())

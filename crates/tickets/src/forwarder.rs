@@ -1,8 +1,9 @@
 //! A proxy's schedule for one ticket.
 //!
-//! The *first pass* tries each recipient once, at fixed and evenly spaced times. A recipient that
-//! does not acknowledge, or whose time was missed in a pause or a restart, is retried while it is
-//! reachable: slowly during the first pass, then as fast as the deadline requires, up to a cap.
+//! The *first pass* tries each recipient once, equally many in each slot, and each at its
+//! [`Timing::get_batch_time`]. A recipient that does not acknowledge, or whose time was missed in a
+//! pause or a restart, is retried while it is reachable: slowly during the first pass, then as fast
+//! as the deadline requires, up to a cap, and only as fast as recipients answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -25,6 +26,19 @@ const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// During the first pass, there is at most one retry for this many scheduled forwards.
 const FORWARDS_PER_RETRY: u32 = 10;
 
+/// The lowest limit on forwards in flight, so that a few slow recipients delay no others.
+const MIN_IN_FLIGHT_LIMIT: usize = 5;
+
+/// A forward that the driver sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Forward {
+    /// The recipient's index among the current validators.
+    pub recipient: ValIndex,
+    /// Whether `recipient` may have the ticket already. The driver then asks for the acknowledgement
+    /// by ID, and sends the ticket only if it is neither queued nor pooled.
+    pub should_query_first: bool,
+}
+
 /// Decides when a proxy forwards one ticket, and to whom.
 #[derive(Debug)]
 pub struct Forwarder {
@@ -35,7 +49,13 @@ pub struct Forwarder {
     /// The validators that still have to acknowledge.
     recipients: BTreeSet<ValIndex>,
     acknowledgements: BTreeMap<ValIndex, Signature>,
-    first_pass: VecDeque<(Duration, ValIndex)>,
+    /// Whether this is the primary proxy and has scheduled nothing yet.
+    is_unused_primary: bool,
+    first_pass: VecDeque<(Duration, Forward)>,
+    /// The validators with a forward but no acknowledgement.
+    pending: BTreeSet<ValIndex>,
+    /// The validators whose latest forward has no result yet.
+    in_flight: BTreeSet<ValIndex>,
     /// The earliest time of each pending retry.
     retries: BTreeMap<ValIndex, Duration>,
     next_retry_time: Duration,
@@ -44,13 +64,17 @@ pub struct Forwarder {
 impl Forwarder {
     /// Creates the schedule of `proxy` for ticket `id`, without recipients.
     pub fn new(lottery: &Lottery, id: TicketId, proxy: Public) -> Self {
+        let primary = lottery.members().get_validator(lottery.get_proxies(id)[0]);
         Self {
             timing: *lottery.timing(),
             validator_count: lottery.parameters().validator_count,
             seed: hash_encoded(&(b"coreguard_forward_order", id, proxy)),
             recipients: BTreeSet::new(),
             acknowledgements: BTreeMap::new(),
+            is_unused_primary: primary.ed25519 == proxy,
             first_pass: VecDeque::new(),
+            pending: BTreeSet::new(),
+            in_flight: BTreeSet::new(),
             retries: BTreeMap::new(),
             next_retry_time: Duration::ZERO,
         }
@@ -63,7 +87,7 @@ impl Forwarder {
             *index < self.validator_count && !self.acknowledgements.contains_key(index)
         });
         if recipients.is_subset(&self.recipients) {
-            self.first_pass.retain(|(_, index)| recipients.contains(index));
+            self.first_pass.retain(|(_, forward)| recipients.contains(&forward.recipient));
             self.retries.retain(|index, _| recipients.contains(index));
         } else {
             self.schedule_first_pass(&recipients, time.max(self.timing.window_start));
@@ -71,25 +95,20 @@ impl Forwarder {
         self.recipients = recipients;
     }
 
-    /// Returns a validator to forward to now. Its result goes to [`Self::handle_result`].
+    /// Returns a forward to send now. Its result goes to [`Self::handle_result`].
     pub fn poll_forward(
         &mut self,
         now: Duration,
         is_reachable: impl Fn(ValIndex) -> bool,
-    ) -> Option<ValIndex> {
+    ) -> Option<Forward> {
         if now >= self.timing.window_end {
             return None;
         }
-        while let Some((time, index)) = self.first_pass.pop_front_if(|(time, _)| *time <= now) {
-            if now - time <= MAX_LATENESS.min(self.timing.window() / 100) && is_reachable(index) {
-                return Some(index);
-            }
-            self.retries.insert(index, now);
-        }
-        if now < self.next_retry_time {
-            return None;
-        }
-        self.poll_retry(now, is_reachable)
+        let scheduled = self.poll_first_pass(now, &is_reachable);
+        let forward = scheduled.or_else(|| self.poll_retry(now, is_reachable))?;
+        self.pending.insert(forward.recipient);
+        self.in_flight.insert(forward.recipient);
+        Some(forward)
     }
 
     /// Returns when to call [`Self::poll_forward`] again, unless another input comes first.
@@ -108,7 +127,9 @@ impl Forwarder {
         signature: Option<Signature>,
         sent_at: Duration,
     ) {
+        self.in_flight.remove(&index);
         if let Some(signature) = signature {
+            self.pending.remove(&index);
             self.acknowledgements.insert(index, signature);
             self.recipients.remove(&index);
         } else if self.recipients.contains(&index) {
@@ -126,6 +147,12 @@ impl Forwarder {
             .collect()
     }
 
+    /// Returns the number of reachable recipients that have a forward but have not acknowledged it.
+    pub fn get_pending_count(&self, is_reachable: impl Fn(ValIndex) -> bool) -> u16 {
+        self.pending.intersection(&self.recipients).filter(|&&index| is_reachable(index)).count()
+            as u16
+    }
+
     fn schedule_first_pass(&mut self, recipients: &BTreeSet<ValIndex>, start: Duration) {
         let end = self.timing.first_pass_end();
         let min_interval =
@@ -133,18 +160,46 @@ impl Forwarder {
         let interval = (end.saturating_sub(start) / recipients.len() as u32).max(min_interval);
         let first_time = start + interval.mul_f64(get_phase(&self.seed));
         let order = shuffle(recipients.iter().copied().collect(), &self.seed);
-        let schedule = (0..).map(|position| first_time + interval * position).zip(order);
-        self.first_pass = schedule.collect();
-        let on_time_count = self.first_pass.partition_point(|&(time, _)| time < end);
-        self.retries =
-            self.first_pass.drain(on_time_count..).map(|(_, index)| (index, end)).collect();
+        let should_query_first = !std::mem::take(&mut self.is_unused_primary)
+            || recipients.len() < self.validator_count.into();
+        (self.first_pass, self.retries) = Default::default();
+        for (position, recipient) in (0..).zip(order) {
+            let even_time = first_time + interval * position;
+            let phase = f64::from(recipient) / f64::from(self.validator_count);
+            // In a slot that the pass covers only partly, the batch time may lie outside it.
+            let times = [self.timing.get_batch_time(even_time, phase), even_time];
+            if let Some(time) = times.into_iter().find(|time| (start..end).contains(time)) {
+                self.first_pass.push_back((time, Forward { recipient, should_query_first }));
+            } else {
+                self.retries.insert(recipient, end);
+            }
+        }
+        self.first_pass.make_contiguous().sort_by_key(|&(time, _)| time);
+    }
+
+    fn poll_first_pass(
+        &mut self,
+        now: Duration,
+        is_reachable: impl Fn(ValIndex) -> bool,
+    ) -> Option<Forward> {
+        let max_lateness = MAX_LATENESS.min(self.timing.window() / 100);
+        while let Some((time, forward)) = self.first_pass.pop_front_if(|(time, _)| *time <= now) {
+            if now - time <= max_lateness && is_reachable(forward.recipient) {
+                return Some(forward);
+            }
+            self.retries.insert(forward.recipient, now);
+        }
+        None
     }
 
     fn poll_retry(
         &mut self,
         now: Duration,
         is_reachable: impl Fn(ValIndex) -> bool,
-    ) -> Option<ValIndex> {
+    ) -> Option<Forward> {
+        if now < self.next_retry_time {
+            return None;
+        }
         // Proxies that broke ties alike would all retry the same validator at once.
         let tie_breaker = ValIndex::from_le_bytes([self.seed[0], self.seed[1]]);
         let ready: Vec<_> = (self.retries.iter())
@@ -152,9 +207,19 @@ impl Forwarder {
             .map(|(&index, &time)| (time, index ^ tie_breaker, index))
             .collect();
         self.next_retry_time = self.get_next_retry_time(now, ready.len() as u32);
-        let (.., index) = ready.into_iter().min()?;
-        self.retries.remove(&index);
-        Some(index)
+        let limit = self.get_in_flight_limit();
+        let in_flight_count = self.in_flight.iter().filter(|&&index| is_reachable(index)).count();
+        let (.., recipient) = ready.into_iter().min().filter(|_| in_flight_count < limit)?;
+        self.retries.remove(&recipient);
+        Some(Forward { recipient, should_query_first: true })
+    }
+
+    /// Returns the number of forwards in flight at which retries pause. If all of them time out, the
+    /// two proxies of the final phase together retry at the rate of one first pass.
+    fn get_in_flight_limit(&self) -> usize {
+        let interval = self.timing.get_forward_interval(self.validator_count);
+        let limit = self.timing.forward_timeout().div_duration_f64(2 * interval);
+        (limit as usize).max(MIN_IN_FLIGHT_LIMIT)
     }
 
     fn get_next_retry_time(&self, now: Duration, ready_count: u32) -> Duration {

@@ -18,7 +18,7 @@ mod ring;
 mod sender;
 mod timing;
 
-pub use forwarder::Forwarder;
+pub use forwarder::{Forward, Forwarder};
 pub use lottery::{Lottery, PROXY_COUNT};
 pub use penalties::Penalties;
 pub use pool::{Assignment, Entry, Recovered, TicketPool};

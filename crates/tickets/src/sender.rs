@@ -46,7 +46,9 @@ struct Proxy {
     pending_request: Option<bool>,
     next_request_time: Duration,
     has_failed: bool,
-    /// The time and the number of missing validators at the last check of progress.
+    /// How many missing validators have its forward, by its last report.
+    pending_count: usize,
+    /// The time and the number of validators without a forward at the last check of progress.
     checkpoint: (Duration, usize),
 }
 
@@ -160,6 +162,15 @@ impl Sender {
         }
     }
 
+    /// Records how many missing validators have a forward of `proxy`, ahead of its
+    /// [`Self::handle_response`]. They count as progress: another proxy would not make them faster.
+    /// A false `count` only postpones their forwards to the final phase.
+    pub fn set_pending_count(&mut self, proxy: ValIndex, count: u16) {
+        if let Some(entry) = self.proxies.iter_mut().find(|entry| entry.index == proxy) {
+            entry.pending_count = count.into();
+        }
+    }
+
     /// Records validators that a proxy or the sender can reach. Unless they acknowledge, the ticket fails.
     pub fn add_responsive(&mut self, validators: impl IntoIterator<Item = ValIndex>) {
         self.responsive.extend(validators);
@@ -248,15 +259,19 @@ impl Sender {
         if self.stall_count >= MAX_STALL_COUNT || now >= self.timing.first_pass_end() {
             return false;
         }
-        let checkpoint = &mut self.proxies[position].checkpoint;
-        let (time, missing_count) = *checkpoint;
+        let Proxy { checkpoint, pending_count, .. } = &mut self.proxies[position];
+        let (time, previous_unsent_count) = *checkpoint;
         let interval = self.timing.get_forward_interval(self.validator_count);
-        let expected_count = now.saturating_sub(time).div_duration_f64(interval);
+        // `Timing::get_batch_time` moves a forward by up to one slot.
+        let elapsed_time = now.saturating_sub(time + self.timing.slot_duration);
+        let expected_count = elapsed_time.div_duration_f64(interval);
         if expected_count < MIN_EXPECTED_COUNT {
             return false;
         }
-        *checkpoint = (now, self.missing.len());
-        ((missing_count - self.missing.len()) as f64) < expected_count * MIN_PROGRESS_RATIO
+        let unsent_count = self.missing.len().saturating_sub(*pending_count);
+        *checkpoint = (now, unsent_count);
+        let sent_count = previous_unsent_count.saturating_sub(unsent_count);
+        (sent_count as f64) < expected_count * MIN_PROGRESS_RATIO
     }
 
     fn replace_proxy(&mut self, position: usize, now: Duration) {

@@ -3,9 +3,13 @@
 //! JAMNP-S fixes when tickets are submitted and the *window* in which they are forwarded. Everything
 //! else is a fraction of that window, so that it scales with the epoch.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use coreguard_protocol::{EpochIndex, MAX_CLOCK_SKEW, Parameters, Reason};
+
+/// The part of a slot in which first passes run. Packages that start with the slot are certified
+/// before it, and the last tenth is left for the last recipients' batches.
+const IDLE_SLOT_FRACTION: Range<f64> = 0.5..0.9;
 
 /// The times of the lottery for one epoch, since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +24,8 @@ pub struct Timing {
     pub window_end: Duration,
     /// The start of the epoch in which the tickets are used.
     pub end: Duration,
+    /// The length of a slot.
+    pub slot_duration: Duration,
 }
 
 impl Timing {
@@ -38,6 +44,7 @@ impl Timing {
             window_start: start + window_delay,
             window_end: start + half_lottery,
             end: get_start(epoch),
+            slot_duration: parameters.slot_duration(),
         }
     }
 
@@ -97,9 +104,22 @@ impl Timing {
         (self.window() / 25).clamp(Duration::from_secs(1), Duration::from_secs(12))
     }
 
-    /// Returns the shortest time between two commits of forwarded tickets.
-    pub fn commit_interval(&self) -> Duration {
-        (self.window() / 300).min(Duration::from_secs(2))
+    /// Returns the limit on the time for one forward, which includes the recipient's backlog.
+    pub fn forward_timeout(&self) -> Duration {
+        (self.window() / 10).min(2 * self.slot_duration).max(self.request_timeout())
+    }
+
+    /// Returns how long a recipient collects tickets after the first of a batch.
+    pub fn batch_delay(&self) -> Duration {
+        (self.slot_duration / 30).min(self.window() / 300)
+    }
+
+    /// Returns when, in the slot that contains `time`, all proxies forward to one recipient.
+    /// `phase`, from 0 to 1, spreads the recipients.
+    pub fn get_batch_time(&self, time: Duration, phase: f64) -> Duration {
+        let slot_index = time.saturating_sub(self.start).as_nanos() / self.slot_duration.as_nanos();
+        let Range { start, end } = IDLE_SLOT_FRACTION;
+        self.start + self.slot_duration.mul_f64(slot_index as f64 + start + (end - start) * phase)
     }
 
     /// Returns when a validator that runs from `now` on builds its ring and proves its tickets.

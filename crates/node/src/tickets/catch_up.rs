@@ -14,13 +14,11 @@ use futures::{TryStreamExt, stream};
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
-use super::{recipient::ignore_duplicate, session::Session};
+use super::{recipient::MAX_QUEUED_TICKETS_PER_PEER, session::Session};
 use crate::request::{MESSAGE_TIMEOUT, RequestError};
 
 /// One peer's pool may be incomplete too.
 const PEER_COUNT: usize = 3;
-/// Enough tickets to share an fsync, and few enough to leave room for forwarded ones.
-const MAX_PENDING_TICKETS: usize = 64;
 
 impl Session {
     /// Merges pools after the half-lottery point, and after a late start also in time to acknowledge.
@@ -86,10 +84,10 @@ impl Session {
             let tickets: Vec<TicketEnvelope> = timeout(MESSAGE_TIMEOUT, query).await??;
             let add = async |ticket| {
                 let id = self.lottery.identify(&ticket)?;
-                ignore_duplicate(self.deposit(member, id, ticket).await)
+                self.add_ticket(member, id, ticket).await
             };
             let results = stream::iter(tickets.into_iter().map(Ok));
-            results.try_for_each_concurrent(MAX_PENDING_TICKETS, add).await?;
+            results.try_for_each_concurrent(MAX_QUEUED_TICKETS_PER_PEER, add).await?;
             if self.pool.list_tickets().len() < request.held.len() + MAX_FETCHED_TICKETS {
                 return Ok(());
             }

@@ -2,10 +2,10 @@
 //!
 //! | Module | Duty |
 //! |---|---|
-//! | `session` | One lottery's state, and the verification of proofs |
+//! | `session` | One lottery's state, and the verification of single proofs |
 //! | `sender` | Makes this validator's tickets and supervises their proxies |
 //! | `proxy` | Accepts tickets from senders and forwards them on schedule |
-//! | `recipient` | Pools forwarded tickets and acknowledges them |
+//! | `recipient` | Verifies and pools forwarded tickets in batches, and acknowledges them |
 //! | `catch_up` | Fetches the tickets that the proxies could not deliver |
 
 mod catch_up;
@@ -21,7 +21,7 @@ use coreguard_protocol::{
     EpochIndex, Reason, ValIndex,
     messages::{
         Delegation, LotteryStatus, MAX_DELEGATION_LEN, MAX_SMALL_MESSAGE_LEN, PoolRequest,
-        TicketId, TicketMessage, kind,
+        TicketId, TicketMessage, TicketQuery, kind,
     },
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -108,6 +108,13 @@ impl Tickets {
             return request.reply_all([]).await;
         }
         request.reply(&session.receive_and_acknowledge(peer, message.ticket).await?).await
+    }
+
+    /// Serves CE 254.
+    pub async fn serve_acknowledgement(&self, request: &mut Request) -> Result<(), RequestError> {
+        let query: TicketQuery = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let (session, peer) = self.admit(request, query.epoch).await?;
+        request.reply(&session.wait_and_acknowledge(peer, query.id).await?).await
     }
 
     /// Serves CE 222.

@@ -9,10 +9,10 @@ use coreguard_protocol::{
     MAX_CLOCK_SKEW, Reason, Signature, ValIndex,
     messages::{
         Acknowledgement, Delegation, MAX_SMALL_MESSAGE_LEN, ProxyReport, TicketEnvelope, TicketId,
-        TicketMessage, kind,
+        TicketMessage, TicketQuery, kind,
     },
 };
-use coreguard_tickets::{Assignment, Entry, Forwarder};
+use coreguard_tickets::{Assignment, Entry, Forward, Forwarder};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
@@ -87,7 +87,11 @@ impl Session {
         let responsive = missing.iter().copied().filter(is_responsive).collect();
         let mut forwarder = duty.forwarder.lock();
         forwarder.set_recipients(recipients, self.now());
-        Ok(ProxyReport { acknowledgements: forwarder.get_acknowledgements(&missing), responsive })
+        Ok(ProxyReport {
+            acknowledgements: forwarder.get_acknowledgements(&missing),
+            responsive,
+            pending_count: forwarder.get_pending_count(|index| !self.is_unreachable(index)),
+        })
     }
 
     /// Starts to forward a durable `assignment`, unless its ticket is already being forwarded.
@@ -132,8 +136,8 @@ impl Session {
         while self.now() < window_end {
             let next_time = {
                 let (mut forwarder, now) = (duty.forwarder.lock(), self.now());
-                while let Some(index) = forwarder.poll_forward(now, is_reachable) {
-                    forwards.push(self.forward(&duty, index));
+                while let Some(forward) = forwarder.poll_forward(now, is_reachable) {
+                    forwards.push(self.send_forward(&duty, forward));
                 }
                 forwarder.get_next_time(now).unwrap_or(window_end)
             };
@@ -147,10 +151,10 @@ impl Session {
         self.duties.lock().remove(&duty.id);
     }
 
-    async fn forward(&self, duty: &Duty, validator: ValIndex) {
-        let sent_at = self.now();
-        let exchange = self.request_acknowledgement(&duty.message, validator);
-        let reply = timeout(self.lottery.timing().request_timeout(), exchange).await;
+    async fn send_forward(&self, duty: &Duty, forward: Forward) {
+        let (validator, sent_at) = (forward.recipient, self.now());
+        let exchange = self.request_acknowledgement(duty, forward);
+        let reply = timeout(self.lottery.timing().forward_timeout(), exchange).await;
         let reply = reply.unwrap_or_else(|elapsed| Err(elapsed.into()));
         // One signature costs less to verify than to hand to another thread. A forged one that
         // reached the sender would discredit this proxy.
@@ -166,13 +170,22 @@ impl Session {
 
     async fn request_acknowledgement(
         &self,
-        message: &TicketMessage,
-        validator: ValIndex,
+        duty: &Duty,
+        forward: Forward,
     ) -> Result<Signature, RequestError> {
-        let peer = self.get_recipient(validator);
+        let (peer, message) = (self.get_recipient(forward.recipient), &duty.message);
         if self.is_local(&peer) {
             let own_index = self.member_index.ok_or(Reason::WrongProxy)?;
             return self.receive_and_acknowledge(own_index, message.ticket.clone()).await;
+        }
+        if forward.should_query_first {
+            let query = TicketQuery { epoch: message.epoch, id: duty.id };
+            match self.query(&peer, kind::QUERY_TICKET, &query, MAX_SMALL_MESSAGE_LEN).await {
+                Err(error) if error == Reason::NotFound.into() => {
+                    duty.refusers.lock().insert(forward.recipient);
+                }
+                result => return result,
+            }
         }
         self.query(&peer, kind::FORWARD_ACKNOWLEDGED_TICKET, message, MAX_SMALL_MESSAGE_LEN).await
     }

@@ -152,22 +152,23 @@ impl Session {
                 ));
             }
             tokio::select! {
-                biased;
-                Some((proxy, report)) = requests.next() => {
-                    let acknowledged: Option<Vec<_>> = report.map(|report| {
-                        sender.add_responsive(report.responsive);
-                        report.acknowledgements.iter().map(|entry| entry.validator).collect()
-                    });
-                    sender.handle_response(proxy, acknowledged.as_deref(), self.now());
-                    own_ticket.acknowledged_count = sender.get_acknowledged_count();
-                    self.own_tickets.lock().insert(body.id, own_ticket.clone());
-                }
-                () = &mut probe_timer => {
-                    let probes = self.clone().probe_recipients(sender.missing().clone());
-                    self.handles.supervisor.spawn("ticket probes", probes);
-                }
-                () = self.sleep_until(sender.get_next_time(now)) => {}
-            }
+                            biased;
+                            Some((proxy, report)) = requests.next() => {
+                                let acknowledged: Option<Vec<_>> = report.map(|report| {
+                                    sender.add_responsive(report.responsive);
+            sender.set_pending_count(proxy, report.pending_count);
+                                    report.acknowledgements.iter().map(|entry| entry.validator).collect()
+                                });
+                                sender.handle_response(proxy, acknowledged.as_deref(), self.now());
+                                own_ticket.acknowledged_count = sender.get_acknowledged_count();
+                                self.own_tickets.lock().insert(body.id, own_ticket.clone());
+                            }
+                            () = &mut probe_timer => {
+                                let probes = self.clone().probe_recipients(sender.missing().clone());
+                                self.handles.supervisor.spawn("ticket probes", probes);
+                            }
+                            () = self.sleep_until(sender.get_next_time(now)) => {}
+                        }
         }
     }
 

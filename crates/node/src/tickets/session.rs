@@ -1,10 +1,6 @@
 //! The state of one lottery on this validator.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -17,21 +13,21 @@ use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Lottery, Penalties, RingVerifier, TicketPool, VerifiedTicket};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OnceCell, Semaphore, mpsc},
+    sync::{OnceCell, Semaphore},
     time::{Instant, sleep},
 };
 
 use super::{
     Handles,
     proxy::Duty,
-    recipient::{self, Deposit},
+    recipient::{TicketQueue, process_batches},
 };
 use crate::{
     limits::PeerTurns,
     request::{Request, RequestError},
 };
 
-/// Proofs that may wait for verification: about a second of CPU time.
+/// Single proofs that may wait for verification: about a second of CPU time.
 const MAX_QUEUED_PROOFS: usize = 256;
 
 pub struct Session {
@@ -40,17 +36,15 @@ pub struct Session {
     /// This validator's index among those that make and forward tickets.
     pub member_index: Option<ValIndex>,
     pub pool: Arc<TicketPool>,
-    pub deposits: mpsc::Sender<Deposit>,
-    /// Received tickets that await their verification or their commit.
-    pub pending_tickets: Mutex<BTreeSet<TicketId>>,
+    pub queue: TicketQueue,
     pub duties: Mutex<BTreeMap<TicketId, Arc<Duty>>>,
     pub own_tickets: Mutex<BTreeMap<TicketId, OwnTicket>>,
     /// When the last outcome was decided or loaded.
     pub decided_at: Mutex<Instant>,
     /// Built on first use, and shared between lotteries with the same ring.
     verifier: Arc<OnceCell<Arc<RingVerifier>>>,
-    /// Held while a proof is verified. That limits tickets to one CPU, and it puts a peer's queued
-    /// proofs under the penalty for its earlier ones.
+    /// Held while a single proof is verified. That limits those to one CPU, and it puts a peer's
+    /// queued proofs under the penalty for its earlier ones.
     penalties: tokio::sync::Mutex<Penalties>,
     proof_permits: Semaphore,
     /// Limits each peer to one of `proof_permits`.
@@ -71,10 +65,10 @@ impl Session {
         let same_ring =
             previous.filter(|previous| previous.lottery.get_ring() == lottery.get_ring());
         let decided = recovered.decided.into_iter().map(|ticket| (ticket.body.id, ticket));
+        let (queue, queued_tickets) = TicketQueue::new(lottery.parameters().validator_count);
         let this = Arc::new(Self {
             member_index: lottery.members().find_validator(&handles.chain.own_key),
-            deposits: recipient::start_committer(&handles, &lottery, pool.clone()),
-            pending_tickets: Mutex::default(),
+            queue,
             duties: Mutex::default(),
             own_tickets: Mutex::new(decided.collect()),
             decided_at: Mutex::new(Instant::now()),
@@ -86,6 +80,9 @@ impl Session {
             lottery,
             pool,
         });
+        let batch_delay = this.lottery.timing().batch_delay();
+        let batches = process_batches(Arc::downgrade(&this), queued_tickets, batch_delay);
+        this.handles.supervisor.spawn("ticket batches", batches);
         for assignment in recovered.assignments {
             this.start_duty(assignment);
         }

@@ -70,6 +70,8 @@ pub const FORWARD_ACKNOWLEDGED_TICKET: u8 = 221;
 pub const GET_LOTTERY_STATUS: u8 = 222;
 /// `-> PoolRequest`, `<- len++[Ticket]` that the initiator lacks, between validators.
 pub const FETCH_TICKETS: u8 = 223;
+/// `-> TicketQuery`, `<- Ed25519 Signature` once a ticket that the acceptor already has is durable.
+pub const QUERY_TICKET: u8 = 254;
 
 /// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;

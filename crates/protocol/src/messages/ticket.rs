@@ -63,6 +63,17 @@ pub struct ProxyReport {
     pub acknowledgements: Vec<Acknowledgement>,
     /// The validators that answered a forward of the ticket, or anything in the window's last tenth.
     pub responsive: BTreeSet<ValIndex>,
+    /// The number of reachable validators that have the proxy's forward but have not acknowledged it.
+    pub pending_count: u16,
+}
+
+/// A proxy's request for the acknowledgement of a ticket that may be queued or pooled already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TicketQuery {
+    /// The epoch in which the ticket is used.
+    pub epoch: EpochIndex,
+    /// The ticket's ID.
+    pub id: TicketId,
 }
 
 /// Asks a validator for the rest of its pool.

@@ -182,6 +182,8 @@ impl StandIns {
             kind::FORWARD_ACKNOWLEDGED_TICKET => {
                 vec![encode(&self.acknowledge_ticket(member, &decode(message)?)?)]
             }
+            // A stand-in has no pool.
+            kind::QUERY_TICKET => Err(Reason::NotFound)?,
             kind::FETCH_TICKETS => vec![encode(&self.list_missing_tickets(&decode(message)?))],
             kind::RELAY_SHARDS | kind::PUSH_SHARDS => {
                 bail!("a sample cannot emulate the relays of small shards")

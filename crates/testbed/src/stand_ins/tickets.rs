@@ -2,6 +2,7 @@
 //!
 //! A stand-in's ticket goes to the real validators only. A real validator's goes to all, because
 //! its sender collects the acknowledgements, but a stand-in acknowledges to another without I/O.
+//! A stand-in retries without CE 254, which only adds load to the real validators.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -116,8 +117,10 @@ impl StandIns {
         let recipients = if should_forward { missing.clone() } else { BTreeSet::new() };
         let duty = self.assign_duty(&self.get_lottery(&message)?, proxy.index, message, recipients);
         let acknowledgements = duty.forwarder.lock().get_acknowledgements(&missing);
+        let pending_count =
+            duty.forwarder.lock().get_pending_count(|index| self.is_reachable(index));
         // The sender probes the missing validators itself before it decides.
-        Ok(ProxyReport { acknowledgements, responsive: BTreeSet::new() })
+        Ok(ProxyReport { acknowledgements, responsive: BTreeSet::new(), pending_count })
     }
 
     /// Serves CE 221.
@@ -170,8 +173,8 @@ impl StandIns {
         loop {
             let idle_time = {
                 let (mut forwarder, now) = (duty.forwarder.lock(), SystemClock.now());
-                while let Some(recipient) = forwarder.poll_forward(now, is_reachable) {
-                    self.spawn(self.clone().forward_ticket(duty.clone(), recipient));
+                while let Some(forward) = forwarder.poll_forward(now, is_reachable) {
+                    self.spawn(self.clone().forward_ticket(duty.clone(), forward.recipient));
                 }
                 forwarder.get_next_time(now).map_or(Duration::MAX, |time| time.saturating_sub(now))
             };

@@ -27,6 +27,8 @@ pub enum TicketEvent {
     Pooled { id: TicketId },
     /// The node gave the outcome of its own ticket.
     Decided(OwnTicket),
+    /// A request for an acknowledgement by ticket ID left the process.
+    Queried,
 }
 
 /// Records `event` if it concerns tickets.

@@ -224,6 +224,7 @@ impl<'a> NodeReader<'a> {
         let rate = self.summary.rates.get_mut(run_slot as usize).unwrap_or(&mut outside_run);
         match event {
             TicketEvent::Forwarded => rate.sent_count += 1,
+            TicketEvent::Queried => self.count("tickets.queries".into()),
             TicketEvent::Pooled { id } => {
                 rate.pooled_count += 1;
                 let is_first = self.announced.insert(id);

@@ -173,6 +173,9 @@ impl Recorder {
             (kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET, true, _) => {
                 self.append(ValidatorEvent::Ticket(TicketEvent::Forwarded));
             }
+            (kind::QUERY_TICKET, true, _) => {
+                self.append(ValidatorEvent::Ticket(TicketEvent::Queried))
+            }
             (kind::FIND_GUARANTEES, false, _) => {
                 if let Some(GuaranteeLookup::Found(guarantees)) = decode(message) {
                     guarantees.into_iter().for_each(|guarantee| self.record_guarantee(guarantee));

@@ -11,7 +11,7 @@ use coreguard_protocol::{
     Signature, ValIndex, development,
     messages::{TicketFailure, TicketId, TicketOutcome},
 };
-use coreguard_tickets::{Forwarder, Lottery, Sender};
+use coreguard_tickets::{Forward, Forwarder, Lottery, Sender};
 
 use crate::fixture::build_lottery;
 
@@ -39,6 +39,10 @@ struct Faults {
     isolation: Range<u32>,
     /// When proxies obey the sender, but their replies time out.
     late_replies: Range<u32>,
+    /// When forwards time out, as behind a backlog of their recipients.
+    backlog: Range<u32>,
+    /// Whether the primary proxy reports the forwards of its schedule as pending, sent or not.
+    is_pending_count_false: bool,
     submitted_at: Option<u32>,
 }
 
@@ -97,8 +101,9 @@ fn simulate(faults: &Faults) -> Run {
     let timing = LOTTERY.timing();
     let mut now = faults.submitted_at.map_or(timing.submission, |time| timing.get_time_at(time));
     let mut sender = Sender::new(&LOTTERY, ID);
-    let mut forwarders = BTreeMap::new();
+    let mut forwarders = BTreeMap::<_, Forwarder>::new();
     let mut forward_counts = [0; 100];
+    let mut timeouts = BTreeSet::<(Duration, Duration, ValIndex, ValIndex)>::new();
     loop {
         if let Some(outcome) = sender.get_outcome(now) {
             assert!(now < timing.window_end);
@@ -112,24 +117,45 @@ fn simulate(faults: &Faults) -> Run {
                 let forwarder = forwarders.entry(proxy).or_insert_with(|| create_forwarder(proxy));
                 let recipients = request.should_forward.then(|| sender.missing().clone());
                 forwarder.set_recipients(recipients.unwrap_or_default(), now);
+                let is_false = faults.is_pending_count_false && proxy == PROXIES[0];
+                let pending_count =
+                    forwarder.get_pending_count(|index| faults.is_up(index, percent));
+                sender.set_pending_count(
+                    proxy,
+                    if is_false {
+                        (percent as usize * SCHEDULED_RATE) as u16
+                    } else {
+                        pending_count
+                    },
+                );
                 let acknowledgements = forwarder.get_acknowledgements(sender.missing());
                 acknowledgements.iter().map(|entry| entry.validator).collect()
             });
             let acknowledged = acknowledged.filter(|_| !faults.late_replies.contains(&percent));
             sender.handle_response(proxy, acknowledged.as_deref(), now);
         }
+        for (_, sent_at, proxy, index) in timeouts.extract_if(.., |&(time, ..)| time <= now) {
+            forwarders.entry(proxy).and_modify(|entry| entry.handle_result(index, None, sent_at));
+        }
         let mut next_time = sender.get_next_time(now);
         for (&proxy, forwarder) in forwarders.iter_mut().filter(|(p, _)| faults.is_up(**p, percent))
         {
             let is_censored = |index| proxy == PROXIES[0] && faults.censored.contains(&index);
             let is_reachable = |index| faults.is_up(index, percent) && !is_censored(index);
-            while let Some(index) = forwarder.poll_forward(now, is_reachable) {
+            while let Some(Forward { recipient: index, .. }) =
+                forwarder.poll_forward(now, is_reachable)
+            {
                 forward_counts[percent as usize] += 1;
+                if faults.backlog.contains(&percent) {
+                    timeouts.insert((now + timing.forward_timeout(), now, proxy, index));
+                    continue;
+                }
                 let signature = (!faults.withholding.contains(&percent)).then_some(*SIGNATURE);
                 forwarder.handle_result(index, signature, now);
             }
             next_time = next_time.min(forwarder.get_next_time(now).unwrap_or(Duration::MAX));
         }
+        next_time = timeouts.first().map_or(next_time, |&(time, ..)| time.min(next_time));
         assert!(next_time > now, "a state machine requested a wake-up in the past");
         now = next_time;
     }
@@ -250,7 +276,10 @@ fn restarted_proxy_resumes_its_schedule_without_a_burst() {
         let (mut forwards, mut now) = (BTreeSet::new(), start);
         while let Some(time) = forwarder.get_next_time(now) {
             now = now.max(time);
-            forwards.extend(forwarder.poll_forward(now, |_| true).map(|index| (now, index)));
+            if let Some(Forward { recipient, .. }) = forwarder.poll_forward(now, |_| true) {
+                forwarder.handle_result(recipient, Some(*SIGNATURE), now);
+                forwards.insert((now, recipient));
+            }
         }
         forwards
     };
@@ -260,4 +289,38 @@ fn restarted_proxy_resumes_its_schedule_without_a_burst() {
     assert_eq!(resumed.len(), original.len());
     let first_counts = resumed.range(..(timing.get_time_at(45), 0)).count();
     assert!(first_counts <= 7 * SCHEDULED_RATE, "{first_counts}");
+}
+
+#[test]
+fn backlog_of_recipients_neither_replaces_the_proxy_nor_raises_the_rate() {
+    let run = simulate(&Faults { backlog: 0..100, ..Faults::default() });
+    assert_eq!(run.outcome, TicketOutcome::Failed(TicketFailure::NoQuorum));
+    assert_eq!(run.proxy_count, 2, "only the final phase adds a proxy");
+    assert!(run.get_peak(0..100) <= SCHEDULED_RATE * 3 / 2, "{:?}", run.forward_counts);
+}
+
+#[test]
+fn false_pending_count_does_not_censor_validators() {
+    let censored = (0..VALIDATOR_COUNT).collect();
+    simulate(&Faults { censored, is_pending_count_false: true, ..Faults::default() })
+        .assert_delivered_except([]);
+}
+
+#[test]
+fn all_proxies_forward_to_a_recipient_at_one_offset_in_the_idle_half_of_the_slot() {
+    let timing = LOTTERY.timing();
+    let mut offsets_ms = BTreeMap::new();
+    for &proxy in PROXIES.iter() {
+        let (mut forwarder, mut now) = (create_forwarder(proxy), timing.submission);
+        forwarder.set_recipients((0..VALIDATOR_COUNT).collect(), now);
+        while let Some(time) = forwarder.get_next_time(now) {
+            now = time;
+            let forward = forwarder.poll_forward(now, |_| true).unwrap();
+            assert_eq!(forward.should_query_first, proxy != PROXIES[0]);
+            let offset_ms = (now - timing.start).as_millis() % 6_000;
+            assert!((3_000..5_400).contains(&offset_ms), "{offset_ms}");
+            assert_eq!(*offsets_ms.entry(forward.recipient).or_insert(offset_ms), offset_ms);
+        }
+    }
+    assert_eq!(BTreeSet::from_iter(offsets_ms.values()).len(), usize::from(VALIDATOR_COUNT));
 }

@@ -1,6 +1,6 @@
 //! Delivery, and the sender's outcome, under faults.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_client::{PackageBuilder, SubmitOptions};
 use coreguard_node::Settings;
@@ -8,7 +8,9 @@ use coreguard_protocol::{
     Reason, ValIndex, codec,
     messages::{Acknowledgement, ProxyReport, TicketFailure, TicketId, TicketOutcome, kind},
 };
-use coreguard_runtime::Clock;
+use coreguard_runtime::{
+    Clock, Pool, enable_inline_execution, enable_inline_execution_with_latency,
+};
 use coreguard_store::{FaultKind, FileSystem, MemoryFileSystem};
 use parking_lot::Mutex;
 
@@ -316,4 +318,26 @@ async fn withheld_acknowledgements_neither_raise_the_rate_nor_delay_packages() {
         assert_eq!(cluster.get_outcome(validator).await, Some(expected));
         assert_eq!(cluster.get_node(validator).get_status().network.stream_count, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticket_that_its_recipient_has_queued_is_not_sent_again() {
+    const BACKLOG: Duration = Duration::from_secs(30);
+    let cluster = Cluster::start().await;
+    assert!(BACKLOG > 2 * cluster.lottery.timing().forward_timeout());
+    let recipients = Arc::new(Mutex::new(Vec::new()));
+    let recorder = recipients.clone();
+    cluster.set_rule(move |_, context, message| {
+        if context.kind == kind::FORWARD_ACKNOWLEDGED_TICKET && context.is_initiator {
+            recorder.lock().push(context.peer);
+        }
+        Some(message)
+    });
+    let Submitted { id, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(10).await;
+    enable_inline_execution_with_latency(|pool| BACKLOG * u32::from(pool == Pool::Background));
+    cluster.advance_to(65).await;
+    enable_inline_execution();
+    assert_delivered(&cluster, id, &[]).await;
+    assert_eq!(recipients.lock().len(), usize::from(VALIDATOR_COUNT) - 1);
 }

@@ -1,6 +1,6 @@
 //! What a validator refuses, seen by a peer that speaks the wire protocol directly.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
@@ -10,7 +10,7 @@ use coreguard_protocol::{
     messages::{Delegation, LotteryStatus, MAX_LOTTERY_STATUS_LEN, TicketMessage, kind},
 };
 use coreguard_recovery::{send_request, to_refusal};
-use coreguard_runtime::enable_inline_execution_with_latency;
+use coreguard_runtime::{Pool, enable_inline_execution_with_latency};
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, VALIDATOR_COUNT, prove_ticket};
@@ -141,6 +141,37 @@ async fn peer_with_invalid_proofs_is_limited_and_others_are_not() {
     let count = |reason| results.iter().filter(|&result| *result == Err(reason)).count();
     assert_eq!((count(Reason::BadTicket), count(Reason::TooManyBadTickets)), (4, 36));
     assert!(Peer::new(&cluster, 0).send(proxy, kind::SUBMIT_TICKET, &message).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwards_share_a_batch_and_the_peer_of_an_invalid_one_is_limited() {
+    thread_local!(static JOB_COUNT: Cell<usize> = const { Cell::new(0) });
+    let cluster = Cluster::start().await;
+    let messages = [0, 1, 2].map(|member| prove_ticket(&cluster.lottery, member, 0));
+    let proxies =
+        messages.each_ref().map(|message| cluster.lottery.get_proxies(message.ticket.id()));
+    let proxy = (1..VALIDATOR_COUNT).find(|index| proxies.iter().all(|list| list.contains(index)));
+    let (peer, invalid) = (Peer::new(&cluster, proxy.unwrap()), corrupt_proof(&messages[2]));
+    let forward = async |message, delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        peer.send(0, kind::FORWARD_TICKET, message).await.map(drop)
+    };
+    cluster.advance_to(1).await;
+    enable_inline_execution_with_latency(|pool| {
+        JOB_COUNT.set(JOB_COUNT.get() + usize::from(pool == Pool::Background));
+        Duration::ZERO
+    });
+    let results =
+        tokio::join!(forward(&messages[0], 0), forward(&invalid, 50), forward(&messages[1], 100));
+    assert_eq!(results, (Ok(()), Err(Reason::BadTicket), Ok(())));
+    assert_eq!(JOB_COUNT.get(), 1);
+
+    for _ in 0..4 {
+        assert_eq!(forward(&invalid, 0).await, Err(Reason::BadTicket));
+    }
+    assert_eq!(forward(&invalid, 0).await, Err(Reason::TooManyBadTickets));
+    cluster.advance_to(10).await;
+    assert_eq!(forward(&messages[2], 0).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
