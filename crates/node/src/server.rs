@@ -148,6 +148,7 @@ impl Server {
             GetSegmentShards: Anyone => reads.serve_segment_shards,
             GetJustifiedSegmentShards: Anyone => reads.serve_segment_shards,
             GetHeldSegmentShards: Anyone => reads.serve_segment_shards,
+            GetPackage: Anyone => reads.serve_package,
             GetBundle: Anyone => reads.serve_bundle,
             GetSegments: Anyone => reads.serve_segments,
 

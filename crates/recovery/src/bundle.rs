@@ -143,7 +143,7 @@ impl Recovery {
     }
 
     /// Decodes the bundle from shards that each verify against the erasure root.
-    async fn decode_bundle(
+    pub(crate) async fn decode_bundle(
         &self,
         guarantee: &VerifiedGuarantee,
         fetch: Fetch,

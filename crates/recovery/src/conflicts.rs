@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use coreguard_protocol::{
-    Package, Parameters, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
-    messages::GuaranteeKey,
+    Parameters, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
 };
 use coreguard_refine::is_report_of;
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::timeout;
+use coreguard_request::Fanout;
+use futures::StreamExt;
 
 use crate::{
     Error, FetchOptions, Recovery,
@@ -20,10 +19,27 @@ use crate::{
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Recovery {
+    /// Returns `guarantee`, the only one that claims its package hash, unless the package refutes it.
+    pub(crate) async fn authenticate_sole_report(
+        &self,
+        guarantee: VerifiedGuarantee,
+        options: FetchOptions,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        if self.check_retention(&guarantee).is_err() {
+            return Ok(vec![guarantee]);
+        }
+        self.fetch_holder_records(guarantee.slot()).await;
+        match self.fetch_work_package(&guarantee, Fetch::start(options)).await {
+            Ok(package) if is_report_of(&package, guarantee.report()) => Ok(vec![guarantee]),
+            Ok(_) | Err(Error::InvalidEncoding { .. }) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns the guarantees that speak for `package_hash`, of which a lookup has `found` some that
     /// claim to. Two or more mean that the package's own core may have certified different reports.
     ///
-    /// It asks every validator and downloads a bundle, since only the package names its core.
+    /// It asks every validator and fetches the package, since only that names its core.
     pub async fn authenticate_reports(
         &self,
         package_hash: WorkPackageHash,
@@ -49,10 +65,7 @@ impl Recovery {
         let guarantees: Vec<_> =
             candidates.iter().map(|(guarantee, _)| guarantee.clone()).collect();
         let read_package = |guarantee: VerifiedGuarantee| async move {
-            let package =
-                Package::decode_from_bundle(&self.rebuild_package(&guarantee, fetch).await?.bundle);
-            (package.ok().filter(|package| package.hash() == package_hash))
-                .ok_or(Error::InvalidEncoding { package: package_hash })
+            self.fetch_work_package(&guarantee, fetch).await
         };
         match race_candidates(guarantees, read_package).await {
             Ok(package) => {
@@ -68,7 +81,8 @@ impl Recovery {
         }
     }
 
-    /// Returns the oldest guarantee with segments root `root` whose data can be rebuilt.
+    /// Returns a guarantee with segments root `root` whose data can be rebuilt: the first to succeed,
+    /// of attempts that start with the reports that have the most holders.
     pub async fn find_exporter(
         &self,
         root: SegmentTreeRoot,
@@ -109,22 +123,17 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
     candidates: Vec<VerifiedGuarantee>,
     attempt: impl Fn(VerifiedGuarantee) -> F,
 ) -> Result<T, Error> {
-    let (mut candidates, mut attempts) = (candidates.into_iter(), FuturesUnordered::new());
-    let (mut failure, mut attempt_count) = (Error::NoGuarantee, 1usize);
-    loop {
-        attempts.extend(candidates.by_ref().take(attempt_count - attempts.len()).map(&attempt));
-        match timeout(ATTEMPT_INTERVAL, attempts.next()).await {
-            Ok(Some(Ok(value))) => return Ok(value),
-            Ok(None) => return Err(failure),
-            Ok(Some(Err(error)))
-                if matches!(failure, Error::NoGuarantee | Error::InvalidEncoding { .. }) =>
-            {
-                failure = error
-            }
-            Ok(Some(Err(_))) => {}
-            Err(_) => attempt_count = attempt_count.saturating_mul(2),
+    let mut attempts =
+        Fanout::new(candidates.into_iter().map(attempt), 1).widen_every(ATTEMPT_INTERVAL);
+    let mut failure = Error::NoGuarantee;
+    while let Some(result) = attempts.next().await {
+        match (result, &failure) {
+            (Ok(value), _) => return Ok(value),
+            (Err(error), Error::NoGuarantee | Error::InvalidEncoding { .. }) => failure = error,
+            (Err(_), _) => {}
         }
     }
+    Err(failure)
 }
 
 /// Keeps the candidates that may be certified, or all if none may. A certified report can be down to

@@ -8,20 +8,24 @@ use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    EpochIndex, GuaranteeError, PeerDetails, ValIndex, VerifiedGuarantee, WorkReport,
-    WorkReportHash, codec,
-    messages::{
-        GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_KEYS, MAX_GUARANTEE_LEN,
-        MAX_GUARANTEES_PER_KEY, kind,
-    },
+    GuaranteeError, PeerDetails, VerifiedGuarantee, WorkReportHash,
+    codec::Encode,
+    messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_KEYS, MAX_GUARANTEES_PER_KEY},
 };
+use coreguard_refine::is_report_of;
+use coreguard_request::{methods::FindGuarantees, start_call};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{
-    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
-    send_request, survey::Survey,
+    Error, FetchOptions, Recovery, Source,
+    gather::Failure,
+    peers::Holder,
+    recovery::Fetch,
+    search::{MIN_ROOT_SAMPLE_SIZE, Poll, Search},
+    survey::Survey,
 };
 
 /// When each wave starts, in milliseconds, and how many peers it asks.
@@ -35,34 +39,18 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A validator settles for this many denials, which bounds the cost of an invalid import. They may
 /// all come from one side of a partition, so its refusal is not final. A client's answer is.
 const MAX_VALIDATOR_DENIAL_COUNT: usize = 32;
-/// The peers that must return the same report for a key that is not unique.
-const MIN_SAMPLE_SIZE: usize = 16;
+/// A validator first asks this many random peers for a package hash. A few may then be silent.
+const FIRST_SAMPLE_SIZE: usize = 128;
+/// From this time on, each wave triples that sample.
+const SAMPLE_GROWTH_OFFSET_MS: u64 = 200;
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest of a longer reply is not read. The next wave asks for those keys again.
 const MAX_REPLY_LEN: usize = 1 << 20;
-const MAX_LOOKUP_LEN: usize = MAX_GUARANTEES_PER_KEY * MAX_GUARANTEE_LEN;
-
-/// The state of the search for one key.
-struct Search {
-    key: GuaranteeKey,
-    guarantees: Vec<VerifiedGuarantee>,
-    /// Whether one of `guarantees` is retained. An expired one may have a newer equivalent.
-    has_retained: bool,
-    /// Whether a competing report would have been seen. One peer could show only a false one.
-    is_corroborated: bool,
-    /// The validators that answered, other than with `NotSynced`.
-    responders: BTreeSet<ValIndex>,
-    /// Those of them that returned a guarantee.
-    holders: BTreeSet<ValIndex>,
-    has_unsynced_reply: bool,
-    /// The epoch of a guarantee that could not be verified for lack of its schedule record.
-    unknown_epoch: Option<EpochIndex>,
-}
 
 impl Recovery {
     /// Returns the verified guarantees that match each of `keys`; none means that the key is
-    /// unknown. It takes a round trip for a package hash or a key that is not stored locally, and a
-    /// second for an unknown key.
+    /// unknown. It takes a round trip for a key that is not stored locally, two for the hash of a
+    /// package that was not refined locally, and a second for an unknown key.
     ///
     /// A segments root may have more guarantees than the few that are returned. A package hash has
     /// several only if it is disputed: see [`Self::authenticate_reports`].
@@ -92,6 +80,10 @@ impl Recovery {
                     GuaranteeKey::Package(hash) if is_doubtful || guarantees.len() > 1 => {
                         Box::pin(self.authenticate_reports(hash, guarantees, options)).await
                     }
+                    GuaranteeKey::Package(_) => match guarantees.pop() {
+                        Some(sole) => Box::pin(self.authenticate_sole_report(sole, options)).await,
+                        None => Ok(guarantees),
+                    },
                     _ => Ok(guarantees),
                 }
             },
@@ -163,9 +155,20 @@ impl Recovery {
             // A synced store can lack the last few slots. For a root that costs a retry, but for a
             // package hash it could give a false mapping.
             let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
-            search.is_corroborated |= is_root && is_synced && !guarantees.is_empty();
+            search.is_corroborated |= match is_root {
+                true => is_synced && !guarantees.is_empty(),
+                false => guarantees.iter().any(|found| self.has_computed_mapping(found)),
+            };
             guarantees.into_iter().for_each(|found| self.add_found(search, found));
         }
+    }
+
+    /// Returns whether this validator has refined the package of `guarantee` to the same exports.
+    fn has_computed_mapping(&self, guarantee: &VerifiedGuarantee) -> bool {
+        self.get_refined_package(guarantee.package_hash()).is_some_and(|refined| {
+            refined.segments_root == guarantee.segments_root()
+                && is_report_of(&refined.package, guarantee.report())
+        })
     }
 
     async fn search_peers(
@@ -186,6 +189,13 @@ impl Recovery {
             search.is_resolved() || search.responders.len() >= required_denial_count
         };
 
+        let is_validator = self.inner.local.is_some();
+        let mut poll = Poll { is_validator, random_sample: BTreeSet::new(), pending_count: 0 };
+        // A client asks every validator for a package hash. An import cannot afford that.
+        let is_sampling = is_validator && searches.iter().any(Search::needs_honest_holder);
+        if is_sampling {
+            holders.shuffle(&mut self.inner.state.lock().rng);
+        }
         let mut rotation = holders.iter().copied().cycle();
         let mut waves = WAVES.iter().peekable();
         let mut requests = FuturesUnordered::new();
@@ -200,7 +210,10 @@ impl Recovery {
                     if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
                         self.record_bad_reply(holder.id);
                     }
-                    self.update_corroboration(searches, requests.len());
+                    poll.pending_count = requests.len();
+                    for search in &mut *searches {
+                        search.update_corroboration(parameters, &poll);
+                    }
                     continue;
                 }
                 () = sleep_until(end_time) => { self.search_locally(searches).await; break; }
@@ -212,10 +225,16 @@ impl Recovery {
             }
             if offset_ms == 0 && searches.iter().any(|search| !search.is_corroborated) {
                 // Enough answer even if a third is silent.
-                peer_count = peer_count.max(MIN_SAMPLE_SIZE * 3 / 2);
+                peer_count = peer_count.max(MIN_ROOT_SAMPLE_SIZE * 3 / 2);
             }
-            if offset_ms == 0 && !searches.iter().all(|search| self.accepts_sample(search.key)) {
-                peer_count = holders.len();
+            if searches.iter().any(Search::needs_honest_holder) {
+                let sample_size = poll.random_sample.len();
+                peer_count = peer_count.max(match offset_ms {
+                    0 if is_sampling => FIRST_SAMPLE_SIZE,
+                    0 => holders.len(),
+                    SAMPLE_GROWTH_OFFSET_MS.. => (2 * sample_size).min(holders.len() - sample_size),
+                    _ => 0,
+                });
             }
             if offset_ms >= WIDE_WAVE_OFFSET_MS {
                 peer_count = peer_count.max(required_denial_count);
@@ -223,6 +242,9 @@ impl Recovery {
             let keys = get_unresolved_keys(searches);
             let peer_count = if keys.is_empty() { 0 } else { peer_count.min(holders.len()) };
             let mut wave: Vec<_> = rotation.by_ref().take(peer_count).collect();
+            if is_sampling {
+                poll.random_sample.extend(wave.iter().map(|holder| holder.validator));
+            }
             if offset_ms == WIDE_WAVE_OFFSET_MS && !can_conclude {
                 let former_holders = timeout_at(end_time, self.fetch_former_holders()).await;
                 wave.extend(former_holders.unwrap_or(Ok(Vec::new()))?);
@@ -262,22 +284,20 @@ impl Recovery {
         keys: Vec<(usize, GuaranteeKey)>,
         class: TrafficClass,
     ) -> Result<Vec<(usize, GuaranteeLookup)>, Failure> {
-        let request = codec::encode_sequence(keys.iter().map(|(_, key)| key));
+        let request = keys.iter().map(|&(_, key)| key).collect();
         let endpoint = &self.inner.endpoint;
-        let mut stream =
-            send_request(endpoint, peer, kind::FIND_GUARANTEES, class, request).await?;
+        let mut replies = start_call::<FindGuarantees>(endpoint, peer, class, &request).await?;
         let (mut lookups, mut reply_len) = (Vec::new(), 0);
         for (position, _) in keys {
-            let message = stream.receive(MAX_LOOKUP_LEN).await?;
-            let lookup = codec::decode(&message)?;
+            let lookup = replies.receive(usize::MAX).await?;
             self.fetch_signer_records(peer, &lookup).await;
+            reply_len += lookup.encoded_size();
             lookups.push((position, lookup));
-            reply_len += message.len();
             if reply_len > MAX_REPLY_LEN {
                 return Ok(lookups);
             }
         }
-        stream.receive_end().await?;
+        replies.receive_end().await?;
         Ok(lookups)
     }
 
@@ -332,69 +352,10 @@ impl Recovery {
         Ok(())
     }
 
-    /// Marks the searches whose guarantees enough peers have returned.
-    fn update_corroboration(&self, searches: &mut [Search], pending_count: usize) {
-        let (parameters, is_validator) = (self.parameters(), self.inner.local.is_some());
-        let threshold = parameters.confirmation_threshold();
-        for search in searches {
-            let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
-            // Two thirds include an honest holder of every certified report.
-            let silent_count = usize::from(parameters.validator_count)
-                .saturating_sub(search.responders.len() + usize::from(is_validator));
-            let is_proven =
-                search.holders.len() >= threshold && (is_root || silent_count < threshold);
-            // Faulty peers can answer first, so a sample must outnumber the pending requests.
-            let has_sample = search.holders.len() >= MIN_SAMPLE_SIZE.max(2 * pending_count);
-            search.is_corroborated |= is_proven || has_sample && self.accepts_sample(search.key);
-        }
-    }
-
-    /// A segments root verifies its own data. For a package hash, only an import cannot afford to
-    /// ask every validator.
-    fn accepts_sample(&self, key: GuaranteeKey) -> bool {
-        self.inner.local.is_some() || !matches!(key, GuaranteeKey::Package(_))
-    }
-
     fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {
         search.has_retained |= self.check_retention(&guarantee).is_ok();
         if !search.contains(guarantee.report()) {
             search.guarantees.push(guarantee);
-        }
-    }
-}
-
-impl Search {
-    fn new(key: GuaranteeKey) -> Self {
-        Self {
-            key,
-            guarantees: Vec::new(),
-            has_retained: false,
-            is_corroborated: matches!(key, GuaranteeKey::Report(_)),
-            responders: BTreeSet::new(),
-            holders: BTreeSet::new(),
-            has_unsynced_reply: false,
-            unknown_epoch: None,
-        }
-    }
-
-    fn add_holder(&mut self, validator: ValIndex) {
-        self.responders.insert(validator);
-        self.holders.insert(validator);
-    }
-
-    fn contains(&self, report: &WorkReport) -> bool {
-        self.guarantees.iter().any(|known| known.report() == report)
-    }
-
-    fn is_resolved(&self) -> bool {
-        self.has_retained && self.is_corroborated
-    }
-
-    /// Only a segments root can have a retained guarantee besides an expired one.
-    fn has_final_answer(&self) -> bool {
-        match self.key {
-            GuaranteeKey::SegmentsRoot(_) => self.is_resolved(),
-            _ => self.is_corroborated && !self.guarantees.is_empty(),
         }
     }
 }

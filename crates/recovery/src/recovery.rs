@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
-use coreguard_protocol::{ChainView, EpochIndex, Parameters, PeerId, Slot, VerifiedGuarantee};
+use coreguard_protocol::{
+    ChainView, EpochIndex, Parameters, PeerId, Slot, VerifiedGuarantee, WorkPackageHash,
+};
 use coreguard_request::{CallError, Method, ReplyOf, RequestOf, start_call};
 use coreguard_runtime::{ByteBudget, BytePermit, Clock, Pool};
 use parking_lot::Mutex;
@@ -12,7 +14,8 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Error, FetchOptions, LocalSource, RecoveryConfig, ScheduleFetcher, Source, Stats,
+    Error, FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, ScheduleFetcher, Source,
+    Stats,
     peers::{Holder, PeerHistory},
     segments::SharedDownloads,
 };
@@ -116,6 +119,10 @@ impl Recovery {
 
     pub(crate) fn get_guarantee_epoch(&self, guarantee: &VerifiedGuarantee) -> EpochIndex {
         self.parameters().get_epoch_index(guarantee.slot())
+    }
+
+    pub(crate) fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage> {
+        self.inner.local.as_ref()?.get_refined_package(hash)
     }
 
     pub(crate) fn check_retention(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {

@@ -11,13 +11,14 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Parameters, ValIndex, VerifiedGuarantee, codec,
-    messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, MAX_HOLDINGS_LEN, SurveyRequest, kind},
+    Parameters, ValIndex, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, SurveyRequest},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use coreguard_request::{Fanout, methods::SurveyKey};
+use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Error, Recovery, exchange, peers::Holder, recovery::Fetch};
+use crate::{Error, Recovery, peers::Holder, recovery::Fetch};
 
 /// How long a page waits for the remaining validators once R have answered.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,12 +82,13 @@ impl<'a> Survey<'a> {
         let holders =
             recovery.rank_assurers(parameters.get_epoch_index(request.after.anchor_slot))?;
         recovery.update_stats(|stats| stats.request_count += holders.len() as u64);
-        let mut replies: FuturesUnordered<_> =
-            holders.into_iter().map(|holder| self.request_page(holder, request)).collect();
+        let mut replies =
+            Fanout::all(holders.into_iter().map(|holder| self.request_page(holder, request)));
+        let mut silent = BTreeSet::from_iter(0..parameters.validator_count);
         let (mut pages, mut deadline) = (Vec::new(), self.fetch.deadline);
         while let Ok(Some(page)) = timeout_at(deadline, replies.next()).await {
-            pages.extend(page);
-            if count_silent(parameters, &pages) < parameters.confirmation_threshold() {
+            pages.extend(page.inspect(|(validator, _)| _ = silent.remove(validator)));
+            if silent.len() < parameters.confirmation_threshold() {
                 deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
             } else if pages.len() >= parameters.recovery_threshold() {
                 deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT);
@@ -100,10 +102,9 @@ impl<'a> Survey<'a> {
     }
 
     async fn request_page(&self, holder: Holder, request: SurveyRequest) -> Option<Page> {
-        let (endpoint, peer) = (&self.recovery.inner.endpoint, holder.to_peer());
-        let (class, message) = (self.fetch.class, codec::encode(&request));
-        let reply = exchange(endpoint, &peer, kind::SURVEY_KEY, class, message, MAX_HOLDINGS_LEN);
-        let page: Vec<ListPosition> = codec::decode(&reply.await.ok()?).ok()?;
+        let reply =
+            self.recovery.call_holder::<SurveyKey>(holder, self.fetch, &request, usize::MAX);
+        let page = reply.await.ok()?;
         let positions = [request.after].into_iter().chain(page.iter().copied());
         positions.is_sorted_by(|left, right| left < right).then_some((holder.validator, page))
     }

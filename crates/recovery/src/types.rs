@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{PeerId, SegmentTreeRoot, VerifiedGuarantee, messages::GuaranteeKey};
+use coreguard_protocol::{
+    Package, PeerId, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+};
 
 /// Settings of a [`Recovery`](crate::Recovery).
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +19,7 @@ pub struct RecoveryConfig {
     pub is_hedging_enabled: bool,
     /// The expected downlink rate in Mbit/s, from which soft timeouts are estimated.
     pub link_mbit: u32,
-    /// Seeds the order of equally fast peers, and the choice of shards whose proofs are checked.
+    /// Seeds the choice of peers, and of shards whose proofs are checked. Peers must not know it.
     pub seed: u64,
 }
 
@@ -35,8 +37,18 @@ pub trait LocalSource: Send + Sync {
     /// Returns the newest `MAX_GUARANTEES_PER_KEY` stored guarantees that match `key`. It may block.
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee>;
 
+    /// Returns the package with `hash`, if this validator has recently refined it. It must not block.
+    fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage>;
+
     /// Returns the cached exports that have `root`. It must not block.
     fn get_exports(&self, root: &SegmentTreeRoot) -> Option<Exports>;
+}
+
+/// A package, and the segments root that this validator computed for it.
+#[allow(missing_docs)]
+pub struct RefinedPackage {
+    pub package: Package,
+    pub segments_root: SegmentTreeRoot,
 }
 
 /// Where data may come from.

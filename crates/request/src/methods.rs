@@ -4,8 +4,8 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    Assurance, EpochIndex, ErasureRoot, ReportGuarantee, Signature, WorkReport, WorkReportHash,
-    messages::*,
+    Assurance, EpochIndex, ErasureRoot, MAX_PACKAGE_LEN, ReportGuarantee, Signature, WorkReport,
+    WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};
@@ -73,6 +73,7 @@ define_methods! {
     GetJustifiedSegmentShards = GET_JUSTIFIED_SEGMENT_SHARDS:
         ReadRequests<SegmentShardsRequest> => Data;
     GetHeldSegmentShards = GET_HELD_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;
+    GetPackage = GET_PACKAGE: Small<PackageRequest> => Raw<MAX_PACKAGE_LEN>;
     GetBundle = GET_BUNDLE: Small<ErasureRoot> => Data;
     GetSegments = GET_SEGMENTS: ReadRequests<SegmentsRequest> => (Data, Data);
 

@@ -11,7 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_coding::{Code, EncodedPackage, Exports};
-use coreguard_protocol::{ErasureRoot, SegmentTreeRoot, Slot};
+use coreguard_protocol::{ErasureRoot, Package, SegmentTreeRoot, Slot, WorkPackageHash};
+use coreguard_recovery::RefinedPackage;
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 
@@ -38,6 +39,8 @@ struct CachedPackage {
     erasure_root: ErasureRoot,
     /// `None` once it has been evicted.
     bundle: Option<Bytes>,
+    /// The start of the bundle, which outlasts it.
+    package: Option<Package>,
     exports: Exports,
     /// Locked during encoding, so that concurrent requests encode once.
     shards: Arc<tokio::sync::Mutex<Weak<EncodedPackage>>>,
@@ -45,7 +48,9 @@ struct CachedPackage {
 
 impl CachedPackage {
     fn get_len(&self) -> usize {
-        self.bundle.as_ref().map_or(0, Bytes::len) + self.exports.data().len()
+        // A package is held both encoded and decoded.
+        let package_len = self.package.as_ref().map_or(0, |package| 2 * package.encoded().len());
+        package_len + self.bundle.as_ref().map_or(0, Bytes::len) + self.exports.data().len()
     }
 }
 
@@ -73,12 +78,14 @@ impl PackageCache {
         }
         let erasure_root = shards.erasure_root().into();
         let shards = Arc::new(Arc::downgrade(shards).into());
+        let package = Package::decode_from_bundle(&bundle).ok();
         let mut packages = self.packages.lock();
         packages.retain(|package| package.erasure_root != erasure_root);
         packages.push_front(CachedPackage {
             expiry_slot,
             erasure_root,
             bundle: Some(bundle),
+            package,
             exports,
             shards,
         });
@@ -111,6 +118,15 @@ impl PackageCache {
 
     pub fn get_bundle(&self, erasure_root: ErasureRoot) -> Option<Bytes> {
         self.find(|package| package.erasure_root == erasure_root)?.bundle
+    }
+
+    pub fn get_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage> {
+        let cached =
+            self.find(|cached| cached.package.as_ref().map(Package::hash) == Some(hash))?;
+        Some(RefinedPackage {
+            package: cached.package?,
+            segments_root: cached.exports.root().into(),
+        })
     }
 
     pub fn get_exports(&self, segments_root: &SegmentTreeRoot) -> Option<Exports> {

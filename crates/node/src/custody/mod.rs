@@ -29,8 +29,10 @@ mod transfers;
 use std::sync::{Arc, Weak};
 
 use coreguard_coding::Exports;
-use coreguard_protocol::{SegmentTreeRoot, VerifiedGuarantee, messages::GuaranteeKey};
-use coreguard_recovery::LocalSource;
+use coreguard_protocol::{
+    SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+};
+use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
@@ -127,6 +129,10 @@ impl LocalSource for Custody {
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {
         // After a disk error, peers answer instead.
         self.catalog.find_guarantees(key).unwrap_or_default()
+    }
+
+    fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage> {
+        self.cache.get_package(hash)
     }
 
     fn get_exports(&self, root: &SegmentTreeRoot) -> Option<Exports> {

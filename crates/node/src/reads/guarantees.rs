@@ -1,12 +1,15 @@
 //! Reports, guarantees and listings.
 
 use coreguard_protocol::{
-    Reason,
+    Package, Reason,
     codec::Encode,
-    messages::{GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS},
+    messages::{
+        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
+        PackageRequest, ShardRequest,
+    },
 };
 use coreguard_request::methods::{
-    ConfirmSpans, FindGuarantees, GetReport, ListGuarantees, SurveyKey,
+    ConfirmSpans, FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
@@ -29,6 +32,22 @@ impl Reads {
         });
         let report = report.await?;
         read.reply(&report).await
+    }
+
+    /// Serves CE 247, from the cache or from the bundle's first shard.
+    pub async fn serve_package(&self, mut call: Call<'_, GetPackage>) -> Result<(), RequestError> {
+        let PackageRequest { package_hash, erasure_root } = call.receive().await?;
+        let read = self.start_read(call);
+        if let Some(refined) = self.custody.cache.get_package(package_hash) {
+            return read.reply(refined.package.encoded()).await;
+        }
+        let package = read.run_job(move |catalog| {
+            let record = catalog.find_shard(ShardRequest { erasure_root, shard_index: 0 })?;
+            let package = Package::decode_from_bundle(&catalog.read_bundle_shard(&record)?.0).ok();
+            Ok(package.filter(|package| package.hash() == package_hash).ok_or(Reason::NotFound)?)
+        });
+        let package = package.await?;
+        read.reply(package.encoded()).await
     }
 
     /// Serves CE 205. Each batch is sent before the next is read.

@@ -77,6 +77,8 @@ pub const QUERY_TICKET: u8 = 254;
 pub const SURVEY_KEY: u8 = 225;
 /// `-> [ListSpan]`, `<- len++[bool]`: whether the acceptor's listing has exactly each span.
 pub const CONFIRM_SPANS: u8 = 226;
+/// `-> PackageRequest`, `<- Work-Package`.
+pub const GET_PACKAGE: u8 = 247;
 
 /// `-> FIN`, `<- CustodyStatus`.
 pub const GET_CUSTODY_STATUS: u8 = 230;

@@ -57,6 +57,14 @@ pub struct SegmentsRequest {
     pub segment_indices: Vec<u16>,
 }
 
+/// Names a work package, and the shards of a bundle that should start with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct PackageRequest {
+    pub package_hash: WorkPackageHash,
+    pub erasure_root: ErasureRoot,
+}
+
 /// What a guarantee is looked up by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[allow(missing_docs)]

@@ -34,15 +34,32 @@ async fn local_keys_need_no_request_and_unknown_ones_take_a_second() {
     let (validator, client) = (cluster.create_validator_recovery(0), cluster.create_client().await);
     assert_eq!(find_reports(&validator, &[keys[0], keys[2]]).await, Ok(vec![vec![report]; 2]));
     assert_eq!(validator.get_stats().request_count, 0);
-    // A package hash always needs peers' answers. The validator's handshakes outlast one wave.
-    for (reader, request_count) in [(&validator, 30), (&client, 102)] {
+    for reader in [&validator, &client] {
         assert_eq!(find_reports(reader, &keys).await, Ok(vec![vec![report]; 3]));
-        assert_eq!(reader.get_stats().request_count, request_count);
     }
     let many_keys = [vec![keys[0]; 1_500], vec![get_unknown_key()]].concat();
     let (result, elapsed) = measure(find_reports(&client, &many_keys)).await;
     assert_eq!(result, Ok([vec![vec![report]; 1_500], vec![vec![]]].concat()));
     assert!(elapsed < Duration::from_millis(1_100), "{elapsed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_package_hash_costs_its_guarantor_nothing_and_another_validator_a_sample() {
+    let mut cluster = Cluster::start(300, &[2]);
+    let package = cluster.publish(4, 100, 1);
+    let keys = [GuaranteeKey::Package(package.guarantee.package_hash())];
+    let other = (0..).find(|index| !package.guarantors.contains(index)).unwrap();
+    let [guarantor, validator] =
+        [package.guarantors[0], other].map(|index| cluster.create_validator_recovery(index));
+    let client = cluster.create_client().await;
+    // The last request is for the package itself.
+    for (reader, request_count) in [(guarantor, 0), (validator, 128 + 1), (client, 300 + 1)] {
+        assert_eq!(
+            find_reports(&reader, &keys).await,
+            Ok(vec![vec![package.guarantee.report_hash()]])
+        );
+        assert_eq!(reader.get_stats().request_count, request_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,12 +8,14 @@ use coreguard_client::{Error, PackageBuilder, Source, SubmitError, SubmitOptions
 use coreguard_coding::EncodedPackage;
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
-    ChainView, SegmentTreeRoot, Slot, codec,
+    ChainView, CoreIndex, Reason, SegmentTreeRoot, Slot, codec,
     messages::{MAX_GUARANTEES_PER_KEY, ShareHeader, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
 };
+use coreguard_store::{Fault, FaultKind};
+use futures::future::join_all;
 
 use crate::{outcomes::SEGMENT_KINDS, support::*};
 
@@ -121,6 +123,50 @@ fn second_certified_report_disputes_a_package_and_does_not_replace_it() {
         let result = package.read_back(&cluster.create_client(), Source::Shards).await;
         assert!(matches!(result, Ok(true) | Err(Error::Disputed(_))), "{result:?}");
     });
+}
+
+/// Checks the result of an import by hash at a lead that, like its 16 nearest peers, has only a
+/// report that the guarantors of `forging_core` forged. The certified package is of core 0.
+fn check_import_beside_misled_peers(forging_core: CoreIndex, expected: Reason) {
+    run_with(ClusterConfig::new(1, 27), async |cluster| {
+        let pair = cluster.get_pair(forging_core);
+        let hosts = Vec::from_iter((0..9).flat_map(|core| cluster.get_guarantors(core)));
+        let (faulty, non_assurers, holders) = (&hosts[..9], &hosts[9..17], &hosts[17..]);
+        set_link_delay(cluster, holders, 100);
+        // The round-trip times must reflect the delay.
+        cluster.wait_slots(1).await;
+        let disks =
+            Vec::from_iter(non_assurers.iter().map(|&host| cluster.get_host(host).disk.clone()));
+        let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
+        disks.iter().for_each(|disk| disk.set_fault(Some(fault)));
+        let exporter = certify_small(cluster, 0).await;
+        let peers = start_faulty_peers(cluster, faulty, Route::Listing, &[]).await;
+        disks.iter().for_each(|disk| disk.set_fault(None));
+
+        let forgery =
+            cluster.forge(&exporter, RepeatedKey::PackageHash, pair, exporter.signed.anchor_slot);
+        join_all(peers.iter().map(|peer| peer.distribute(Route::Push, from_ref(&forgery)))).await;
+
+        let importer = cluster.prepare(3, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        let result = submit_to(&cluster.create_client(), non_assurers[0], &importer.signed).await;
+        assert_eq!(result.unwrap_err().reason, expected);
+        // The observer reports a refine of the forged exports.
+        assert_eq!(
+            cluster.observer.has_signed(non_assurers[0], &importer),
+            expected != Reason::Disputed
+        );
+    });
+}
+
+#[test]
+fn nearest_peers_cannot_make_a_guarantor_import_from_another_cores_report() {
+    // The importer is guaranteed, but the faulty third does not assure it.
+    check_import_beside_misled_peers(1, Reason::NoQuorum);
+}
+
+#[test]
+fn nearest_peers_cannot_hide_a_dispute_from_an_importing_guarantor() {
+    check_import_beside_misled_peers(0, Reason::Disputed);
 }
 
 /// The survey lists the forgeries first, and each has R holders, of which one never answers.

@@ -4,8 +4,11 @@
 
 use std::{num::NonZero, sync::Arc};
 
-use coreguard_client::{PackageBuilder, Source, SubmitOptions};
-use coreguard_protocol::{RootIdentifier, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee};
+use coreguard_client::{Error, PackageBuilder, Source, SubmitOptions};
+use coreguard_protocol::{
+    Reason, RootIdentifier, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee,
+    messages::GuaranteeKey,
+};
 use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, Pair, RepeatedKey, Route, TestPackage,
@@ -187,6 +190,23 @@ fn uncertified_report_from_its_own_guarantors_does_not_dispute_a_package() {
 #[test]
 fn certified_report_with_a_later_anchor_does_not_dispute_a_package() {
     check_second_report(20, Route::Push, |forgery| forgery);
+}
+
+#[test]
+fn sole_report_of_a_package_hash_is_not_believed_if_another_core_signed_it() {
+    run_with(build_config(9), async |cluster| {
+        let (package, pair) = (prepare_small(cluster, 0), cluster.get_pair(1));
+        let forgery = cluster.forge(&package, RepeatedKey::PackageHash, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        assert_eq!(peer.distribute(Route::Push, &[forgery]).await.len(), 8);
+
+        let (client, key) = (cluster.create_client(), GuaranteeKey::Package(package.hash()));
+        let result = client.fetch_segments_by_key(key, &[0]).await.map(|data| data.len());
+        assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+        let importer = cluster.prepare(2, PackageBuilder::compute(1).import(package.hash(), 0));
+        let lead = cluster.get_guarantors(2)[0];
+        expect_refusal(Reason::UnknownRoot, submit_to(&client, lead, &importer.signed)).await;
+    });
 }
 
 /// The observer reports a refine of the forged exports.

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
-    ChainView, CoreIndex, Group, ReportGuarantee, SEGMENT_LEN, ValSignature, VerifiedGuarantee,
-    WorkReport, development, get_guarantee_message,
+    ChainView, CoreIndex, Group, Package, ReportGuarantee, SEGMENT_LEN, ValSignature,
+    VerifiedGuarantee, WorkPackage, WorkReport, development, get_guarantee_message,
 };
 use coreguard_recovery::{ProvenSegment, SegmentSelection};
+use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::Clock;
 use jam_std_common::WorkPackageSpec;
-use jam_types::{RefineContext, RefineLoad, WorkDigest};
+use jam_types::{RefineContext, RefineLoad, WorkDigest, WorkItem};
 use rand::{Rng, RngCore};
 
 use super::Cluster;
@@ -19,6 +20,8 @@ use super::Cluster;
 pub struct TestPackage {
     pub guarantee: VerifiedGuarantee,
     pub guarantors: Group,
+    /// Unlike a real bundle, `bundle` does not start with it.
+    pub package: Package,
     pub bundle: Bytes,
     pub exports: Exports,
     pub shards: EncodedPackage,
@@ -70,8 +73,7 @@ impl Cluster {
         exports: &Exports,
         encoded_exports: &Exports,
     ) -> Arc<TestPackage> {
-        let (bundle, package_hash) =
-            (self.generate_bytes(bundle_len), self.rng.random::<[u8; 32]>());
+        let (bundle, payload) = (self.generate_bytes(bundle_len), self.rng.random::<[u8; 32]>());
         let (parameters, slot) = (self.parameters(), self.parameters().get_slot(self.clock.now()));
         let shards = EncodedPackage::encode(parameters.code(), &bundle, encoded_exports);
         let digest = WorkDigest {
@@ -82,15 +84,21 @@ impl Cluster {
             result: Ok(Vec::new().into()),
             refine_load: RefineLoad { exports: exports.count() as u16, ..Default::default() },
         };
-        let report = WorkReport {
-            package_spec: WorkPackageSpec {
-                hash: package_hash.into(),
-                len: bundle_len as u32,
-                erasure_root: shards.erasure_root().into(),
-                erasure_shards: parameters.validator_count,
-                exports_root: exports.root().into(),
-                exports_count: exports.count() as u16,
-            },
+        let authorizer = BuilderAuthorizer { core, builder: [0; 32].into() };
+        let item = WorkItem {
+            service: 0,
+            code_hash: Default::default(),
+            payload: payload.to_vec().into(),
+            refine_gas_limit: 0,
+            accumulate_gas_limit: 0,
+            import_segments: Default::default(),
+            extrinsics: Default::default(),
+            export_count: exports.count() as u16,
+        };
+        let package = Package::new(WorkPackage {
+            authorization: Default::default(),
+            auth_code_host: 0,
+            authorizer: authorizer.to_authorizer(),
             context: RefineContext {
                 anchor: self.chain.network().id().into(),
                 anchor_slot: slot,
@@ -101,8 +109,21 @@ impl Cluster {
                 lookup_anchor_state_root: Default::default(),
                 prerequisites: Default::default(),
             },
+            items: vec![item].try_into().expect("one item is allowed"),
+        })
+        .expect("the package is within limits");
+        let report = WorkReport {
+            package_spec: WorkPackageSpec {
+                hash: package.hash(),
+                len: bundle_len as u32,
+                erasure_root: shards.erasure_root().into(),
+                erasure_shards: parameters.validator_count,
+                exports_root: exports.root().into(),
+                exports_count: exports.count() as u16,
+            },
+            context: package.contents().context.clone(),
             core_index: core,
-            authorizer_hash: Default::default(),
+            authorizer_hash: authorizer.hash(),
             auth_gas_used: 0,
             auth_output: Default::default(),
             sr_lookup: Default::default(),
@@ -119,7 +140,14 @@ impl Cluster {
         let guarantee =
             VerifiedGuarantee::verify(&*self.chain, ReportGuarantee { report, slot, signatures })
                 .expect("the guarantee is valid");
-        Arc::new(TestPackage { guarantee, guarantors, bundle, exports: exports.clone(), shards })
+        Arc::new(TestPackage {
+            guarantee,
+            guarantors,
+            package,
+            bundle,
+            exports: exports.clone(),
+            shards,
+        })
     }
 
     fn generate_bytes(&mut self, len: usize) -> Bytes {

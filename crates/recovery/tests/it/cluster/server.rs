@@ -7,13 +7,13 @@ use coreguard_coding::{Exports, Shard, ShardDigest, justify_bundle_shard, justif
 use coreguard_network::{Endpoint, Incoming, TrafficClass};
 use coreguard_protocol::{
     Assurance, ChainView, ErasureRoot, Reason, Refusal, Schedule, SegmentTreeRoot, ValIndex,
-    VerifiedGuarantee, codec, development,
+    VerifiedGuarantee, WorkPackageHash, codec, development,
     messages::{
-        GuaranteeKey, GuaranteeLookup, ListPosition, MAX_READ_REQUEST_LEN, SegmentShardsRequest,
-        SegmentsRequest, ShardRequest, SurveyRequest, kind,
+        GuaranteeKey, GuaranteeLookup, ListPosition, MAX_READ_REQUEST_LEN, PackageRequest,
+        SegmentShardsRequest, SegmentsRequest, ShardRequest, SurveyRequest, kind,
     },
 };
-use coreguard_recovery::LocalSource;
+use coreguard_recovery::{LocalSource, RefinedPackage};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -166,6 +166,11 @@ impl Server {
                         .ok_or(Reason::NotFound)?,
                 ]
             }
+            kind::GET_PACKAGE => {
+                let PackageRequest { package_hash, .. } = codec::decode(request)?;
+                let refined = self.get_refined_package(package_hash).ok_or(Reason::NotFound)?;
+                vec![refined.package.encoded().clone()]
+            }
             kind::GET_SEGMENTS => {
                 let SegmentsRequest { segments_root, segment_indices } = codec::decode(request)?;
                 let exports = self.get_exports(&segments_root).ok_or(Reason::NotFound)?;
@@ -254,6 +259,17 @@ impl LocalSource for Server {
         let packages = &self.state.lock().packages;
         let guarantees = packages.values().map(|package| &package.guarantee);
         guarantees.filter(|guarantee| key.is_match(guarantee)).cloned().collect()
+    }
+
+    fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage> {
+        let packages = &self.state.lock().packages;
+        let found = packages
+            .values()
+            .find(|found| found.package.hash() == hash && self.is_guarantor(found))?;
+        Some(RefinedPackage {
+            package: found.package.clone(),
+            segments_root: found.exports.root().into(),
+        })
     }
 
     fn get_exports(&self, root: &SegmentTreeRoot) -> Option<Exports> {

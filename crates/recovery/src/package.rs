@@ -1,0 +1,52 @@
+//! Work packages without their extrinsics and imports (CE 247), verified against their hash.
+
+use coreguard_protocol::{Package, VerifiedGuarantee, messages::PackageRequest};
+use coreguard_request::methods::GetPackage;
+use tokio::time::sleep;
+
+use crate::{
+    Error, Recovery,
+    gather::{Failure, race_with_fallback},
+    recovery::Fetch,
+};
+
+impl Recovery {
+    /// Returns the package that `guarantee` names. If neither a guarantor's cache nor the bundle's
+    /// first shard has it, the bundle is decoded, and [`Error::InvalidEncoding`] means that it starts
+    /// with something else.
+    pub(crate) async fn fetch_work_package(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        fetch: Fetch,
+    ) -> Result<Package, Error> {
+        let package_hash = guarantee.package_hash();
+        if let Some(refined) = self.get_refined_package(package_hash) {
+            return Ok(refined.package);
+        }
+        let decode = |bytes: &[u8]| {
+            Package::decode_from_bundle(bytes).ok().filter(|package| package.hash() == package_hash)
+        };
+        let first_holder = self.parameters().get_shard_holder(guarantee.core(), 0);
+        let mut holders = self.rank_guarantors(guarantee);
+        holders
+            .extend(self.rank_validators(&*self.get_latest_epoch()?, [first_holder].into_iter()));
+        let candidates = self.plan_single_request(holders, 0);
+        let fallback_delay = candidates.get_fallback_delay();
+
+        let request = &PackageRequest { package_hash, erasure_root: guarantee.erasure_root() };
+        let request_package = |holder| async move {
+            let reply = self.call_holder::<GetPackage>(holder, fetch, request, usize::MAX).await?;
+            decode(&reply).ok_or(Failure::Invalid)
+        };
+        let from_holder = async {
+            self.collect(candidates, fetch.deadline, request_package).await.into_values().next()
+        };
+        let from_shards = async {
+            let bundle_len = guarantee.report().package_spec.len as usize;
+            let _permit = self.reserve_memory(bundle_len, 1, fetch).await?;
+            let bundle = self.decode_bundle(guarantee, fetch).await?;
+            decode(&bundle).ok_or(Error::InvalidEncoding { package: package_hash })
+        };
+        race_with_fallback(from_holder, sleep(fallback_delay), from_shards).await
+    }
+}
