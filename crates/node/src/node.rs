@@ -200,6 +200,7 @@ impl Node {
             is_generation_enabled: settings.is_ticket_generation_enabled,
         }));
         let server = Arc::new(Server {
+            start_instant: tokio::time::Instant::now(),
             synchronizer: synchronizer.start(&supervisor),
             guarantor: Arc::new(guarantor),
             relay: Relay::start(

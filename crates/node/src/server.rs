@@ -5,10 +5,11 @@ use std::sync::Arc;
 use coreguard_network::Endpoint;
 use coreguard_protocol::{
     Reason,
-    messages::{NodeStatus, kind},
+    messages::{NodeStatus, ProcessInfo, kind},
 };
 use coreguard_request::{Method, methods};
 use futures::{FutureExt, future::BoxFuture};
+use tokio::time::Instant;
 
 use crate::{
     chain::{Chain, ScheduleFollower},
@@ -44,6 +45,7 @@ pub struct Server {
     pub schedule: Arc<ScheduleFollower>,
     pub synchronizer: Arc<Synchronizer>,
     pub tickets: Arc<Tickets>,
+    pub start_instant: Instant,
 }
 
 impl Server {
@@ -78,6 +80,16 @@ impl Server {
     ) -> Result<(), RequestError> {
         call.receive().await?;
         call.reply(&self.get_node_status()).await
+    }
+
+    /// Serves CE 249.
+    async fn serve_process_info(
+        &self,
+        mut call: Call<'_, methods::GetProcessInfo>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        let uptime_ms = self.start_instant.elapsed().as_millis() as u64;
+        call.reply(&ProcessInfo { uptime_ms, version: env!("CARGO_PKG_VERSION").into() }).await
     }
 
     async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
@@ -120,7 +132,7 @@ impl Server {
     }
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
-        let Self { reads, schedule, synchronizer, .. } = self;
+        let Self { guarantor, reads, schedule, synchronizer, .. } = self;
         macro_rules! route {
             ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
                 match request.kind {
@@ -143,7 +155,8 @@ impl Server {
 
             GetShard: Validators => reads.serve_shard,
             CopyShards: Validators => reads.serve_shard_copies,
-            CheckShards: Validators => reads.serve_shard_check,
+            CheckShards: Anyone => reads.serve_shard_check,
+            ConfirmHoldings: Anyone => reads.serve_holdings_check,
             GetBundleShard: Anyone => reads.serve_bundle_shard,
             GetSegmentShards: Anyone => reads.serve_segment_shards,
             GetJustifiedSegmentShards: Anyone => reads.serve_segment_shards,
@@ -154,6 +167,8 @@ impl Server {
 
             GetNodeStatus: Anyone => self.serve_status,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
+            GetProcessInfo: Anyone => self.serve_process_info,
+            GetGuarantorLoad: Anyone => guarantor.serve_load,
             GetSchedule: Anyone => schedule.serve_schedule,
             GetScheduleRange: Anyone => schedule.serve_schedule_range,
             OfferSchedule: Anyone => schedule.handle_schedule_offer,

@@ -3,7 +3,7 @@
 //! A guarantor's signature names no slot, so a past group can sign at any later time. What makes a
 //! guarantee current is that validators *witness* it: they receive it in its distribution window.
 
-use crate::{Parameters, Slot, VerifiedGuarantee};
+use crate::{MAX_CLOCK_SKEW, Parameters, Slot, VerifiedGuarantee};
 
 /// How long scattering may continue without a quorum. Builders give up sooner.
 pub const SCATTER_SLOTS: Slot = 6;
@@ -21,6 +21,12 @@ impl VerifiedGuarantee {
 }
 
 impl Parameters {
+    /// Returns the first slot in which assurers refuse every push of a package anchored at `anchor_slot`.
+    pub fn get_settled_slot(&self, anchor_slot: Slot) -> Slot {
+        let end_slot = self.get_signing_window(anchor_slot).end.saturating_add(DISTRIBUTION_SLOTS);
+        self.get_slot(self.get_slot_start(end_slot) + 2 * MAX_CLOCK_SKEW).saturating_add(1)
+    }
+
     /// Returns the fewest validators that must include an honest one: more than a third.
     pub fn confirmation_threshold(&self) -> usize {
         usize::from(self.validator_count) / 3 + 1

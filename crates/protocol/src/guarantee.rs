@@ -200,6 +200,11 @@ impl VerifiedGuarantee {
         self.report().package_spec.exports_count
     }
 
+    /// Returns the number of imported segments.
+    pub fn count_imports(&self) -> u16 {
+        self.report().results.iter().map(|digest| digest.refine_load.imports).sum()
+    }
+
     /// Returns whether every work item's program succeeded. A failed item exports zeros.
     pub fn is_successful(&self) -> bool {
         self.report().results.iter().all(|digest| digest.result.is_ok())

@@ -4,8 +4,8 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    Assurance, EpochIndex, ErasureRoot, MAX_PACKAGE_LEN, ReportGuarantee, Signature, WorkReport,
-    WorkReportHash, messages::*,
+    Assurance, EpochIndex, ErasureRoot, MAX_PACKAGE_LEN, Public, ReportGuarantee, Signature,
+    WorkReport, WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};
@@ -67,6 +67,7 @@ define_methods! {
     /// It has one reply per position.
     CopyShards = COPY_SHARDS: Positions => Encoded<Option<ShardParts>, MAX_DATA_LEN>;
     CheckShards = CHECK_SHARDS: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
+    ConfirmHoldings = CONFIRM_HOLDINGS: Small<HoldingsRequest> => Small<bool>;
     GetBundleShard = GET_BUNDLE_SHARD: Small<ShardRequest> => (Data, Justification);
     GetSegmentShards = GET_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;
     /// The first reply has the segment shards, and each further one the justification of one.
@@ -79,6 +80,8 @@ define_methods! {
 
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
+    GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
+    GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;
     GetScheduleRange = GET_SCHEDULE_RANGE: Small<ScheduleRequest> => Records;
     OfferSchedule = OFFER_SCHEDULE: Records => Small<EpochIndex>;

@@ -7,8 +7,8 @@ use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     Reason, VerifiedGuarantee, WorkReportHash,
     messages::{
-        GuaranteeKey, ListPosition, ListRequest, ListSpan, MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS,
-        MAX_LISTED_GUARANTEES, ShardRequest, SurveyRequest,
+        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, ListSpan, MAX_GUARANTEES_PER_KEY,
+        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
@@ -127,6 +127,25 @@ impl Catalog {
             }));
         }
         Ok(matches)
+    }
+
+    /// Returns whether the held shards in the range of `request` are exactly those that it names.
+    pub fn check_holdings(&self, request: &HoldingsRequest) -> Result<bool, RequestError> {
+        let HoldingsRequest { first, last, cores, .. } = request;
+        let anchor_slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
+        let only_core = cores.first().copied().filter(|_| cores.len() == 1);
+        let (mut held, mut after) = (Vec::new(), None);
+        while held.len() <= MAX_REQUESTED_POSITIONS {
+            let page =
+                self.store.list(anchor_slots.clone(), only_core, after, MAX_LISTED_GUARANTEES)?;
+            let positions = (page.iter())
+                .filter(|entry| entry.has_shard && cores.contains(&entry.core))
+                .map(|entry| to_list_position((entry.anchor_slot, entry.report_hash)));
+            held.extend(positions.filter(|position| (first..=last).contains(&position)));
+            let Some(entry) = page.get(MAX_LISTED_GUARANTEES - 1) else { break };
+            after = Some((entry.anchor_slot, entry.report_hash));
+        }
+        Ok(held.len() <= MAX_REQUESTED_POSITIONS && request.is_match(&held))
     }
 
     /// Concatenates the segment shards at `indices`.

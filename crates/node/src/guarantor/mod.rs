@@ -9,9 +9,10 @@
 //! | Receive the bundle, fetch its imports and share it | `bundle` |
 //! | Refine, code, log, sign, and start the distribution | `driver` |
 //! | Exchange signatures and assurances | `group` |
-//! | Report to the builder | `status` |
+//! | Report to the builder | `status`, `backlog` |
 
 mod admission;
+mod backlog;
 mod bundle;
 mod driver;
 mod group;

@@ -6,6 +6,7 @@
 mod cached;
 mod guarantees;
 mod handover;
+mod holdings;
 mod limits;
 mod shards;
 
@@ -69,7 +70,9 @@ impl Reads {
     fn start_read<'a, M>(&'a self, call: Call<'a, M>) -> Read<'a, M> {
         let request = &mut *call.request;
         let (lane, class) = match request.kind {
-            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS | kind::CONFIRM_SPANS => {
+            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS | kind::CONFIRM_SPANS
+                if request.is_validator =>
+            {
                 (&self.bulk_lane, TrafficClass::Background)
             }
             kind::FIND_GUARANTEES

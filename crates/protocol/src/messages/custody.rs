@@ -1,7 +1,12 @@
 //! Messages about the shards that a validator holds.
 
+use std::collections::BTreeSet;
+
+use jam_std_common::hash_raw_concat;
+
+use super::{ListPosition, ListRequest};
 use crate::{
-    Slot,
+    CoreIndex, Hash, Parameters, Slot, VerifiedGuarantee,
     codec::{Decode, Encode},
 };
 
@@ -31,4 +36,43 @@ impl CustodyStatus {
     pub fn is_complete_before(&self, slot: Slot) -> bool {
         self.complete_anchor_end >= slot
     }
+}
+
+/// Asks whether the shards that a validator holds of `cores`, from `first` to `last` inclusive, are
+/// exactly those of `digest`.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct HoldingsRequest {
+    pub first: ListPosition,
+    pub last: ListPosition,
+    pub cores: BTreeSet<CoreIndex>,
+    digest: Hash,
+}
+
+impl HoldingsRequest {
+    /// Returns the request for `guarantees`, which are in the order of listing, unless there are none.
+    pub fn new(guarantees: &[VerifiedGuarantee]) -> Option<Self> {
+        let positions = Vec::from_iter(guarantees.iter().map(ListPosition::from));
+        Some(Self {
+            first: *positions.first()?,
+            last: *positions.last()?,
+            cores: guarantees.iter().map(VerifiedGuarantee::core).collect(),
+            digest: hash_positions(&positions),
+        })
+    }
+
+    /// Returns whether it spans at most as many slots as a [`ListRequest`] for one core.
+    pub fn is_within_limit(&self, parameters: &Parameters) -> bool {
+        self.last.anchor_slot.saturating_sub(self.first.anchor_slot)
+            < ListRequest::get_max_core_slots(parameters)
+    }
+
+    /// Returns whether it names exactly `positions`, which are in ascending order.
+    pub fn is_match(&self, positions: &[ListPosition]) -> bool {
+        hash_positions(positions) == self.digest
+    }
+}
+
+pub(super) fn hash_positions(positions: &[ListPosition]) -> Hash {
+    hash_raw_concat(positions.iter().map(|position| &position.report_hash.0[..]))
 }

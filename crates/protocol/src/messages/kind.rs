@@ -84,7 +84,14 @@ pub const GET_PACKAGE: u8 = 247;
 pub const GET_CUSTODY_STATUS: u8 = 230;
 /// `-> [ListPosition]`, then `<- Option<ShardParts>` for each position, between validators.
 pub const COPY_SHARDS: u8 = 231;
-/// `-> [ListPosition]`, `<- len++[Bool]`: whether each shard is held. Between validators.
+/// `-> [ListPosition]`, `<- len++[Bool]`: whether each shard is held.
 pub const CHECK_SHARDS: u8 = 232;
 /// `-> ScheduleRequest`, `<- [RecordDelta]`, of which the first is based on `network.json`.
 pub const GET_SCHEDULE_RANGE: u8 = 233;
+
+/// `-> FIN`, `<- ProcessInfo`.
+pub const GET_PROCESS_INFO: u8 = 249;
+/// `-> Builder Key`, `<- GuarantorLoad`.
+pub const GET_GUARANTOR_LOAD: u8 = 250;
+/// `-> HoldingsRequest`, `<- Bool`: whether the acceptor holds exactly those shards.
+pub const CONFIRM_HOLDINGS: u8 = 251;

@@ -101,3 +101,12 @@ pub enum Status {
     /// This guarantor has stopped working on the package. This ends the stream.
     Refused(Refusal),
 }
+
+/// How busy a guarantor is. A builder prefers the lesser of two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct GuarantorLoad {
+    /// The packages that it is receiving or refining, or that wait for a CPU.
+    pub pending_job_count: u32,
+    /// The CPU time per slot of refine and encoding, for the recent packages of other builders.
+    pub recent_compute_ms: u32,
+}

@@ -2,9 +2,7 @@
 
 use std::fmt;
 
-use jam_std_common::hash_raw_concat;
-
-use super::ListPosition;
+use super::{ListPosition, hash_positions};
 use crate::{
     ErasureRoot, Hash, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
     WorkPackageHash, WorkReportHash,
@@ -143,7 +141,7 @@ pub struct ListSpan {
 impl ListSpan {
     /// Returns the span of `entries`, which are in ascending order, unless there are none.
     pub fn new(entries: &[ListPosition]) -> Option<Self> {
-        let digest = hash_raw_concat(entries.iter().map(|entry| &entry.report_hash.0[..]));
+        let digest = hash_positions(entries);
         Some(Self { first: *entries.first()?, last: entries.last()?.report_hash, digest })
     }
 }

@@ -47,12 +47,28 @@ pub struct NodeStatus {
     pub first_synced_anchor: Slot,
 }
 
+/// What a validator says about its process.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ProcessInfo {
+    /// For how long it has been serving streams, by a monotonic clock.
+    pub uptime_ms: u64,
+    /// The release that it runs.
+    pub version: String,
+}
+
 /// One guarantee's position in the order of listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[allow(missing_docs)]
 pub struct ListPosition {
     pub anchor_slot: Slot,
     pub report_hash: WorkReportHash,
+}
+
+impl ListPosition {
+    /// Returns the first position of `anchor_slot`.
+    pub fn from_slot(anchor_slot: Slot) -> Self {
+        Self { anchor_slot, report_hash: WorkReportHash::default() }
+    }
 }
 
 impl From<&VerifiedGuarantee> for ListPosition {
