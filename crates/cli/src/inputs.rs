@@ -13,13 +13,17 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
-    Network, Parameters, PeerDetails, Seed, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
-    hex::parse_hex, messages::GuaranteeKey,
+    Network, Parameters, PeerDetails, Receipt, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
+    VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, WorkReportHash,
+    hex::parse_hex,
+    messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
 use coreguard_runtime::{read_limited, read_limited_text};
 
 /// The path that means standard input or standard output.
 pub const STANDARD_STREAM: &str = "-";
+/// Its schedule records are all of a receipt that can be large.
+const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
 
 /// The network of an offline command.
 #[derive(clap::Args)]
@@ -79,21 +83,54 @@ impl NetworkArg {
 pub struct PackageArgs {
     #[command(flatten)]
     pub network: NetworkArg,
+    #[command(flatten)]
+    key: PackageKeyArgs,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct PackageKeyArgs {
     /// The package hash
     #[arg(long, value_name = "HASH", value_parser = parse_hex::<WorkPackageHash>)]
-    package: WorkPackageHash,
+    package: Option<WorkPackageHash>,
+    /// The report hash
+    #[arg(long, value_name = "HASH", value_parser = parse_hex::<WorkReportHash>)]
+    report: Option<WorkReportHash>,
+    /// The segments root. Of several packages with it, the oldest one that can be rebuilt is used
+    #[arg(long, value_name = "ROOT", value_parser = parse_hex::<SegmentTreeRoot>)]
+    segments_root: Option<SegmentTreeRoot>,
+    /// The package's receipt file
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
 }
 
 impl PackageArgs {
+    pub fn list_input_paths(&self) -> Vec<&Path> {
+        [&*self.network.network_file.path].into_iter().chain(self.key.receipt.as_deref()).collect()
+    }
+
     /// Runs `task` with a client and the package's guarantee.
     pub async fn run_with_guarantee<T>(
         &self,
         task: impl AsyncFnOnce(&Client, VerifiedGuarantee) -> Result<T>,
     ) -> Result<T> {
-        let key = GuaranteeKey::Package(self.package);
         (self.network)
-            .run_with_client(async |client| task(client, client.find_guarantee(key).await?).await)
+            .run_with_client(async |client| {
+                task(client, self.key.find_guarantee(client).await?).await
+            })
             .await
+    }
+}
+
+impl PackageKeyArgs {
+    async fn find_guarantee(&self, client: &Client) -> Result<VerifiedGuarantee> {
+        if let Some(path) = &self.receipt {
+            return Ok(load_receipt(path, client.schedule())?.guarantee().clone());
+        }
+        let key = (self.package.map(GuaranteeKey::Package))
+            .or(self.report.map(GuaranteeKey::Report))
+            .or(self.segments_root.map(GuaranteeKey::SegmentsRoot));
+        Ok(client.find_guarantee(key.expect("the argument group is required")).await?)
     }
 }
 
@@ -168,6 +205,12 @@ pub fn load_network(path: &Path) -> Result<Network> {
     Network::from_json(&read_text(path)?).with_context(|| {
         format!("{} is not a valid network file from `coreguard network create`", path.display())
     })
+}
+
+pub fn load_receipt(path: &Path, schedule: &Schedule) -> Result<VerifiedReceipt> {
+    Receipt::from_bytes(&read_bytes(path, MAX_RECEIPT_LEN)?)
+        .and_then(|receipt| receipt.verify_with_schedule(schedule))
+        .with_context(|| format!("{} is not a valid receipt", path.display()))
 }
 
 pub fn load_seed(path: &Path) -> Result<Seed> {

@@ -4,6 +4,8 @@
 //! success, 1 on failure and 2 on a usage error.
 
 mod commands;
+mod cursor_file;
+mod description;
 mod devnet;
 mod inputs;
 mod logger;
@@ -18,8 +20,8 @@ use coreguard_coding::{Allocator, configure_allocator};
 
 use crate::{
     commands::{
-        audit, commit, demo, fetch, keys, list, network, node, receipt, status, submit, tickets,
-        verify,
+        audit, commit, demo, fetch, follow, keys, list, network, node, receipt, status, submit,
+        tickets, verify,
     },
     output::Report,
     process::run_interruptible,
@@ -56,6 +58,8 @@ enum Command {
     Verify(verify::Args),
     /// List the guaranteed packages of a core
     List(list::Args),
+    /// Print each certified package of some cores once, past and then live
+    Follow(follow::Args),
     /// Collect a fresh receipt from the assurers
     Receipt(receipt::Args),
     /// Rebuild a bundle from shards, rerun refine and compare the report
@@ -97,6 +101,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
         Command::Verify(args) => run_interruptible(verify::run(args)),
         Command::List(args) => run_interruptible(list::run(args)),
+        Command::Follow(args) => follow::run(args, is_json),
         Command::Receipt(args) => run_interruptible(receipt::run(args)),
         Command::Audit(args) => run_interruptible(audit::run(args)),
         Command::Commit(args) => commit::run(args),

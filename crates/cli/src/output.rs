@@ -11,9 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use coreguard_client::files;
-use coreguard_protocol::{
-    Network, Parameters, Seed, VerifiedGuarantee, VerifiedReceipt, codec::Encode, hex::to_hex,
-};
+use coreguard_protocol::{Network, Seed, codec::Encode, hex::to_hex};
 use rustix::fs::{Stat, fstat, stat};
 use serde_json::Value;
 
@@ -32,32 +30,12 @@ pub struct Report {
 }
 
 impl Report {
-    /// Describes a guaranteed package.
-    pub fn from_guarantee(parameters: &Parameters, guarantee: &VerifiedGuarantee) -> Self {
-        let expiry_slot = parameters.get_expiry_slot(guarantee.anchor_slot());
-        Self::default()
-            .with_hex("package_hash", &guarantee.package_hash())
-            .with_hex("report_hash", &guarantee.report_hash())
-            .with_hex("erasure_root", &guarantee.erasure_root())
-            .with_hex("segments_root", &guarantee.segments_root())
-            .with("export_count", guarantee.export_count())
-            .with("core", guarantee.core())
-            .with("anchor_slot", guarantee.anchor_slot())
-            .with("signers", guarantee.signers().collect::<Vec<_>>())
-            .with("is_successful", guarantee.is_successful())
-            .with("results", guarantee.format_results())
-            .with("retention_end_slot", expiry_slot)
-            .with("retention_end_time", format_time(parameters.get_slot_start(expiry_slot)))
-    }
-
-    /// Describes a certified package.
-    pub fn from_receipt(parameters: &Parameters, receipt: &VerifiedReceipt) -> Self {
-        Self::from_guarantee(parameters, receipt.guarantee())
-            .with("assurance_count", receipt.certificate().assurances.len())
-    }
-
+    /// Adds a field, or replaces its value.
     pub fn with(mut self, name: &'static str, value: impl Into<Value>) -> Self {
-        self.fields.push((name, value.into()));
+        match self.fields.iter_mut().find(|(other, _)| *other == name) {
+            Some((_, old_value)) => *old_value = value.into(),
+            None => self.fields.push((name, value.into())),
+        }
         self
     }
 

@@ -9,7 +9,7 @@
 use std::{net::Ipv4Addr, sync::Arc};
 
 use anyhow::{Result, anyhow, ensure};
-use coreguard_client::{Client, PackageBuilder};
+use coreguard_client::{Client, PackageBuilder, ReportCheck, SubmitOptions};
 use coreguard_node::{Environment, Node, Settings};
 use coreguard_protocol::{CodeHash, Parameters, Seed, development, hex::to_hex};
 use coreguard_refine::{
@@ -84,7 +84,9 @@ async fn main() -> Result<()> {
     client.wait_for_slot(client.get_current_slot() + 2).await;
     let text = "three guarantors recompute every package";
     let work = PackageBuilder::new(WORD_COUNT_PROGRAM).extrinsic(text.into()).build()?;
-    let receipt = client.submit_work(&work, &key, 0, &[], Default::default()).await?;
+    let options =
+        SubmitOptions { report_check: ReportCheck::Compute(refiner.clone()), ..Default::default() };
+    let receipt = client.submit_work(&work, &key, 0, &[], options).await?;
     let guarantee = receipt.guarantee();
     let result = guarantee.report().results[0].result.as_ref();
     let output = result.map_err(|error| anyhow!("the program failed: {error:?}"))?;

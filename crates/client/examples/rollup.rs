@@ -101,6 +101,7 @@ pub async fn run_rollup(args: Args) -> Result<()> {
                 Ok(receipt) => break receipt,
                 Err(
                     error @ (SubmitError::Rejected(_)
+                    | SubmitError::ReportMismatch(_)
                     | SubmitError::Journal(_)
                     | SubmitError::Client(Error::UnknownCore { .. })),
                 ) => return Err(error.into()),

@@ -2,6 +2,7 @@
 
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -200,6 +201,10 @@ impl Client {
         let mut indices: Vec<_> = (0..self.parameters().validator_count).collect();
         self.shuffle(&mut indices);
         indices
+    }
+
+    pub(crate) fn draw_duration(&self, range: RangeInclusive<Duration>) -> Duration {
+        self.rng.lock().random_range(range)
     }
 
     pub(crate) fn shuffle<T>(&self, items: &mut [T]) {

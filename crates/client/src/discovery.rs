@@ -56,7 +56,7 @@ impl Client {
     }
 
     /// Fetches the missing records of `epochs`, as far as validators hold them.
-    async fn fetch_epochs(&self, epochs: Range<EpochIndex>) -> Result<(), Error> {
+    pub(crate) async fn fetch_epochs(&self, epochs: Range<EpochIndex>) -> Result<(), Error> {
         let is_incomplete = || self.schedule.find_missing(epochs.clone()).is_some();
         if is_incomplete() {
             let _guard = self.schedule_fetch_lock.lock().await;

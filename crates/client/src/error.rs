@@ -1,8 +1,8 @@
 //! Errors of the client outside a submission.
 
 use coreguard_protocol::{
-    CertificateError, CoreIndex, EpochIndex, Reason, ValIndex, WorkPackageHash, WorkReportHash,
-    hex::to_hex, messages::GuaranteeKey,
+    CertificateError, CoreIndex, EpochIndex, Reason, Slot, ValIndex, WorkPackageHash,
+    WorkReportHash, hex::to_hex, messages::GuaranteeKey,
 };
 use coreguard_refine::ReportError;
 
@@ -55,10 +55,40 @@ pub enum Error {
     Unauthorized(WorkPackageHash),
     #[error("the guarantors signed report {}, but refine gives report {}", to_hex(.signed), to_hex(.computed))]
     FalseReport { signed: WorkReportHash, computed: WorkReportHash },
+    #[error("{actual} validators answered, but the quorum is {quorum}")]
+    TooFewAnswers { quorum: usize, actual: usize },
+    #[error("the cursor is damaged, or is not a follower's cursor")]
+    InvalidCursor,
+    #[error("the cursor belongs to another network")]
+    ForeignCursor,
+    #[error(
+        "the cursor is at anchor slot {first_slot}, but retention starts at slot {oldest_retained}, \
+         so packages may have expired unseen; to accept that, start without the cursor"
+    )]
+    ExpiredCursor { first_slot: Slot, oldest_retained: Slot },
+    #[error("the package is invalid: {0}")]
+    InvalidPackage(Reason),
     #[error("cannot recompute the report: {0}")]
     Report(ReportError),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Recovery(#[from] coreguard_recovery::Error),
+}
+
+impl Error {
+    /// Returns whether this error of an audit proves that the package's signers are faulty.
+    pub fn is_guarantor_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::InvalidBundle(..)
+                | Self::WrongPackage { .. }
+                | Self::FalseMapping(_)
+                | Self::UnknownDependency(_)
+                | Self::Unauthorized(_)
+                | Self::FalseReport { .. }
+                | Self::Report(ReportError::Authorization(_))
+                | Self::Recovery(coreguard_recovery::Error::InvalidEncoding { .. })
+        )
+    }
 }

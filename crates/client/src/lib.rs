@@ -32,7 +32,10 @@ mod client;
 mod discovery;
 mod error;
 pub mod files;
+mod follow;
+mod holders;
 mod listing;
+mod local_report;
 mod read;
 mod status;
 mod submit;
@@ -43,10 +46,11 @@ pub use client::{Client, ClientConfig, LOOPBACK_MBIT};
 pub use coreguard_recovery::Source;
 pub use coreguard_request::CallError as RequestError;
 pub use error::Error;
+pub use follow::{Cursor, Follower, PackageFilter};
 pub use read::is_published_file;
-pub use status::{NetworkStatus, ReplacedValidator, ValidatorStatus};
+pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{
-    AttemptError, Cause, ClockOffset, EventHandler, EventKind, Journal, JournalEntry, JournalError,
-    Lateness, SubmitError, SubmitEvent, SubmitOptions,
+    AttemptError, Cause, ClockOffset, EventHandler, EventKind, Evidence, Journal, JournalEntry,
+    JournalError, Lateness, ReportCheck, ReportMismatch, SubmitError, SubmitEvent, SubmitOptions,
 };
 pub use work::{PackageBuilder, SignedPackage, Work};

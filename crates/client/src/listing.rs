@@ -1,15 +1,21 @@
 //! Listing guarantees (CE 208), and counting the holders of a few of them (CE 206).
 
-use std::{collections::BTreeSet, future::ready, ops::Range};
+use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Assurance, CoreIndex, Epoch, Slot, ValIndex, VerifiedGuarantee,
-    messages::{GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES},
+    messages::{
+        GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
+        MAX_LISTED_GUARANTEES,
+    },
 };
-use coreguard_request::methods::{GetAssurance, ListGuarantees};
+use coreguard_request::{
+    Fanout,
+    methods::{GetAssurance, ListGuarantees},
+};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
 
 use crate::{Client, Error};
 
@@ -19,26 +25,29 @@ const RECENT_WINDOW_COUNT: Slot = 3;
 /// Each synced validator has the older ones, so more listings only guard against lies and damage.
 const MAX_SETTLED_LISTER_COUNT: usize = 16;
 
-impl Client {
-    /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
-    ///
-    /// Each is verified. No proof of completeness exists, so the listings of several synced
-    /// validators are merged.
-    pub async fn list_guarantees(
-        &self,
-        core: CoreIndex,
-        anchor_slots: Range<Slot>,
-    ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        self.check_core(core)?;
-        let (parameters, epoch) = (self.parameters(), self.fetch_latest_epoch().await?);
+/// A merge of several validators' listings of one core.
+pub(crate) struct Listing<'a> {
+    pub client: &'a Client,
+    pub core: CoreIndex,
+    /// Below the usual number of listers, the result may be incomplete.
+    pub max_lister_count: usize,
+    /// Selects positions to leave out.
+    pub is_known: &'a (dyn Fn(&ListPosition) -> bool + Sync),
+}
+
+impl Listing<'_> {
+    pub async fn run(self, anchor_slots: Range<Slot>) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let Self { client, core, .. } = self;
+        client.check_core(core)?;
+        let (parameters, epoch) = (client.parameters(), client.fetch_latest_epoch().await?);
         let (slot, max_slots) =
-            (self.get_current_slot(), ListRequest::get_max_core_slots(parameters));
+            (client.get_current_slot(), ListRequest::get_max_core_slots(parameters));
         let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
         let recent_slot =
             slot.saturating_sub(parameters.window_slots().saturating_mul(RECENT_WINDOW_COUNT));
         // More than a third include an honest validator, and a holder of every certified package.
-        let recent_lister_count = parameters.confirmation_threshold();
-        let (mut listers, mut guarantees) = (self.shuffle_validators(), Vec::new());
+        let recent_lister_count = parameters.confirmation_threshold().min(self.max_lister_count);
+        let (mut listers, mut guarantees) = (client.shuffle_validators(), Vec::new());
         let mut first_slot = oldest_slot;
         // A guarantor's clock may already be in the next slot.
         while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
@@ -49,8 +58,7 @@ impl Client {
                 lister_count = lister_count.min(MAX_SETTLED_LISTER_COUNT);
             }
             let range = first_slot..end_slot;
-            guarantees
-                .extend(self.list_range(&epoch, &mut listers, lister_count, core, range).await?);
+            guarantees.extend(self.list_range(&epoch, &mut listers, lister_count, range).await?);
             if end_slot < anchor_slots.end.min(recent_slot) {
                 tracing::info!(end_slot, package_count = guarantees.len(), "listing");
             }
@@ -65,14 +73,14 @@ impl Client {
         epoch: &Epoch,
         listers: &mut Vec<ValIndex>,
         lister_count: usize,
-        core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let Self { client, core, is_known, .. } = *self;
         let Range { start: first_slot, end: end_slot } = anchor_slots;
         let mut request = ListRequest { first_slot, end_slot, core: Some(core), after: None };
         let mut guarantees = Vec::new();
         loop {
-            let pages = self.fetch_pages(epoch, listers, lister_count, request).await?;
+            let pages = client.fetch_pages(epoch, listers, lister_count, request).await?;
             // Beyond the end of the shortest full page, some listing is not known yet.
             let last_position = pages
                 .iter()
@@ -81,17 +89,18 @@ impl Client {
                 .copied();
             let is_in_round = |position: &&ListPosition| {
                 Some(**position) > request.after
+                    && !is_known(position)
                     && last_position.is_none_or(|last| **position <= last)
             };
             let positions =
                 pages.iter().flat_map(|(_, page)| page).filter(is_in_round).copied().collect();
-            let mut found = self.find_listed(positions).await?;
+            let mut found = client.copy_listed(epoch, pages[0].0, positions).await?;
             found.retain(|guarantee| {
                 guarantee.core() == core && anchor_slots.contains(&guarantee.anchor_slot())
             });
 
             // A validator that invents entries could otherwise prolong the listing without end.
-            let verified: BTreeSet<_> = found.iter().map(get_position).collect();
+            let verified: BTreeSet<_> = found.iter().map(ListPosition::from).collect();
             for (lister, page) in &pages {
                 if page.iter().filter(is_in_round).any(|position| !verified.contains(position)) {
                     listers.retain(|other| other != lister);
@@ -103,6 +112,22 @@ impl Client {
             }
             request.after = last_position;
         }
+    }
+}
+
+impl Client {
+    /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
+    ///
+    /// Each is verified. No proof of completeness exists, so the listings of several synced
+    /// validators are merged.
+    pub async fn list_guarantees(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let listing =
+            Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
+        listing.run(anchor_slots).await
     }
 
     /// Returns up to `sample_count` packages from across the retention window, each with the number
@@ -154,17 +179,38 @@ impl Client {
                 && entries.first().is_none_or(|first| Some(*first) > request.after);
             (is_synced && is_ordered).then_some((lister, entries))
         };
-        let responses =
-            stream::iter(listers.to_vec()).map(fetch_page).buffer_unordered(2 * page_count + 2);
-        let pages: Vec<_> = responses.filter_map(ready).take(page_count).collect().await;
+        let responses = Fanout::new(listers.iter().copied().map(fetch_page), 2 * page_count + 2);
+        let pages = responses.collect_answers(page_count).await;
         if pages.len() < page_count {
             return Err(Error::TooFewListings { required: page_count, actual: pages.len() });
         }
         Ok(pages)
     }
 
+    /// As [`Self::find_listed`], but asks `lister` alone first, since a search asks several
+    /// validators for every position.
+    async fn copy_listed(
+        &self,
+        epoch: &Epoch,
+        lister: ValIndex,
+        mut positions: BTreeSet<ListPosition>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let peer = epoch.get_validator(lister).to_peer();
+        let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
+        let mut requests = Vec::new();
+        for hashes in hashes.chunks(MAX_GUARANTEE_KEYS) {
+            requests.push(self.recovery.copy_guarantees(&peer, hashes, TrafficClass::Reads));
+        }
+        let mut guarantees =
+            Vec::from_iter(join_all(requests).await.into_iter().flatten().flatten());
+        guarantees.retain(|guarantee| positions.remove(&guarantee.into()));
+        guarantees.extend(self.find_listed(positions).await?);
+        guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
+        Ok(guarantees)
+    }
+
     /// Returns the guarantees at those of `positions` that exist.
-    async fn find_listed(
+    pub(crate) async fn find_listed(
         &self,
         positions: BTreeSet<ListPosition>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
@@ -173,7 +219,7 @@ impl Client {
         let found = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await?;
         Ok((positions.into_iter().zip(found))
             .filter_map(|(position, found)| {
-                found.into_iter().find(|guarantee| get_position(guarantee) == position)
+                found.into_iter().find(|guarantee| ListPosition::from(guarantee) == position)
             })
             .collect())
     }
@@ -191,8 +237,4 @@ impl Client {
             move || Assurance::verify_all(&*schedule, &guarantee, epoch_index, &assurances);
         run_blocking(Pool::Short, verify).await.into_iter().filter(|&is_valid| is_valid).count()
     }
-}
-
-fn get_position(guarantee: &VerifiedGuarantee) -> ListPosition {
-    ListPosition { anchor_slot: guarantee.anchor_slot(), report_hash: guarantee.report_hash() }
 }

@@ -1,12 +1,15 @@
 //! One view of the whole network, from what each validator says about itself (CE 209, 230).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, Epoch, EpochIndex, Group, Slot, Tenure, ValIndex, Validator, list_tenures,
+    AuthorizerHash, CoreIndex, Epoch, EpochIndex, Group, Slot, Tenure, ValIndex, Validator,
+    list_tenures,
     messages::{CustodyStatus, LotteryStatus, NodeStatus},
 };
-use coreguard_request::methods::{GetCustodyStatus, GetLotteryStatus, GetNodeStatus};
+use coreguard_request::methods::{
+    GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
+};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -36,6 +39,18 @@ pub struct ReplacedValidator {
     pub may_stop: bool,
 }
 
+/// A builder's authorization on one core. The schedule has only its hash, not the builder's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct RollupStatus {
+    pub core: CoreIndex,
+    pub authorizer_hash: AuthorizerHash,
+    /// The future epoch in which it starts, or `None` if it is in force.
+    pub start_epoch: Option<EpochIndex>,
+    /// The epoch from which a signed record revokes it.
+    pub end_epoch: Option<EpochIndex>,
+}
+
 /// The answers of all validators.
 #[derive(Debug)]
 pub struct NetworkStatus {
@@ -45,6 +60,8 @@ pub struct NetworkStatus {
     pub epoch: Arc<Epoch>,
     /// Each validator's answer, by index.
     pub validators: Vec<Result<ValidatorStatus, RequestError>>,
+    /// The release that each validator says it runs, by index. Release 0.1.0 does not say.
+    pub versions: Vec<Option<String>>,
     /// The earlier holders of each index, newest first.
     pub replaced_validators: Vec<ReplacedValidator>,
 }
@@ -88,8 +105,8 @@ impl Client {
         let epoch = self.fetch_epochs_since(oldest_anchor).await?;
         let slot = self.get_current_slot();
         let requests =
-            epoch.roster().validators.iter().map(|validator| self.time_node_status(validator));
-        let validators = join_all(requests).await;
+            epoch.roster().validators.iter().map(|validator| self.fetch_full_status(validator));
+        let (validators, versions): (Vec<_>, _) = join_all(requests).await.into_iter().unzip();
         let replaced_validators = ((0..).zip(&validators))
             .flat_map(|(index, status)| {
                 let custody = status.as_ref().ok().and_then(|status| status.custody);
@@ -100,7 +117,34 @@ impl Client {
                 })
             })
             .collect();
-        Ok(NetworkStatus { slot, epoch, validators, replaced_validators })
+        Ok(NetworkStatus { slot, epoch, validators, versions, replaced_validators })
+    }
+
+    /// Returns the rollups that are in force, and then those that signed records add later.
+    pub async fn fetch_rollups(&self) -> Result<Vec<RollupStatus>, Error> {
+        let current = self.fetch_latest_epoch().await?;
+        self.fetch_epochs(current.index()..EpochIndex::MAX).await?;
+        let records = self.schedule.get_records(current.index(), usize::MAX).0;
+        let later =
+            records.iter().map(|signed| (Some(signed.record.first_epoch), &signed.record.roster));
+        let mut rollups = Vec::<RollupStatus>::new();
+        for (epoch, roster) in [(None, current.roster())].into_iter().chain(later) {
+            let mut added: BTreeSet<_> = ((0..).zip(&roster.authorizers))
+                .flat_map(|(core, hashes)| hashes.iter().map(move |&hash| (core, hash)))
+                .collect();
+            for rollup in rollups.iter_mut().filter(|rollup| rollup.end_epoch.is_none()) {
+                if !added.remove(&(rollup.core, rollup.authorizer_hash)) {
+                    rollup.end_epoch = epoch;
+                }
+            }
+            rollups.extend(added.into_iter().map(|(core, authorizer_hash)| RollupStatus {
+                core,
+                authorizer_hash,
+                start_epoch: epoch,
+                end_epoch: None,
+            }));
+        }
+        Ok(rollups)
     }
 
     /// Asks one validator for its status.
@@ -129,6 +173,22 @@ impl Client {
         self.call::<GetLotteryStatus>(validator.to_peer(), &epoch).await
     }
 
+    /// Returns the status of `validator` with its `custody`, and its version.
+    async fn fetch_full_status(
+        &self,
+        validator: &Validator,
+    ) -> (Result<ValidatorStatus, RequestError>, Option<String>) {
+        let (status, custody, process) = tokio::join!(
+            biased;
+            self.time_node_status(validator),
+            self.fetch_custody_status(validator),
+            self.call::<GetProcessInfo>(validator.to_peer(), &()),
+        );
+        let status = status.map(|status| ValidatorStatus { custody: custody.ok(), ..status });
+        (status, process.ok().map(|process| process.version))
+    }
+
+    /// Returns the status of `validator` without its `custody`.
     pub(crate) async fn time_node_status(
         &self,
         validator: &Validator,
@@ -139,7 +199,7 @@ impl Client {
         // The validator read its clock at an unknown time during the request.
         let node_ms = i64::try_from(node.time_ms).unwrap_or(i64::MAX);
         let nearest_ms = node_ms.clamp(start_ms, start_ms + latency.as_millis() as i64);
-        let custody = self.fetch_custody_status(validator).await.ok();
-        Ok(ValidatorStatus { node, custody, latency, clock_offset_ms: node_ms - nearest_ms })
+
+        Ok(ValidatorStatus { node, custody: None, latency, clock_offset_ms: node_ms - nearest_ms })
     }
 }

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     CodeHash, CoreIndex, ImportSpec, Network, NetworkId, Package, PackageError, RootIdentifier,
     SEGMENT_LEN, SigningKey, Slot, WorkPackage, WorkPackageHash, WorkReport,
 };
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::{BuilderAuthorizer, Program, is_report_of};
 use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, WorkItem};
 
 /// Blake2b is sequential within a message, so only several extrinsics fill the SIMD lanes.
@@ -237,10 +237,9 @@ impl SignedPackage {
         hash_many(&[&self.encoded])[0].into()
     }
 
-    /// The guarantors of another core or slot could sign any package hash, so those are compared too.
+    /// The guarantors of another core or slot could sign any package hash.
     pub(crate) fn matches_report(&self, report: &WorkReport) -> bool {
-        (report.package_spec.hash, report.core_index, report.context.anchor_slot)
-            == (self.hash(), self.core, self.anchor_slot)
+        Package::decode(&self.encoded).is_ok_and(|package| is_report_of(&package, report))
     }
 
     /// Returns the number of bytes to upload.

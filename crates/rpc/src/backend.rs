@@ -10,7 +10,7 @@ use coreguard_protocol::{
 };
 use tokio::{runtime::Handle, sync::OnceCell};
 
-use crate::{error::Error, monitor::Monitor, submissions::Submissions};
+use crate::{error::Error, monitor::Monitor, submissions::Submissions, views::GuaranteeView};
 
 pub struct Backend {
     pub node: Arc<Node>,
@@ -64,6 +64,19 @@ impl Backend {
             Err(coreguard_client::Error::NotFound(_)) => Ok(None),
             result => Ok(Some(result?)),
         }
+    }
+
+    /// Asks the validators which of `guarantees` are certified.
+    pub async fn describe_guarantees(
+        &self,
+        guarantees: &[VerifiedGuarantee],
+    ) -> Result<Vec<GuaranteeView>, Error> {
+        let certifications = self.get_client().await?.check_certified(guarantees).await?;
+        Ok(guarantees
+            .iter()
+            .zip(certifications)
+            .map(|(guarantee, is_certified)| GuaranteeView::new(guarantee, is_certified))
+            .collect())
     }
 
     pub async fn get_lottery_status(

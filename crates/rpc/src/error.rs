@@ -28,6 +28,10 @@ pub enum Error {
     TooManyIndices { limit: usize, actual: usize },
     #[error("core is {core}, but must be below the network's core count, {core_count}")]
     UnknownCore { core: CoreIndex, core_count: CoreIndex },
+    #[error("cores has {actual} entries, but must have 1 to {limit}")]
+    CoreCount { limit: usize, actual: usize },
+    #[error(transparent)]
+    InvalidStart(coreguard_client::Error),
     #[error("no schedule record covers slot {0}")]
     UnknownSlot(Slot),
     #[error("the limit of {limit} {quantity} is reached; retry later")]
@@ -100,6 +104,8 @@ impl From<Error> for ErrorObjectOwned {
             | Error::ExtrinsicLength { .. }
             | Error::TruncatedBundle { .. }
             | Error::TooManyIndices { .. }
+            | Error::CoreCount { .. }
+            | Error::InvalidStart(_)
             | Error::UnknownCore { .. } => (INVALID_PARAMS_CODE, None),
             Error::Busy { .. } => (SERVER_IS_BUSY_CODE, None),
             Error::BundleUnavailable(_) => (BUNDLE_UNAVAILABLE_CODE, None),

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `server` | Accepts connections, on an executor of its own |
 //! | `routes`, `origin`, `limits` | Route each request, and refuse other origins and overload |
-//! | `jip2`, `methods` | JIP-2's methods, and the `coreguard_*` methods |
+//! | `jip2`, `methods`, `follow` | JIP-2's methods, and the `coreguard_*` methods |
 //! | `backend`, `submissions` | What the methods share: the node, a client and running submissions |
 //! | `monitor` | Turns the node's events and state into metrics and the dashboard's data |
 //!
@@ -12,6 +12,7 @@
 
 mod backend;
 mod error;
+mod follow;
 mod jip2;
 mod limits;
 mod methods;

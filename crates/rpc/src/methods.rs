@@ -19,6 +19,7 @@ use tokio::{sync::broadcast, time::timeout};
 use crate::{
     backend::Backend,
     error::Error,
+    follow::FollowParam,
     limits::Call,
     monitor::{CoreDetails, Dashboard, Peer, QuorumCheck},
     submissions::{PackageState, Upload},
@@ -79,6 +80,9 @@ pub trait Coreguard {
     #[subscription(name = "subscribeGuarantees", item = GuaranteeView)]
     async fn subscribe_guarantees(&self, core: Option<CoreIndex>) -> SubscriptionResult;
 
+    #[subscription(name = "subscribePackages", item = FollowedPackage, with_extensions)]
+    async fn subscribe_packages(&self, start: FollowParam) -> SubscriptionResult;
+
     #[subscription(name = "subscribeTickets", item = TicketEventView)]
     async fn subscribe_tickets(&self) -> SubscriptionResult;
 }
@@ -98,7 +102,12 @@ impl CoreguardServer for Arc<Backend> {
     }
 
     async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error> {
-        Ok((&self.fetch_package_state(hash.0).await?).into())
+        Ok(match self.fetch_package_state(hash.0).await? {
+            PackageState::Guaranteed(guarantee) => StatusView::Guaranteed {
+                guarantee: self.describe_guarantees(&[guarantee]).await?.remove(0),
+            },
+            state => (&state).into(),
+        })
     }
 
     async fn fetch_receipt(&self, hash: PackageHashParam) -> Result<Option<ReceiptView>, Error> {
@@ -177,6 +186,15 @@ impl CoreguardServer for Arc<Backend> {
             _ => None,
         })
         .await
+    }
+
+    async fn subscribe_packages(
+        &self,
+        pending: PendingSubscriptionSink,
+        extensions: &Extensions,
+        start: FollowParam,
+    ) -> SubscriptionResult {
+        self.send_packages(Call::from_extensions(extensions), pending, start).await
     }
 
     async fn subscribe_tickets(&self, pending: PendingSubscriptionSink) -> SubscriptionResult {

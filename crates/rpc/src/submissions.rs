@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use coreguard_client::{EventKind, SignedPackage, SubmitEvent, SubmitOptions};
+use coreguard_client::{EventKind, ReportCheck, SignedPackage, SubmitEvent, SubmitOptions};
 use coreguard_protocol::{
     CoreIndex, Package, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, messages::Stage,
 };
@@ -141,7 +141,12 @@ impl Backend {
         let on_event = move |event: SubmitEvent<'_>| {
             event_sender.send_if_modified(|state| apply_event(state, event.kind));
         };
-        let options = SubmitOptions { on_event: Some(Arc::new(on_event)), ..Default::default() };
+        // The check would let any caller run refine on this validator, outside admission.
+        let options = SubmitOptions {
+            on_event: Some(Arc::new(on_event)),
+            report_check: ReportCheck::Skip,
+            ..Default::default()
+        };
         tokio::spawn(async move {
             let package = SignedPackage::new(core, &package, extrinsics);
             sender.send_replace(match client.submit(&package, options).await {

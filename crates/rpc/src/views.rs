@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use coreguard_client::authority::ProgramId;
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
-    CoreIndex, EpochIndex, Parameters, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee,
-    VerifiedReceipt, WorkPackageHash, WorkReportHash, codec,
+    AuthorizerHash, CoreIndex, EpochIndex, Parameters, SegmentTreeRoot, Slot, ValIndex,
+    VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, WorkReportHash, codec,
     hex::parse_hex,
     messages::{LotteryStatus, OwnTicket, TicketBody, TicketOutcome},
 };
@@ -43,22 +44,56 @@ pub struct GuaranteeView {
     signers: Vec<ValIndex>,
     is_successful: bool,
     results: Vec<String>,
+    authorizer_hash: AuthorizerHash,
+    programs: Vec<String>,
+    outputs: Vec<Option<AnyVec>>,
+    import_count: u16,
+    imported_packages: Vec<MappingView>,
+    /// Absent while a package is in flight.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_certified: Option<bool>,
+}
+
+#[derive(Clone, Serialize)]
+struct MappingView {
+    package_hash: WorkPackageHash,
+    segments_root: SegmentTreeRoot,
+}
+
+impl GuaranteeView {
+    pub fn new(guarantee: &VerifiedGuarantee, is_certified: bool) -> Self {
+        Self { is_certified: Some(is_certified), ..guarantee.into() }
+    }
 }
 
 impl From<&VerifiedGuarantee> for GuaranteeView {
     fn from(guarantee: &VerifiedGuarantee) -> Self {
+        let (report, digests) = (guarantee.report(), guarantee.report().results.iter());
         Self {
             package_hash: guarantee.package_hash(),
             report_hash: guarantee.report_hash(),
             erasure_root: guarantee.erasure_root().0.into(),
             segments_root: guarantee.segments_root(),
             export_count: guarantee.export_count(),
-            bundle_len: guarantee.report().package_spec.len,
+            bundle_len: report.package_spec.len,
             core: guarantee.core(),
             anchor_slot: guarantee.anchor_slot(),
             signers: guarantee.signers().collect(),
             is_successful: guarantee.is_successful(),
             results: guarantee.format_results(),
+            authorizer_hash: report.authorizer_hash,
+            programs: digests
+                .clone()
+                .map(|digest| ProgramId(digest.code_hash).to_string())
+                .collect(),
+            outputs: digests
+                .map(|digest| Some(digest.result.as_ref().ok()?.to_vec().into()))
+                .collect(),
+            import_count: guarantee.count_imports(),
+            imported_packages: (report.sr_lookup.iter())
+                .map(|&(package_hash, segments_root)| MappingView { package_hash, segments_root })
+                .collect(),
+            is_certified: None,
         }
     }
 }
@@ -74,7 +109,7 @@ pub struct ReceiptView {
 impl From<&VerifiedReceipt> for ReceiptView {
     fn from(receipt: &VerifiedReceipt) -> Self {
         Self {
-            guarantee: receipt.guarantee().into(),
+            guarantee: GuaranteeView::new(receipt.guarantee(), true),
             assurance_count: receipt.certificate().assurances.len(),
             receipt: receipt.to_receipt().to_bytes().into(),
         }

@@ -18,6 +18,7 @@ from .errors import (
 )
 from .lookup import NodeStatus, request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Validator
+from .package import PackageHeader
 from .peers import Peers
 from .receipt import Certificate, Guarantee, Receipt
 from .transport import Connection
@@ -43,7 +44,7 @@ class Failover:
         package_hash: bytes,
         core: int,
         deadline: float,
-        anchor_slot: int | None = None,
+        header: PackageHeader | None = None,
         on_guarantee: GuaranteeCallback | None = None,
     ) -> None:
         self.guarantee: Guarantee | None = None
@@ -53,7 +54,7 @@ class Failover:
         self._peers = peers
         self._package_hash = package_hash
         self._core = core
-        self._anchor_slot = anchor_slot
+        self._header = header
         self._on_guarantee = on_guarantee
         # A guarantor that reports progress forever must leave time for the other two.
         self._attempt_timeout_secs = (deadline - asyncio.get_running_loop().time()) / 3
@@ -85,7 +86,7 @@ class Failover:
     def is_expected(self, guarantee: Guarantee) -> bool:
         """Two guarantors of any other core or slot could sign a report with the package's hash."""
         report = guarantee.report
-        return report.core == self._core and self._anchor_slot in (None, report.anchor_slot)
+        return report.matches_package(self._header) if self._header else report.core == self._core
 
     def count_refusals(self, reason: Reason) -> int:
         """Returns the number of guarantors whose last refusal had `reason`."""
@@ -128,7 +129,7 @@ class Failover:
                         case Guarantee() as status:
                             await self._peers.verify_guarantee(status, self._package_hash)
                             if not self.is_expected(status):
-                                raise InvalidDataError("guarantee has another core or anchor slot")
+                                raise InvalidDataError("guarantee contradicts the package")
                             if not guarantee:
                                 self.record_guarantee(status)
                             guarantee = status

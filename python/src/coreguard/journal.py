@@ -82,7 +82,8 @@ class Journal:
             raise InvalidDataError(f"{self.path} is not a journal, or is corrupt")
         self._valid_size = contents.rfind(b"\n") + 1
         # The previous process may have ended between its write and its fsync.
-        self._sync_file()
+        if contents:
+            self._sync_file()
         return [
             JournalEntry(int(match[1]), int(match[2]), bytes.fromhex(match[3].decode()))
             for match in filter(None, matches)

@@ -24,9 +24,7 @@ async def submit_package(
     """Sends `package` (CE 200) during its signing window, and looks it up afterwards."""
     header = verify_package(peers.network, package)
     window = peers.network.parameters.get_signing_window(header.anchor_slot)
-    failover = Failover(
-        peers, package.hash, header.core, deadline, header.anchor_slot, on_guarantee
-    )
+    failover = Failover(peers, package.hash, header.core, deadline, header, on_guarantee)
     messages = [encode_int(header.core, 2) + package.encoding, package.extrinsic_data]
     with suppress(TimeoutError):
         async with asyncio.timeout_at(deadline):

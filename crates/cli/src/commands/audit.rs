@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use coreguard_client::Audit;
 use coreguard_refine::BuiltinRefiner;
 
 use crate::{
@@ -20,15 +21,20 @@ pub async fn run(Args { package }: Args) -> Result<Report> {
     package
         .run_with_guarantee(async |client, guarantee| {
             let audit = client.audit(&guarantee, Arc::new(BuiltinRefiner)).await?;
-            for key in &audit.unverified_dependencies {
-                print_progress(format_args!(
-                    "warning: the package depends on {key}, whose guarantee was not found: \
-                     it may have expired, or may never have existed"
-                ));
-            }
-            Ok(Report::from_guarantee(client.parameters(), &guarantee)
-                .with("is_valid", true)
-                .with("unverified_dependency_count", audit.unverified_dependencies.len()))
+            Ok(describe_audit(Report::from_guarantee(client.parameters(), &guarantee), &audit))
         })
         .await
+}
+
+/// Adds the fields of `audit` to `report`, and prints its warnings.
+pub fn describe_audit(report: Report, audit: &Audit) -> Report {
+    for key in &audit.unverified_dependencies {
+        print_progress(format_args!(
+            "warning: the package depends on {key}, whose guarantee was not found: \
+             it may have expired, or may never have existed"
+        ));
+    }
+    (report.with_package(audit.bundle.package()))
+        .with("is_valid", true)
+        .with("unverified_dependency_count", audit.unverified_dependencies.len())
 }

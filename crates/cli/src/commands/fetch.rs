@@ -40,13 +40,16 @@ pub struct Args {
 
 pub async fn run(command: Command) -> Result<Report> {
     let (Command::Bundle(args) | Command::Segments { args, .. } | Command::File(args)) = &command;
-    check_output(&args.output, &[&args.package.network.network_file.path])?;
+    check_output(&args.output, &args.package.list_input_paths())?;
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package)
         .run_with_guarantee(async |client, guarantee| {
+            let mut report = Report::from_guarantee(client.parameters(), &guarantee);
             let contents = match &command {
                 Command::Bundle(_) => {
-                    client.fetch_bundle(&guarantee, source).await?.encoded().clone()
+                    let bundle = client.fetch_bundle(&guarantee, source).await?;
+                    report = report.with_package(bundle.package());
+                    bundle.encoded().clone()
                 }
                 Command::File(_) => client.fetch_file(&guarantee, source).await?,
                 Command::Segments { ranges, .. } => {
@@ -58,7 +61,7 @@ pub async fn run(command: Command) -> Result<Report> {
                 }
             };
             write_output(&args.output, &contents)?;
-            let report = Report::from_guarantee(client.parameters(), &guarantee);
+
             Ok(report.with("byte_count", contents.len()))
         })
         .await

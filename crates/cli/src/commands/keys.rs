@@ -5,6 +5,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::Result;
 use coreguard_client::{authority::prove_possession, files::SECRET_MODE};
 use coreguard_protocol::{CoreIndex, Seed, Validator, hex::to_hex};
+use coreguard_refine::BuilderAuthorizer;
 
 use crate::{
     inputs::load_seed,
@@ -65,7 +66,12 @@ fn describe_key(seed: &Seed, format: FormatArgs) -> Report {
     }
     if !cores.is_empty() {
         let entry = format!("\n[[rollups]]\nbuilder = \"{ed25519}\"\ncores = {cores:?}\n");
-        return report.with("cores", cores).with_text(entry);
+        let builder = keyset.ed25519.public();
+        let hashes = cores.iter().map(|&core| to_hex(&BuilderAuthorizer { core, builder }.hash()));
+        return report
+            .with("authorizer_hashes", Vec::from_iter(hashes))
+            .with("cores", cores)
+            .with_text(entry);
     }
     let Some(address) = address else { return report };
     let peer = Validator::new(seed, address).to_peer();

@@ -1,9 +1,13 @@
 //! `coreguard list`.
 
 use anyhow::{Result, ensure};
-use coreguard_protocol::{CoreIndex, Slot, hex::to_hex};
+use coreguard_protocol::{CoreIndex, Slot};
 
-use crate::{inputs::NetworkArg, output::Report};
+use crate::{
+    description::{TABLE_HEADER, format_row},
+    inputs::NetworkArg,
+    output::Report,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,19 +35,14 @@ pub async fn run(args: Args) -> Result<Report> {
     (args.network)
         .run_with_client(async |client| {
             let guarantees = client.list_guarantees(args.core, slots).await?;
-            let (mut packages, mut text) = (
-                Vec::new(),
-                format!("anchor_slot  export_count  {:66}  segments_root\n", "package_hash"),
-            );
-            for guarantee in &guarantees {
-                packages.push(Report::from_guarantee(client.parameters(), guarantee).into_json());
-                text += &format!(
-                    "{:<11}  {:<12}  {}  {}\n",
-                    guarantee.anchor_slot(),
-                    guarantee.export_count(),
-                    to_hex(&guarantee.package_hash()),
-                    to_hex(&guarantee.segments_root()),
-                );
+            let certifications = client.check_certified(&guarantees).await?;
+            let (mut packages, mut text) = (Vec::new(), format!("{TABLE_HEADER}\n"));
+            for (guarantee, is_certified) in guarantees.iter().zip(certifications) {
+                let report = Report::from_guarantee(client.parameters(), guarantee);
+                packages.push(report.with("is_certified", is_certified).into_json());
+                text +=
+                    &format_row(guarantee, if is_certified { "certified" } else { "guaranteed" });
+                text.push('\n');
             }
             Ok(Report::default().with("packages", packages).with_text(text))
         })

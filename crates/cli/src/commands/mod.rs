@@ -5,6 +5,7 @@ pub mod commit;
 pub mod demo;
 pub mod devnet;
 pub mod fetch;
+pub mod follow;
 pub mod keys;
 pub mod list;
 pub mod network;

@@ -3,25 +3,30 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use coreguard_protocol::{WorkPackageHash, hex::parse_hex, messages::GuaranteeKey};
 
 use crate::{
-    inputs::PackageArgs,
+    inputs::NetworkArg,
     output::{Report, check_output, write_output},
 };
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    package: PackageArgs,
+    network: NetworkArg,
+    /// The package hash
+    #[arg(long, value_name = "HASH", value_parser = parse_hex::<WorkPackageHash>)]
+    package: WorkPackageHash,
     /// Where to write the receipt [default: verify it and print a summary only]
     #[arg(long, value_name = "FILE", visible_alias = "receipt")]
     output: Option<PathBuf>,
 }
 
-pub async fn run(Args { package, output }: Args) -> Result<Report> {
-    output.iter().try_for_each(|path| check_output(path, &[&package.network.network_file.path]))?;
-    package
-        .run_with_guarantee(async |client, guarantee| {
+pub async fn run(Args { network, package, output }: Args) -> Result<Report> {
+    output.iter().try_for_each(|path| check_output(path, &[&network.network_file.path]))?;
+    network
+        .run_with_client(async |client| {
+            let guarantee = client.find_guarantee(GuaranteeKey::Package(package)).await?;
             let receipt = client.collect_receipt(&guarantee).await?;
             output
                 .iter()

@@ -1,8 +1,11 @@
 //! `coreguard status`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
-use coreguard_client::{NetworkStatus, ValidatorStatus};
-use coreguard_protocol::{Group, MAX_CLOCK_SKEW, ValIndex, messages::CustodyStatus};
+use coreguard_client::{NetworkStatus, RollupStatus, ValidatorStatus};
+use coreguard_protocol::{Group, MAX_CLOCK_SKEW, Parameters, ValIndex, messages::CustodyStatus};
+use serde_json::Value;
 
 use crate::{
     inputs::NetworkArg,
@@ -27,6 +30,7 @@ pub async fn run(args: Args) -> Result<Report> {
             let (status, parameters) = (client.fetch_network_status().await?, client.parameters());
             ensure!(status.count_live() > 0, coreguard_client::Error::NoValidatorAnswered);
             let samples = client.sample_holder_counts(args.samples.into()).await?;
+            let rollups = client.fetch_rollups().await?;
             let fewest_holders = samples.iter().min_by_key(|(_, holder_count)| holder_count);
 
             // The median is right even while some validators lie or lag.
@@ -79,6 +83,9 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("incomplete_validators", select_by_custody(is_incomplete))
                 .with("replaced_still_needed", select_replaced(&status, false))
                 .with("replaced_may_stop", select_replaced(&status, true))
+                .with("versions", group_by_version(&status))
+                .with("rollups", describe_rollups(parameters, &rollups, false))
+                .with("pending_rollups", describe_rollups(parameters, &rollups, true))
                 .with("cores_without_pair", status.get_cores_without_pair())
                 .with("next_rotation_slot", next_rotation_slot)
                 .with("next_rotation_time", format_slot(next_rotation_slot))
@@ -106,6 +113,38 @@ pub async fn run(args: Args) -> Result<Report> {
 fn plan_restart_batches(groups: &[Group]) -> Vec<Vec<ValIndex>> {
     (groups.chunks(groups.len().div_ceil(2)))
         .flat_map(|half| (0..3).map(|member| half.iter().map(|group| group[member]).collect()))
+        .collect()
+}
+
+/// Returns the indices of the validators that answered, by release.
+fn group_by_version(status: &NetworkStatus) -> Value {
+    let mut indices = BTreeMap::<&str, Vec<ValIndex>>::new();
+    for index in select_validators(status, |status| status.is_some()) {
+        let version = status.versions[usize::from(index)].as_deref();
+        indices.entry(version.unwrap_or("unknown")).or_default().push(index);
+    }
+    indices.into_iter().collect()
+}
+
+fn describe_rollups(parameters: &Parameters, rollups: &[RollupStatus], is_pending: bool) -> Value {
+    let format_epoch =
+        |epoch| format_time(parameters.get_slot_start(parameters.get_epoch_start(epoch)));
+    let describe_rollup = |rollup: &RollupStatus| {
+        let mut report = Report::default()
+            .with("core", rollup.core)
+            .with_hex("authorizer_hash", &rollup.authorizer_hash);
+        if let Some(epoch) = rollup.start_epoch {
+            report = report.with("start_epoch", epoch).with("start_time", format_epoch(epoch));
+        }
+        if let Some(epoch) = rollup.end_epoch {
+            report = report.with("end_epoch", epoch).with("end_time", format_epoch(epoch));
+        }
+        report.into_json()
+    };
+    rollups
+        .iter()
+        .filter(|rollup| rollup.start_epoch.is_some() == is_pending)
+        .map(describe_rollup)
         .collect()
 }
 

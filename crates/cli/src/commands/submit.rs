@@ -9,18 +9,18 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use coreguard_client::{
-    Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, SubmitError, SubmitEvent,
-    SubmitOptions, Work,
+    Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, ReportCheck, SubmitError,
+    SubmitEvent, SubmitOptions, Work,
 };
 use coreguard_protocol::{
-    CoreIndex, Hash, Reason, RootIdentifier, SigningKey, VerifiedReceipt,
+    CoreIndex, Hash, Package, Reason, RootIdentifier, SigningKey, VerifiedReceipt,
     hex::{parse_hex, to_hex},
 };
 use tokio::time::sleep;
 
 use crate::{
     inputs::{NetworkArg, load_seed, parse_index_range, read_bytes},
-    output::{Report, check_output, is_stream, print_progress, write_output},
+    output::{Report, check_output, format_error, is_stream, print_progress, write_output},
     process::run_until_shutdown,
 };
 
@@ -57,6 +57,9 @@ pub struct Args {
     /// A core to use if the guarantors of --core are down or refuse; both packages may be certified
     #[arg(long = "fallback-core", value_name = "CORE", value_delimiter = ',')]
     fallback_cores: Vec<CoreIndex>,
+    /// Trust the guarantors, and do not fetch the imports and compute the report here too
+    #[arg(long)]
+    skip_report_check: bool,
     /// When to give up
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     #[arg(default_value_t = SubmitOptions::default().timeout.as_secs())]
@@ -101,7 +104,10 @@ async fn publish_file(args: Args) -> Result<(Report, Journal)> {
         let elapsed_ms = start_time.elapsed().as_millis() as u64;
         write_output(&args.receipt, &receipt.to_receipt().to_bytes())
             .context("the package is certified; run the same command again to get its receipt")?;
-        let report = Report::from_receipt(client.parameters(), &receipt);
+        let guarantee = receipt.guarantee();
+        let package = work.sign(client.network(), guarantee.core(), guarantee.anchor_slot(), &key);
+        let report = Report::from_receipt(client.parameters(), &receipt)
+            .with_package(&Package::decode(&package.encoded)?);
         Ok((report.with("elapsed_ms", elapsed_ms), journal))
     };
     args.network.run_with_link_rate(args.link_mbit, task).await
@@ -130,7 +136,9 @@ async fn submit_work(
     journal: &Journal,
 ) -> Result<VerifiedReceipt, SubmitError> {
     let timeout = Duration::from_secs(args.timeout_secs);
-    let options = SubmitOptions { timeout, on_event: Some(Arc::new(print_event)) };
+    let report_check =
+        if args.skip_report_check { ReportCheck::Skip } else { ReportCheck::default() };
+    let options = SubmitOptions { timeout, on_event: Some(Arc::new(print_event)), report_check };
     let submission =
         client.submit_resumable(work, key, args.core, &args.fallback_cores, journal, options);
     let check_reachable = async {
@@ -158,6 +166,19 @@ fn handle_failure(error: SubmitError, journal: Journal) -> anyhow::Error {
     }
     if error.is_final() || journal.list_entries().is_empty() {
         lines.extend(journal.remove().err().map(|error| error.to_string()));
+    } else if let SubmitError::ReportMismatch(mismatch) = error {
+        let path = journal.path().with_extension("mismatch");
+        lines.push(match write_output(&path, &mismatch.receipt.to_receipt().to_bytes()) {
+            Ok(()) => format!(
+                "anyone can confirm this with `coreguard audit --receipt {}`",
+                path.display()
+            ),
+            Err(error) => format_error(&error),
+        });
+        lines.push(format!(
+            "to publish a new package, delete {} and use another core or a later rotation",
+            journal.path().display()
+        ));
     } else {
         lines.push(format!(
             "run the same command again to resume; to publish a new package, although this one \

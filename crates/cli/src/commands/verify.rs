@@ -4,16 +4,14 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, PackageBuilder, is_published_file};
-use coreguard_protocol::{ChainView, Receipt, Schedule, messages::MAX_RECORD_LIST_LEN};
+use coreguard_protocol::{ChainView, Schedule};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
-    inputs::{NetworkArg, read_bytes},
+    inputs::{NetworkArg, load_receipt, read_bytes},
     output::Report,
 };
 
-/// Its schedule records are all of a receipt that can be large.
-const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
 /// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
 const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
 
@@ -58,9 +56,7 @@ async fn load_schedule(args: &Args) -> Result<Arc<Schedule>> {
 
 pub async fn run(args: Args) -> Result<Report> {
     let schedule = load_schedule(&args).await?;
-    let receipt = Receipt::from_bytes(&read_bytes(&args.receipt, MAX_RECEIPT_LEN)?)
-        .and_then(|receipt| receipt.verify_with_schedule(&schedule))
-        .with_context(|| format!("{} is not a valid receipt", args.receipt.display()))?;
+    let receipt = load_receipt(&args.receipt, &schedule)?;
     if let Some(path) = &args.file {
         let file = read_bytes(path, PackageBuilder::max_file_len())?;
         ensure!(

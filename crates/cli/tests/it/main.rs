@@ -3,6 +3,7 @@
 
 mod compatibility;
 mod devnet;
+mod follow;
 mod harness;
 mod offline;
 mod operator;

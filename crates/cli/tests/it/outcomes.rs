@@ -4,10 +4,14 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     process::{Command, Stdio},
+    sync::Arc,
 };
 
 use coreguard_client::{Client, PackageBuilder};
-use coreguard_protocol::{ChainView, Network, Schedule, Seed};
+use coreguard_network::bind_socket;
+use coreguard_node::{Environment, Node};
+use coreguard_protocol::{ChainView, CodeHash, Network, Schedule, Seed, development};
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
@@ -73,4 +77,48 @@ async fn verify_and_audit_show_that_the_program_failed() {
         assert_eq!(report["is_successful"], false);
         assert_eq!(report["results"], json!(["OutOfGas"]));
     }
+}
+
+/// Exports zeros in place of the file.
+struct CensoringRefiner;
+
+impl Refiner for CensoringRefiner {
+    fn has_program(&self, _: &CodeHash) -> bool {
+        true
+    }
+
+    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
+        let output = BuiltinRefiner.refine(input)?;
+        Ok(ItemOutput { exports: vec![0; output.exports.len()], ..output })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn colluding_guarantors_give_a_mismatch_that_an_audit_confirms() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 500 --rotation-slots 600");
+    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
+    let (epoch, mut colluders) = (Schedule::new(network.clone()).get_epoch(0).unwrap(), Vec::new());
+    let group = epoch.get_guarantors(0, 0).unwrap();
+    workspace.kill_validators(group);
+    for &index in &group[..2] {
+        let socket = bind_socket(epoch.get_validator(index).address.into()).unwrap();
+        let environment =
+            Environment { refiner: Arc::new(CensoringRefiner), ..Environment::new(socket) };
+        let (seed, directory) =
+            (development::get_seed(index.into()), workspace.get_path(&format!("{index}.data")));
+        let node = Node::start(network.clone(), seed, directory, Default::default(), environment);
+        colluders.push(node.await.unwrap());
+    }
+    workspace.generate_file("file", 100);
+    let files = "--key net/builder.key --file file --receipt receipt --journal block.journal";
+    let submit = format!("submit {NETWORK} --core 0 {files}");
+    workspace.assert_failure(&submit, 1, "in segments_root, erasure_root");
+    workspace.assert_failure(&submit, 1, "ReportMismatch");
+    assert!(!workspace.get_path("receipt").exists());
+    workspace.assert_failure(
+        &format!("audit {NETWORK} --receipt block.mismatch"),
+        1,
+        "but refine gives",
+    );
 }

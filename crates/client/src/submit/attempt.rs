@@ -4,25 +4,33 @@ use std::{future::pending, time::Duration};
 
 use coreguard_network::{ReceiveHalf, SendHalf, TrafficClass};
 use coreguard_protocol::{
-    Certificate, ChainView, ReportGuarantee, Validator, VerifiedGuarantee, VerifiedReceipt, codec,
+    Certificate, ChainView, Reason, Refusal, ReportGuarantee, Validator, VerifiedGuarantee,
+    VerifiedReceipt, codec,
     messages::{MAX_STATUS_LEN, Progress, Status, kind},
 };
+use coreguard_request::methods::GetProcessInfo;
 use coreguard_runtime::{Pool, run_blocking};
-use tokio::sync::Mutex;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout},
+};
 
-use super::AttemptError;
+use super::{AttemptError, failover::SILENCE_TIMEOUT};
 use crate::{Client, SignedPackage};
 
 /// What a running attempt reports.
 #[derive(Debug)]
 pub(super) enum Update {
     Connected {
+        open_time: Instant,
         round_trip_time: Duration,
     },
     Progress(Progress),
     Guaranteed(VerifiedGuarantee),
     /// Whether the attempt waits only for the local verification of its certificate.
     Verifying(bool),
+    /// The guarantor refuses as `AnchoredBeforeStart`, and its process was running at this time.
+    Restarted(Instant),
 }
 
 impl Client {
@@ -40,7 +48,7 @@ impl Client {
         let stream =
             self.endpoint.open(&peer, kind::SUBMIT_AND_WATCH, TrafficClass::Critical).await?;
         let round_trip_time = self.endpoint.get_peer_state(&peer.id).rtt.unwrap_or_default();
-        report_update(Update::Connected { round_trip_time }).await;
+        report_update(Update::Connected { open_time: Instant::now(), round_trip_time }).await;
         let (mut sender, receiver) = stream.split();
         let upload = async {
             // A guarantor that has the bundle stops the upload. Any real failure also ends the
@@ -48,11 +56,22 @@ impl Client {
             let _ = upload_package(&mut sender, package).await;
             pending().await
         };
-        tokio::select! {
+        let result = tokio::select! {
             biased;
-            result = self.receive_statuses(receiver, package, verification_lock, report_update) => result,
+            result = self.receive_statuses(receiver, package, verification_lock, &report_update) => result,
             never = upload => never,
+        };
+        if let Err(AttemptError::Refused(Refusal { reason: Reason::AnchoredBeforeStart, .. })) =
+            result
+        {
+            let process =
+                timeout(SILENCE_TIMEOUT + round_trip_time, self.call::<GetProcessInfo>(peer, &()));
+            let uptime_ms =
+                process.await.ok().and_then(Result::ok).map_or(0, |process| process.uptime_ms);
+            let (now, uptime) = (Instant::now(), Duration::from_millis(uptime_ms));
+            report_update(Update::Restarted(now.checked_sub(uptime).unwrap_or(now))).await;
         }
+        result
     }
 
     async fn receive_statuses<F: Future<Output = ()>>(
@@ -97,7 +116,7 @@ impl Client {
     ) -> Result<VerifiedGuarantee, AttemptError> {
         if !package.matches_report(&guarantee.report) {
             return Err(AttemptError::from_invalid_status(
-                "the guarantee is for another package hash, core or anchor slot",
+                "the report contradicts the package's hash, context, authorizer or export count",
             ));
         }
         let epoch_index = self.parameters().get_epoch_index(guarantee.slot);

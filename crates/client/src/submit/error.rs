@@ -4,7 +4,7 @@ use std::{fmt::Write, time::Duration};
 
 use coreguard_protocol::{Reason, Refusal, ValIndex, VerifiedGuarantee};
 
-use super::{AttemptError, EventKind, JournalError};
+use super::{AttemptError, EventKind, JournalError, ReportMismatch};
 use crate::Error;
 
 /// Why a submission gave no receipt. Unless it [is final](Self::is_final), the package may be or
@@ -42,6 +42,9 @@ pub enum SubmitError {
         /// The last event at each guarantor that was tried.
         last_events: Vec<(ValIndex, EventKind)>,
     },
+    /// Two colluding guarantors had a false report of the package certified.
+    #[error(transparent)]
+    ReportMismatch(#[from] Box<ReportMismatch>),
     /// The only attempt of [`submit_to`](crate::Client::submit_to) failed or was refused.
     #[error(transparent)]
     Attempt(AttemptError),
@@ -86,6 +89,8 @@ pub enum Cause {
     UnconfirmedGuarantors(Vec<ValIndex>),
     #[error("no guarantee was found, but fewer than a quorum of synced validators answered")]
     TooFewDenials,
+    #[error("it is certified, but its report could not be checked: {0}")]
+    UncheckedReport(String),
     #[default]
     #[error("its guarantors are unreachable, syncing or slow")]
     NoAnswer,
@@ -107,6 +112,7 @@ impl Cause {
             }) => 5,
             Self::Refused(_) => 4,
             Self::Clock(_) => 6,
+            Self::UncheckedReport(_) => 7,
         }
     }
 }

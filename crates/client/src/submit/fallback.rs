@@ -1,143 +1,115 @@
-//! Issues the same work as further packages: with a later anchor, or on a fallback core.
+//! Decides when work moves to another core, and to which. `journal/fallback.md` has the reasons.
 
-use coreguard_protocol::{CoreIndex, SigningKey, VerifiedReceipt};
-use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::sleep;
+use std::{future::ready, time::Duration};
 
-use super::{
-    Journal, JournalEntry, SubmitError, SubmitOptions, failover::Failover,
-    guarantors::PROBE_INTERVAL, observer::Observer, submission::Submission,
-};
-use crate::{Client, SignedPackage, Work};
+use coreguard_protocol::{CoreIndex, Public, messages::GuarantorLoad};
+use coreguard_request::Fanout;
+use futures::StreamExt;
+use tokio::time::{Instant, sleep, sleep_until};
 
-/// Signs and submits the packages of one work.
-pub(super) struct Issuer<'a> {
+use super::{failover::Phase, guarantors::PROBE_INTERVAL, observer::Observer};
+use crate::Client;
+
+/// After the first group has answered, the others have as long again, plus this time.
+const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
+/// Work defers to a fallback group's other builders for at most this fraction of a slot.
+const MAX_DEFERRAL_DIVISOR: u32 = 5;
+
+/// Selects among the cores of one work.
+pub(super) struct CoreSelector<'a> {
     pub client: &'a Client,
-    pub work: &'a Work,
-    pub key: &'a SigningKey,
-    pub journal: Option<&'a Journal>,
     pub observer: &'a Observer<'a>,
+    pub builder: Public,
+    pub home_core: CoreIndex,
+    pub start_time: Instant,
 }
 
-impl Issuer<'_> {
-    /// Returns the first receipt. An error is final only if that of every package is.
-    pub async fn run(
-        &self,
-        core: CoreIndex,
-        fallback_cores: &[CoreIndex],
-    ) -> Result<VerifiedReceipt, SubmitError> {
-        let (client, mut unused_cores) = (self.client, [&[core], fallback_cores].concat());
-        unused_cores.iter().try_for_each(|&core| client.check_core(core))?;
-        let mut latest_core = client.choose_first_core(&unused_cores).await?.unwrap_or(core);
-        let (mut submissions, mut undecided) = (FuturesUnordered::new(), None);
-        submissions.push(self.submit_on_core(latest_core));
-        loop {
-            unused_cores.retain(|&core| core != latest_core);
-            tokio::select! {
-                biased;
-                Some(result) = submissions.next() => match result {
-                    Ok(receipt) => return Ok(receipt),
-                    Err(error) if submissions.is_empty() => return Err(undecided.unwrap_or(error)),
-                    Err(error) if error.is_final() => {}
-                    Err(error) => undecided = Some(error),
-                },
-                core = client.wait_for_fallback(latest_core, &unused_cores, self.observer),
-                    if !unused_cores.is_empty() =>
-                {
-                    latest_core = core;
-                    submissions.push(self.submit_on_core(core));
-                }
-            }
-        }
-    }
-
-    async fn submit_on_core(&self, core: CoreIndex) -> Result<VerifiedReceipt, SubmitError> {
-        loop {
-            let package = self.issue_package(core).await?;
-            let submission = Submission::new(self.client, &package, self.observer);
-            if let Some(receipt) = submission.run_until(Failover::is_safe_to_reanchor).await? {
-                return Ok(receipt);
-            }
-            self.client.wait_for_slot(package.anchor_slot.saturating_add(1)).await;
-        }
-    }
-
-    async fn issue_package(&self, core: CoreIndex) -> Result<SignedPackage, SubmitError> {
-        let sign = |slot| self.work.sign(self.client.network(), core, slot, self.key);
-        let Some(journal) = self.journal.cloned() else {
-            return Ok(sign(self.client.get_current_slot()));
-        };
-        // An entry that nobody can sign would delay a later call until it has expired.
-        let anchor_slot = self.client.wait_for_signable_slot(core).await?;
-        let package = sign(anchor_slot);
-        let entry = JournalEntry { core, anchor_slot, package_hash: package.hash() };
-        run_blocking(Pool::Short, move || journal.append(entry)).await?;
-        Ok(package)
-    }
+/// A core whose group can sign. The least one is preferred.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    has_refused: bool,
+    is_fallback: bool,
+    load: GuarantorLoad,
+    /// The order of the answers, which differs between builders.
+    answer_index: usize,
+    core: CoreIndex,
 }
 
-impl Client {
-    /// Signs `work` for `core`, anchored at the current slot, submits it and waits for the receipt.
-    ///
-    /// If the guarantors restarted too recently to sign that anchor, the work is anchored again,
-    /// but only when the first package cannot have been guaranteed.
-    ///
-    /// If two guarantors of `core` are down or refuse, the work is also issued on one of
-    /// `fallback_cores` whose group is up. That is another package, and **both may be certified**.
-    /// The receipt's guarantee names the core and hash of the first that was.
-    ///
-    /// Each call issues a new package. To retry safely, use [`submit_resumable`](Self::submit_resumable).
-    pub async fn submit_work(
+impl CoreSelector<'_> {
+    /// Waits until the group of `active_core` is down or refuses, and another of `cores` can sign.
+    pub async fn wait_for_replacement(
         &self,
-        work: &Work,
-        key: &SigningKey,
-        core: CoreIndex,
-        fallback_cores: &[CoreIndex],
-        options: SubmitOptions,
-    ) -> Result<VerifiedReceipt, SubmitError> {
-        let observer = &Observer::new(&options);
-        let issuer = Issuer { client: self, work, key, journal: None, observer };
-        observer.run(self, core, issuer.run(core, fallback_cores)).await
-    }
-
-    /// Returns the first of `cores` that is not known to be down.
-    async fn choose_first_core(
-        &self,
+        active_core: CoreIndex,
         cores: &[CoreIndex],
-    ) -> Result<Option<CoreIndex>, SubmitError> {
-        for &core in cores {
-            if !self.is_group_unreachable(core).await? {
-                return Ok(Some(core));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Waits until the group of `core` is down or refuses and that of one of `candidates` is up.
-    ///
-    /// All candidates are probed at once, so the delay does not grow with the number that are down.
-    async fn wait_for_fallback(
-        &self,
-        core: CoreIndex,
-        candidates: &[CoreIndex],
-        observer: &Observer<'_>,
     ) -> CoreIndex {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if observer.get_guarantee().is_some()
-                || (!observer.is_refused(core) && self.probe_group(core).await)
+            if self.is_blocked(active_core).await
+                && let Some(core) = self.select_replacement(active_core, cores).await
+                && self.observer.get_guarantee().is_none()
             {
-                continue;
-            }
-            let mut probes: FuturesUnordered<_> = (candidates.iter())
-                .map(|&candidate| async move { (candidate, self.probe_group(candidate).await) })
-                .collect();
-            while let Some((candidate, is_up)) = probes.next().await {
-                if is_up && observer.get_guarantee().is_none() {
-                    return candidate;
-                }
+                return core;
             }
         }
+    }
+
+    async fn is_blocked(&self, core: CoreIndex) -> bool {
+        match self.observer.get_phase(core) {
+            _ if self.observer.get_guarantee().is_some() => false,
+            // A probe could time out behind the upload, and a second upload would slow it.
+            Some(Phase::Uploading) => false,
+            Some(Phase::Refused) => true,
+            Some(Phase::Waiting) | None => !self.client.probe_group(core).await,
+        }
+    }
+
+    /// Returns the best of `cores` other than `failed_core`, if any can sign.
+    ///
+    /// Builders tend to submit at the same time, when every group still looks idle. The random
+    /// deferral lets a busy group's own package go first, and lets fallbacks see each other.
+    pub async fn select_replacement(
+        &self,
+        failed_core: CoreIndex,
+        cores: &[CoreIndex],
+    ) -> Option<CoreIndex> {
+        let mut best = self.find_best_candidate(failed_core, cores).await?;
+        let max_deferral = Duration::from_millis(best.load.recent_compute_ms.into())
+            .min(self.client.parameters().slot_duration() / MAX_DEFERRAL_DIVISOR);
+        let send_time =
+            self.start_time + self.client.draw_duration(max_deferral / 2..=max_deferral);
+        if best.is_fallback && send_time > Instant::now() {
+            sleep_until(send_time).await;
+            best = self.find_best_candidate(failed_core, cores).await?;
+        }
+        Some(best.core)
+    }
+
+    /// All groups are probed at once, so the delay does not grow with the number that are down.
+    async fn find_best_candidate(
+        &self,
+        failed_core: CoreIndex,
+        cores: &[CoreIndex],
+    ) -> Option<Candidate> {
+        let others = cores.iter().copied().filter(|&core| core != failed_core);
+        let (probes, probe_start) =
+            (Fanout::all(others.map(|core| self.probe_candidate(core))), Instant::now());
+        let mut candidates = (probes.filter_map(ready).enumerate())
+            .map(|(answer_index, candidate)| Candidate { answer_index, ..candidate });
+        let first = candidates.next().await?;
+        let stragglers =
+            candidates.take_until(sleep(probe_start.elapsed() + MIN_STRAGGLER_TIMEOUT));
+        Some(stragglers.fold(first, |best, candidate| ready(best.min(candidate))).await)
+    }
+
+    async fn probe_candidate(&self, core: CoreIndex) -> Option<Candidate> {
+        let (client, has_refused) =
+            (self.client, self.observer.get_phase(core) == Some(Phase::Refused));
+        let (can_sign, load) = tokio::join!(
+            biased;
+            client.probe_group(core),
+            client.fetch_group_load(core, self.builder),
+        );
+        let (is_fallback, load) = (core != self.home_core, load.unwrap_or_default());
+        can_sign.then_some(Candidate { has_refused, is_fallback, load, answer_index: 0, core })
     }
 }

@@ -1,20 +1,29 @@
 //! Who guarantees a core, in which order to try them, and whether they are up.
 
-use std::{collections::BTreeMap, future::ready, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use coreguard_protocol::{CoreIndex, MAX_CLOCK_SKEW, Public, Slot, ValIndex, Validator};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use coreguard_protocol::{
+    CoreIndex, MAX_CLOCK_SKEW, Public, Slot, ValIndex, Validator, messages::GuarantorLoad,
+};
+use coreguard_request::{Fanout, methods::GetGuarantorLoad};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{ClockOffset, failover::SILENCE_TIMEOUT};
-use crate::{Client, Error, ValidatorStatus};
+use crate::{Client, Error, RequestError, ValidatorStatus};
 
 /// How long a guarantor that was late is tried after the others.
 const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
 /// Time between two probes of a group.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-const SIGNER_COUNT: usize = 2;
+pub(super) const SIGNER_COUNT: usize = 2;
+/// Guarantors whose round-trip times differ by less are about equally good leads.
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(50);
+/// A guarantor without a connection is tried before one with a longer round-trip time than this.
+const UNKNOWN_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
+/// A restarted guarantor signs anchors from at most this many slots after its start.
+const RESTART_SLOTS: Slot = 2;
 
 /// A validator in its role for one core.
 #[derive(Clone, Debug)]
@@ -54,7 +63,7 @@ impl Client {
         let next_rotation_slot = self.parameters().get_rotation(slot).end;
         guarantors
             .extend(self.fetch_guarantors(core, next_rotation_slot).await.unwrap_or_default());
-        join_all(guarantors.iter().map(|guarantor| self.probe_guarantor(guarantor))).await;
+        join_all(guarantors.iter().map(|guarantor| self.probe_guarantor(guarantor.clone()))).await;
         Ok(())
     }
 
@@ -62,38 +71,62 @@ impl Client {
     ///
     /// A builder that commits to its bytes before it sends them should anchor at this slot: a
     /// package that is anchored before its guarantors started occupies a whole signing window.
-    /// It fails if the local clock is wrong by more than a signing window.
+    /// It fails if the local clock is wrong by more than a signing window, or if the schedule has
+    /// ended that long ago.
     pub async fn wait_for_signable_slot(&self, core: CoreIndex) -> Result<Slot, Error> {
         self.check_core(core)?;
-        let window_ms =
-            u64::from(self.parameters().slot_ms) * u64::from(self.parameters().window_slots());
+        let parameters = self.parameters();
+        let window_ms = u64::from(parameters.slot_ms) * u64::from(parameters.window_slots());
         loop {
-            match tokio::join!(biased; self.probe_group(core), self.measure_clock_offset(core)) {
-                (_, Some(offset)) if offset.validators_ahead_ms.unsigned_abs() > window_ms => {
-                    return Err(Error::Clock(offset));
-                }
-                (true, _) => return Ok(self.get_current_slot()),
-                (false, _) => sleep(PROBE_INTERVAL).await,
+            let signers = self.probe_signers(core).await;
+            let offset = match signers {
+                Some(statuses) => find_clock_offset(statuses),
+                None => self.measure_clock_offset(core).await,
+            };
+            if let Some(offset) =
+                offset.filter(|offset| offset.validators_ahead_ms.unsigned_abs() > window_ms)
+            {
+                return Err(Error::Clock(offset));
             }
+            if signers.is_some() {
+                return Ok(self.get_current_slot());
+            }
+            let past_slot = self.get_current_slot().saturating_sub(parameters.window_slots());
+            if let Err(error @ Error::UnknownEpoch { .. }) =
+                self.fetch_epoch(parameters.get_epoch_index(past_slot)).await
+            {
+                return Err(error);
+            }
+            sleep(PROBE_INTERVAL).await;
         }
     }
 
-    /// Returns the smaller offset of the first two guarantors of `core` that answer, if it exceeds
-    /// [`MAX_CLOCK_SKEW`].
-    pub(super) async fn measure_clock_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
-        let guarantors = self.fetch_guarantors(core, self.get_current_slot()).await.ok()?;
-        let probes: FuturesUnordered<_> =
-            guarantors.iter().map(|guarantor| self.probe_guarantor(guarantor)).collect();
-        let mut statuses = probes.filter_map(ready);
-        let [first, second] =
-            [statuses.next().await?, statuses.next().await?].map(|status| status.clock_offset_ms);
-        let validators_ahead_ms = 0.clamp(first.min(second), first.max(second));
-        (Duration::from_millis(validators_ahead_ms.unsigned_abs()) > MAX_CLOCK_SKEW)
-            .then_some(ClockOffset { validators_ahead_ms })
+    /// Returns the current slot, after a short wait if one guarantor of `core` is unreachable and a
+    /// second has restarted too recently to sign it. That anchor would wait for the next group.
+    pub(super) async fn wait_for_restarted_guarantor(
+        &self,
+        core: CoreIndex,
+    ) -> Result<Slot, Error> {
+        for _ in 0..RESTART_SLOTS {
+            let slot = self.get_current_slot();
+            if self.count_unreachable_guarantors(core).await? != 1 {
+                break;
+            }
+            let statuses = self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await;
+            if statuses.iter().flatten().all(|status| self.is_signing(status)) {
+                break;
+            }
+            self.wait_for_slot(slot.saturating_add(1)).await;
+        }
+        Ok(self.get_current_slot())
     }
 
-    /// Returns the guarantors of `core` in `slot`: in random order, but the reachable ones first,
-    /// and among those the recently slow ones last.
+    pub(super) async fn measure_clock_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
+        find_clock_offset(self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?)
+    }
+
+    /// Returns the guarantors of `core` in `slot`: the reachable ones first, among those the
+    /// recently slow ones last, and otherwise the nearest first.
     pub(super) async fn fetch_guarantors(
         &self,
         core: CoreIndex,
@@ -106,9 +139,12 @@ impl Client {
             .collect();
         self.shuffle(&mut guarantors);
         guarantors.sort_by_cached_key(|guarantor| {
+            let round_trip_time =
+                self.get_round_trip_time(guarantor).unwrap_or(UNKNOWN_ROUND_TRIP_TIME);
             (
                 self.is_unreachable(guarantor),
                 self.slow_guarantors.get_time(&guarantor.validator.ed25519),
+                round_trip_time.as_millis() / ROUND_TRIP_RESOLUTION.as_millis(),
             )
         });
         Ok(guarantors)
@@ -119,34 +155,97 @@ impl Client {
         if core < core_count { Ok(()) } else { Err(Error::UnknownCore { core, core_count }) }
     }
 
-    /// Returns whether the transport already knows that `core` has no reachable pair of guarantors.
-    pub(super) async fn is_group_unreachable(&self, core: CoreIndex) -> Result<bool, Error> {
+    /// Returns the number of current guarantors of `core` that the transport knows to be unreachable.
+    pub(super) async fn count_unreachable_guarantors(
+        &self,
+        core: CoreIndex,
+    ) -> Result<usize, Error> {
         let guarantors = self.fetch_guarantors(core, self.get_current_slot()).await?;
-        let reachable = guarantors.iter().filter(|guarantor| !self.is_unreachable(guarantor));
-        Ok(reachable.count() < SIGNER_COUNT)
+        Ok(guarantors.iter().filter(|guarantor| self.is_unreachable(guarantor)).count())
     }
 
     /// Returns whether two current guarantors of `core` answer, and sign the current slot.
     pub(super) async fn probe_group(&self, core: CoreIndex) -> bool {
-        let Ok(guarantors) = self.fetch_guarantors(core, self.get_current_slot()).await else {
-            return false;
-        };
-        let probes: FuturesUnordered<_> =
-            guarantors.iter().map(|guarantor| self.probe_guarantor(guarantor)).collect();
-        let is_signing = |status: &ValidatorStatus| {
-            let anchor = status.node.first_signable_anchor;
-            ready(anchor.is_some_and(|anchor| anchor <= self.get_current_slot()))
-        };
-        probes.filter_map(ready).filter(is_signing).take(SIGNER_COUNT).count().await == SIGNER_COUNT
+        self.probe_signers(core).await.is_some()
     }
 
-    async fn probe_guarantor(&self, guarantor: &Guarantor) -> Option<ValidatorStatus> {
-        let state = self.endpoint.get_peer_state(&guarantor.validator.to_peer().id);
-        let request = self.time_node_status(&guarantor.validator);
-        timeout(SILENCE_TIMEOUT + state.rtt.unwrap_or_default(), request).await.ok()?.ok()
+    /// Returns the higher load of two guarantors of `core`.
+    pub(super) async fn fetch_group_load(
+        &self,
+        core: CoreIndex,
+        builder: Public,
+    ) -> Option<GuarantorLoad> {
+        let fetch_load = |guarantor: Guarantor| async move {
+            let request = self.call::<GetGuarantorLoad>(guarantor.validator.to_peer(), &builder);
+            self.limit_probe(&guarantor, request).await
+        };
+        self.ask_pair(core, fetch_load).await?.into_iter().max()
+    }
+
+    /// Returns the shortest round-trip time to any of `guarantors`, after a handshake if necessary.
+    pub(super) async fn measure_nearest_round_trip(
+        &self,
+        guarantors: Vec<Guarantor>,
+    ) -> Option<Duration> {
+        let find_nearest =
+            || guarantors.iter().filter_map(|guarantor| self.get_round_trip_time(guarantor)).min();
+        if find_nearest().is_none() {
+            let probes = Fanout::all(
+                guarantors.clone().into_iter().map(|guarantor| self.probe_guarantor(guarantor)),
+            );
+            probes.collect_answers(1).await;
+        }
+        find_nearest()
+    }
+
+    async fn probe_signers(&self, core: CoreIndex) -> Option<[ValidatorStatus; SIGNER_COUNT]> {
+        let probe_signer = |guarantor| async {
+            self.probe_guarantor(guarantor).await.filter(|status| self.is_signing(status))
+        };
+        self.ask_pair(core, probe_signer).await
+    }
+
+    /// Asks the current guarantors of `core`, and returns the first two answers.
+    async fn ask_pair<T, F: Future<Output = Option<T>>>(
+        &self,
+        core: CoreIndex,
+        ask: impl Fn(Guarantor) -> F,
+    ) -> Option<[T; SIGNER_COUNT]> {
+        let guarantors = self.fetch_guarantors(core, self.get_current_slot()).await.ok()?;
+        let requests = Fanout::all(guarantors.into_iter().map(ask));
+        requests.collect_answers(SIGNER_COUNT).await.try_into().ok()
+    }
+
+    async fn probe_guarantor(&self, guarantor: Guarantor) -> Option<ValidatorStatus> {
+        self.limit_probe(&guarantor, self.time_node_status(&guarantor.validator)).await
+    }
+
+    async fn limit_probe<T>(
+        &self,
+        guarantor: &Guarantor,
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Option<T> {
+        let round_trip_time = self.get_round_trip_time(guarantor).unwrap_or_default();
+        timeout(SILENCE_TIMEOUT + round_trip_time, request).await.ok()?.ok()
+    }
+
+    fn get_round_trip_time(&self, guarantor: &Guarantor) -> Option<Duration> {
+        self.endpoint.get_peer_state(&guarantor.validator.to_peer().id).rtt
+    }
+
+    fn is_signing(&self, status: &ValidatorStatus) -> bool {
+        status.node.first_signable_anchor.is_some_and(|anchor| anchor <= self.get_current_slot())
     }
 
     fn is_unreachable(&self, guarantor: &Guarantor) -> bool {
         self.endpoint.get_peer_state(&guarantor.validator.to_peer().id).is_unreachable
     }
+}
+
+/// Returns the smaller offset of two guarantors, if it exceeds [`MAX_CLOCK_SKEW`].
+fn find_clock_offset(statuses: [ValidatorStatus; SIGNER_COUNT]) -> Option<ClockOffset> {
+    let [first, second] = statuses.map(|status| status.clock_offset_ms);
+    let validators_ahead_ms = 0.clamp(first.min(second), first.max(second));
+    (Duration::from_millis(validators_ahead_ms.unsigned_abs()) > MAX_CLOCK_SKEW)
+        .then_some(ClockOffset { validators_ahead_ms })
 }

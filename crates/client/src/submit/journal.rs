@@ -86,8 +86,8 @@ impl Journal {
 
     /// Deletes the file, after which the same work would be published again. It blocks.
     pub fn remove(self) -> Result<(), JournalError> {
-        (fs::remove_file(&self.path).and_then(|()| sync_directory(&self.path)))
-            .map_err(|source| JournalError::Io { path: self.path, source })
+        // No fsync: a journal that reappears after a power loss gives the same receipt again.
+        fs::remove_file(&self.path).map_err(|source| JournalError::Io { path: self.path, source })
     }
 
     /// Blocks until `entry` is durable.
@@ -98,7 +98,7 @@ impl Journal {
         let text = format!("{header}{core} {anchor_slot} {}\n", to_hex(&package_hash));
         (file.write_all_at(text.as_bytes(), *valid_len as u64))
             .and_then(|()| file.sync_data())
-            .and_then(|()| sync_directory(&self.path))
+            .and_then(|()| if *valid_len == 0 { sync_directory(&self.path) } else { Ok(()) })
             .map_err(|source| JournalError::Io { path: self.path.clone(), source })?;
         *valid_len += text.len();
         entries.push(entry);
@@ -117,6 +117,10 @@ fn read_locked(path: &Path) -> Result<(File, Vec<u8>), TryLockError> {
     }
     let mut contents = Vec::new();
     (&file).take(MAX_FILE_LEN as u64 + 1).read_to_end(&mut contents).map_err(Error)?;
+    // The previous holder may have ended between a write and its fsync.
+    if !contents.is_empty() {
+        file.sync_data().and_then(|()| sync_directory(path)).map_err(Error)?;
+    }
     Ok((file, contents))
 }
 

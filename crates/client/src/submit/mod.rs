@@ -2,16 +2,22 @@
 //!
 //! `attempt` talks to one guarantor, `failover` decides which ones to try, `submission` connects
 //! the two for one package, and `outcome` decides what became of a package that they refuse.
-//! `fallback` issues the same work as further packages, and `resume` continues those in a `journal`.
+//! `report_check` compares its receipt with a report of the builder's own.
+//!
+//! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
+//! `resume` continues those in a `journal`.
 
 mod attempt;
 mod error;
+mod exposure;
 mod failover;
 mod fallback;
 mod guarantors;
+mod issuer;
 mod journal;
 mod observer;
 mod outcome;
+mod report_check;
 mod resume;
 mod submission;
 
@@ -25,6 +31,7 @@ use coreguard_recovery::find_refusal;
 pub use error::{Cause, ClockOffset, SubmitError};
 pub(crate) use guarantors::SlowGuarantors;
 pub use journal::{Journal, JournalEntry, JournalError};
+pub use report_check::{Evidence, ReportCheck, ReportMismatch};
 
 use crate::SignedPackage;
 
@@ -38,11 +45,17 @@ pub struct SubmitOptions {
     pub timeout: Duration,
     /// Receives what happens at each guarantor.
     pub on_event: Option<EventHandler>,
+    /// How the certified report is checked. By default, the client computes it too.
+    pub report_check: ReportCheck,
 }
 
 impl Default for SubmitOptions {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(90), on_event: None }
+        Self {
+            timeout: Duration::from_secs(90),
+            on_event: None,
+            report_check: ReportCheck::default(),
+        }
     }
 }
 
@@ -75,7 +88,7 @@ pub enum EventKind {
 /// Why an attempt is late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lateness {
-    /// The guarantor has stopped sending statuses.
+    /// The guarantor sends no statuses, or sends them late.
     Silent,
     /// The guarantor has stayed in this stage for a third of a slot.
     Stalled(Stage),

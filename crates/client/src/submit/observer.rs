@@ -4,9 +4,14 @@ use std::collections::BTreeMap;
 
 use coreguard_protocol::{CoreIndex, Reason, ValIndex, VerifiedGuarantee, VerifiedReceipt};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 
-use super::{Cause, EventKind, SubmitError, SubmitEvent, SubmitOptions};
+use super::{
+    Cause, EventKind, ReportCheck, SubmitError, SubmitEvent, SubmitOptions, failover::Phase,
+};
 use crate::{Client, SignedPackage};
 
 /// Passes events to the caller's handler, and keeps what outlives the submissions of one call.
@@ -15,6 +20,8 @@ pub(super) struct Observer<'a> {
     state: Mutex<State>,
     /// Notified by each refusal that a wrong local clock would explain.
     clock_refusal: Notify,
+    /// If it is set, only the package of this core starts attempts.
+    active_core: watch::Sender<Option<CoreIndex>>,
     pub verification_lock: tokio::sync::Mutex<()>,
 }
 
@@ -23,13 +30,13 @@ struct State {
     guarantee: Option<VerifiedGuarantee>,
     cause: Option<Cause>,
     last_events: BTreeMap<ValIndex, EventKind>,
-    is_refused_by_core: BTreeMap<CoreIndex, bool>,
+    phases: BTreeMap<CoreIndex, Phase>,
 }
 
 impl<'a> Observer<'a> {
     pub fn new(options: &'a SubmitOptions) -> Self {
-        let (state, clock_refusal, verification_lock) = Default::default();
-        Self { options, state, clock_refusal, verification_lock }
+        let (state, clock_refusal, active_core, verification_lock) = Default::default();
+        Self { options, state, clock_refusal, active_core, verification_lock }
     }
 
     /// Runs `submissions` until the caller's timeout. Meanwhile, after a `clock_refusal`, it
@@ -79,6 +86,7 @@ impl<'a> Observer<'a> {
 
     /// The first guarantee replaces `cause`, since whatever delayed signing has ended.
     pub fn record_guarantee(&self, guarantee: VerifiedGuarantee) {
+        self.set_active_core(guarantee.core());
         let mut state = self.state.lock();
         if state.guarantee.replace(guarantee).is_none() {
             state.cause = Some(Cause::Refused(Reason::NoQuorum.into()));
@@ -95,15 +103,27 @@ impl<'a> Observer<'a> {
     /// Forgets all packages so far, whose outcomes must be final.
     pub fn reset(&self) {
         *self.state.lock() = State::default();
+        self.active_core.send_replace(None);
     }
 
-    /// Returns whether the group of `core` has refused and none of it is making progress.
-    pub fn is_refused(&self, core: CoreIndex) -> bool {
-        self.state.lock().is_refused_by_core.get(&core) == Some(&true)
+    pub fn report_check(&self) -> &ReportCheck {
+        &self.options.report_check
     }
 
-    pub fn set_refused(&self, core: CoreIndex, is_refused: bool) {
-        self.state.lock().is_refused_by_core.insert(core, is_refused);
+    pub fn get_phase(&self, core: CoreIndex) -> Option<Phase> {
+        self.state.lock().phases.get(&core).copied()
+    }
+
+    pub fn set_phase(&self, core: CoreIndex, phase: Phase) {
+        self.state.lock().phases.insert(core, phase);
+    }
+
+    pub fn set_active_core(&self, core: CoreIndex) {
+        self.active_core.send_replace(Some(core));
+    }
+
+    pub fn watch_active_core(&self) -> watch::Receiver<Option<CoreIndex>> {
+        self.active_core.subscribe()
     }
 
     pub fn report_event(&self, package: &SignedPackage, validator: ValIndex, kind: EventKind) {

@@ -6,8 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{
-    DISTRIBUTION_SLOTS, MAX_CLOCK_SKEW, Package, Reason, Refusal, Slot, ValIndex, Validator,
-    VerifiedGuarantee, VerifiedReceipt,
+    Package, Reason, Refusal, Slot, ValIndex, Validator, VerifiedGuarantee, VerifiedReceipt,
     messages::{GuaranteeKey, GuaranteeLookup},
 };
 use coreguard_refine::BuilderAuthorizer;
@@ -28,14 +27,6 @@ enum Answer {
 }
 
 impl Client {
-    /// Returns the first slot in which assurers refuse every push of a shard of `package`.
-    pub(super) fn get_settled_slot(&self, package: &SignedPackage) -> Slot {
-        let parameters = self.parameters();
-        let window = parameters.get_signing_window(package.anchor_slot);
-        let end_time = parameters.get_slot_start(window.end.saturating_add(DISTRIBUTION_SLOTS));
-        parameters.get_slot(end_time + 2 * MAX_CLOCK_SKEW).saturating_add(1)
-    }
-
     /// Returns the outcome of a package whose guarantors gave `refusal` inside its signing window.
     pub(super) async fn resolve_refusal(
         &self,
@@ -72,7 +63,7 @@ impl Client {
                 let cause = observer.record_cause(Cause::RetentionEnded);
                 return Err(SubmitError::Unknown { cause, guarantee });
             }
-            if guarantee.is_none() && slot >= self.get_settled_slot(package) {
+            if guarantee.is_none() && slot >= parameters.get_settled_slot(package.anchor_slot) {
                 match self.poll_validators(package, slot).await {
                     Ok(Answer::Guaranteed(found)) => guarantee = Some(found),
                     Ok(Answer::Denied) => return Err(SubmitError::Expired(cause)),
@@ -178,7 +169,8 @@ impl Client {
                 self.verify_guarantee(package, guarantee).await.ok().map(Answer::Guaranteed)
             }
             GuaranteeLookup::Unknown => {
-                let is_settled = parameters.get_slot(time) >= self.get_settled_slot(package);
+                let is_settled =
+                    parameters.get_slot(time) >= parameters.get_settled_slot(package.anchor_slot);
                 let is_retained = parameters.get_slot(time + start.elapsed())
                     < parameters.get_expiry_slot(package.anchor_slot);
                 (is_settled && is_retained).then_some(Answer::Denied)

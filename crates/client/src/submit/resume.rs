@@ -6,7 +6,7 @@ use coreguard_protocol::{CoreIndex, SigningKey, VerifiedReceipt};
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{
-    Journal, JournalError, SubmitError, SubmitOptions, fallback::Issuer, observer::Observer,
+    Journal, JournalError, SubmitError, SubmitOptions, issuer::Issuer, observer::Observer,
     submission::Submission,
 };
 use crate::{Client, SignedPackage, Work};
@@ -42,7 +42,7 @@ impl Client {
             let mut undecided = None;
             while let Some(result) = resumed.next().await {
                 match result {
-                    Ok(receipt) => return Ok(receipt),
+                    Ok(_) | Err(SubmitError::ReportMismatch(_)) => return result,
                     Err(error) if error.is_final() => {}
                     Err(error) => undecided = Some(error),
                 }
@@ -65,10 +65,13 @@ impl Client {
     ) -> Result<VerifiedReceipt, SubmitError> {
         let find_receipt =
             async { self.collect_receipt(&self.look_up_package(&package).await?).await.ok() };
-        tokio::select! {
-            biased;
-            Some(receipt) = find_receipt => Ok(receipt),
-            result = Submission::new(self, &package, observer).run() => result,
-        }
+        let submission = async {
+            tokio::select! {
+                biased;
+                Some(receipt) = find_receipt => Ok(receipt),
+                result = Submission::new(self, &package, observer).run() => result,
+            }
+        };
+        self.check_report_during(&package, observer, submission).await
     }
 }

@@ -16,6 +16,7 @@ use tokio::{
 use super::{
     AttemptError, EventKind, SubmitError, SubmitOptions,
     attempt::Update,
+    exposure::Exposure,
     failover::{Action, Failover},
     guarantors::Guarantor,
     observer::Observer,
@@ -32,7 +33,7 @@ enum Ending {
     Certified(VerifiedReceipt),
     Refused(Refusal),
     WindowClosed,
-    Stopped,
+    Abandoned,
 }
 
 /// The running attempts of one package.
@@ -41,6 +42,7 @@ pub(super) struct Submission<'a> {
     package: &'a SignedPackage,
     observer: &'a Observer<'a>,
     failover: Failover,
+    exposure: Exposure,
     /// The guarantors of every rotation so far.
     guarantors: BTreeMap<Public, Guarantor>,
     attempts: FuturesUnordered<BoxFuture<'a, AttemptOutcome>>,
@@ -60,7 +62,12 @@ impl<'a> Submission<'a> {
             client,
             package,
             observer,
-            failover: Failover::new(package.upload_len(), client.parameters().slot_duration()),
+            failover: Failover::new(
+                package.hash(),
+                package.upload_len(),
+                client.parameters().slot_duration(),
+            ),
+            exposure: Exposure::default(),
             guarantors: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
             abort_handles: BTreeMap::new(),
@@ -71,29 +78,26 @@ impl<'a> Submission<'a> {
 
     /// Runs until the package has an outcome.
     pub(super) async fn run(self) -> Result<VerifiedReceipt, SubmitError> {
-        Ok(self.run_until(|_| false).await?.expect("should_stop is never true"))
+        Ok(self.run_unless_abandoned(false).await?.expect("may_abandon is false"))
     }
 
-    /// Runs until the package has an outcome, or until `should_stop`, which gives `None`.
-    pub(super) async fn run_until(
+    /// As [`Self::run`]. If `may_abandon`, it returns `None` once the work is safe to anchor again.
+    pub(super) async fn run_unless_abandoned(
         self,
-        should_stop: fn(&Failover) -> bool,
+        may_abandon: bool,
     ) -> Result<Option<VerifiedReceipt>, SubmitError> {
         let Self { client, package, observer, .. } = self;
         // The rare paths are boxed, so that they do not enlarge the future of every submission.
-        let resolution = match self.run_attempts(should_stop).await? {
+        let resolution = match self.run_attempts(may_abandon).await? {
             Ending::Certified(receipt) => return Ok(Some(receipt)),
-            Ending::Stopped => return Ok(None),
+            Ending::Abandoned => return Ok(None),
             Ending::Refused(refusal) => client.resolve_refusal(package, refusal).boxed(),
             Ending::WindowClosed => client.resolve_after_window(package, observer).boxed(),
         };
-        resolution.await.map(Some).inspect_err(|_| observer.set_refused(package.core, true))
+        resolution.await.map(Some)
     }
 
-    async fn run_attempts(
-        mut self,
-        should_stop: fn(&Failover) -> bool,
-    ) -> Result<Ending, SubmitError> {
+    async fn run_attempts(mut self, may_abandon: bool) -> Result<Ending, SubmitError> {
         let (client, core) = (self.client, self.package.core);
         client.check_core(core)?;
         let slot = client.get_current_slot();
@@ -101,18 +105,25 @@ impl<'a> Submission<'a> {
         if slot >= window.end {
             return Ok(Ending::WindowClosed);
         }
-        self.set_group(client.fetch_guarantors(core, slot).await?);
+        let (group, start_time) = (client.fetch_guarantors(core, slot).await?, Instant::now());
+        let mut nearest_round_trip =
+            client.measure_nearest_round_trip(group[1..].into()).boxed().fuse();
+        let mut active_core = self.observer.watch_active_core();
+        self.set_group(group);
         let mut next_group = pin!(client.wait_for_next_group(core, slot));
         let mut window_end = pin!(client.wait_for_slot(window.end).fuse());
-        let mut settlement = pin!(client.wait_for_slot(client.get_settled_slot(self.package)));
-        while !should_stop(&self.failover) {
+        let settled_slot = client.parameters().get_settled_slot(self.package.anchor_slot);
+        let mut settlement = pin!(client.wait_for_slot(settled_slot));
+        while !(may_abandon && self.is_safe_to_reanchor()) {
+            self.failover
+                .set_paused(active_core.borrow_and_update().is_some_and(|active| active != core));
             if let Err(refusal) = self.perform_actions() {
                 return Ok(Ending::Refused(refusal));
             }
             if self.failover.is_exhausted() {
                 return Ok(Ending::WindowClosed);
             }
-            self.observer.set_refused(core, self.failover.is_refused());
+            self.observer.set_phase(core, self.failover.get_phase());
             let deadline = self.failover.get_deadline();
             tokio::select! {
                 biased;
@@ -122,6 +133,10 @@ impl<'a> Submission<'a> {
                     }
                 }
                 Some((key, update)) = self.update_receiver.recv() => self.handle_update(key, update),
+                Some(round_trip_time) = &mut nearest_round_trip => {
+                    self.failover.set_nearest_round_trip(start_time, round_trip_time);
+                }
+                _ = active_core.changed() => {}
                 () = &mut window_end => self.failover.close_window(),
                 () = &mut settlement => return Ok(Ending::WindowClosed),
                 (slot, group) = &mut next_group => {
@@ -132,7 +147,12 @@ impl<'a> Submission<'a> {
             }
             self.handle_queued_updates();
         }
-        Ok(Ending::Stopped)
+        Ok(Ending::Abandoned)
+    }
+
+    fn is_safe_to_reanchor(&self) -> bool {
+        self.exposure.is_safe_to_reanchor(self.failover.group())
+            && self.observer.get_guarantee().is_none()
     }
 
     fn set_group(&mut self, group: Vec<Guarantor>) {
@@ -187,6 +207,7 @@ impl<'a> Submission<'a> {
                     self.client.slow_guarantors.insert(key);
                 }
                 self.report_event(key, EventKind::Failed(error.clone()));
+                self.exposure.handle_failure(key, &error);
                 self.failover.handle_failure(Instant::now(), key, error);
                 None
             }
@@ -202,14 +223,17 @@ impl<'a> Submission<'a> {
     fn handle_update(&mut self, key: Public, update: Update) {
         let now = Instant::now();
         match &update {
-            Update::Connected { round_trip_time } => {
+            Update::Connected { open_time, round_trip_time } => {
+                self.exposure.handle_connected(key, *open_time);
                 self.failover.handle_connected(now, key, *round_trip_time);
             }
             Update::Progress(progress) => self.failover.handle_progress(now, key, *progress),
             Update::Guaranteed(_) => self.failover.handle_guarantee(now, key),
+            Update::Restarted(time) => self.exposure.handle_restart(key, *time),
             Update::Verifying(is_verifying) => self.failover.set_verifying(key, *is_verifying),
         }
         if let Some(kind) = to_event_kind(update) {
+            self.exposure.handle_admission(key);
             self.report_event(key, kind);
         }
     }
@@ -221,7 +245,7 @@ impl<'a> Submission<'a> {
 
 fn to_event_kind(update: Update) -> Option<EventKind> {
     match update {
-        Update::Connected { .. } | Update::Verifying(_) => None,
+        Update::Connected { .. } | Update::Verifying(_) | Update::Restarted(_) => None,
         Update::Progress(progress) => Some(EventKind::Progress(progress)),
         Update::Guaranteed(guarantee) => Some(EventKind::Guaranteed(guarantee)),
     }
@@ -238,7 +262,10 @@ impl Client {
         options: SubmitOptions,
     ) -> Result<VerifiedReceipt, SubmitError> {
         let observer = Observer::new(&options);
-        observer.run(self, package.core, Submission::new(self, package, &observer).run()).await
+        let submission = Submission::new(self, package, &observer).run();
+        observer
+            .run(self, package.core, self.check_report_during(package, &observer, submission))
+            .await
     }
 
     /// Sends `package` to the holder of index `validator` only, whether or not it is a guarantor.
@@ -268,7 +295,7 @@ impl Client {
                     SubmitError::Attempt(error)
                 })
         };
-        observer.apply_timeout(submission).await
+        observer.apply_timeout(self.check_report_during(package, &observer, submission)).await
     }
 
     /// Waits for the rotation after that of `slot`, and returns its current slot and guarantors.

@@ -101,6 +101,10 @@ async fn authority_that_lost_its_file_continues_and_hands_over() {
     cluster.client.wait_for_slot(parameters.get_epoch_start(1)).await;
     authority.advance(&to_target(&state, &parameters)).await.unwrap();
 
+    let rollups = cluster.client.fetch_rollups().await.unwrap();
+    let epochs = rollups.iter().map(|rollup| (rollup.core, rollup.start_epoch, rollup.end_epoch));
+    assert_eq!(Vec::from_iter(epochs), [(0, None, None), (1, None, None), (1, Some(9), None)]);
+
     // Without its file and with another target, signing from epoch 9 again would be a conflict.
     let successor = Planner { seed: development::get_seed(778), ..get_planner() };
     let new_state = DesiredState {

@@ -54,6 +54,8 @@ async fn only_a_valid_guarantee_and_certificate_of_this_package_are_reported() {
     let mut altered = valid.clone();
     altered.report.auth_gas_used += 1;
     let other_core = sign_report(&WorkReport { core_index: 1, ..report.clone() }, &other_group);
+    let other_builder =
+        sign_report(&WorkReport { authorizer_hash: [7; 32].into(), ..report.clone() }, &group);
     let announce = |guarantee: &ReportGuarantee| Status::Guaranteed(Box::new(guarantee.clone()));
     let quorum = [0, 1, 2, 3, 4];
 
@@ -61,6 +63,7 @@ async fn only_a_valid_guarantee_and_certificate_of_this_package_are_reported() {
     let invalid_scripts = [
         (vec![announce(&other), certify(&client, &other, &quorum)], 0),
         (vec![announce(&other_core), certify(&client, &other_core, &quorum)], 0),
+        (vec![announce(&other_builder), certify(&client, &other_builder, &quorum)], 0),
         (vec![announce(&altered)], 0),
         (vec![announce(&sign_report(&report, &group[..1]))], 0),
         (vec![announce(&sign_report(&report, &other_group))], 0),

@@ -33,6 +33,11 @@ impl Call {
         self.read.get_or_try_init(|| self.account.reserve_read(len)).await.map(drop)
     }
 
+    /// Reserves one follower, which holds a batch of guarantees and polls every validator.
+    pub fn reserve_follower(&self) -> Result<Reservation, Error> {
+        self.account.try_reserve(|budgets| &budgets.followers, 1)
+    }
+
     /// Reserves memory for a submission, which may outlive the call.
     pub fn reserve_submission(&self, byte_count: usize) -> Result<Reservation, Error> {
         // The minimum gives a client the same share of `MAX_SUBMISSION_COUNT` as of the memory.

@@ -42,6 +42,8 @@ const SUBMISSIONS: MemoryLimit =
     MemoryLimit { quantity: "bytes of running submissions", total: 256 << 20, share: 64 << 20 };
 const READS: MemoryLimit =
     MemoryLimit { quantity: "bytes of undelivered reads", total: 256 << 20, share: 32 << 20 };
+const FOLLOWERS: MemoryLimit =
+    MemoryLimit { quantity: "package subscriptions", total: 16, share: 4 };
 
 pub fn build_server_config() -> ServerConfig {
     ServerConfig::builder()
@@ -69,16 +71,22 @@ struct Budgets {
     requests: MemoryBudget,
     submissions: MemoryBudget,
     reads: MemoryBudget,
+    followers: MemoryBudget,
 }
 
 impl Budgets {
     fn new(max_calls_per_second: NonZeroU32, get_capacity: fn(MemoryLimit) -> usize) -> Self {
-        let [requests, submissions, reads] = [REQUESTS, SUBMISSIONS, READS].map(|limit| {
-            let capacity = get_capacity(limit);
-            MemoryBudget { quantity: limit.quantity, capacity, bytes: ByteBudget::new(capacity) }
-        });
+        let [requests, submissions, reads, followers] = [REQUESTS, SUBMISSIONS, READS, FOLLOWERS]
+            .map(|limit| {
+                let capacity = get_capacity(limit);
+                MemoryBudget {
+                    quantity: limit.quantity,
+                    capacity,
+                    bytes: ByteBudget::new(capacity),
+                }
+            });
         let calls = RateLimiter::direct(Quota::per_second(max_calls_per_second));
-        Self { max_calls_per_second, calls, requests, submissions, reads }
+        Self { max_calls_per_second, calls, requests, submissions, reads, followers }
     }
 
     fn admit_call(&self) -> Result<(), Error> {

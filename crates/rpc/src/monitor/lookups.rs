@@ -43,6 +43,6 @@ impl Backend {
         let _permit = self.monitor.lookup_permits.acquire().await.map_err(|_| Error::Cancelled)?;
         let anchor_slots = slot..slot.saturating_add(1);
         let guarantees = self.get_client().await?.list_guarantees(core, anchor_slots).await?;
-        Ok(guarantees.iter().map(Into::into).collect())
+        self.describe_guarantees(&guarantees).await
     }
 }

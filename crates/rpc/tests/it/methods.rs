@@ -172,3 +172,32 @@ async fn pooled_ticket_is_announced_and_listed() {
     let event = receive_match(&mut events, |item| item["event"] == "decided").await;
     assert_eq!((&event["ticket"]["attempt"], event["ticket"].get("id")), (&json!(0), None));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn package_subscription_resumes_from_its_cursor_on_another_validator() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let clients =
+        [connect_websocket(&test.servers[0]).await, connect_websocket(&test.servers[1]).await];
+    let mut start = json!({ "cores": [0], "builder": to_hex(&get_builder_key().public()) });
+    for (file_len, client) in (1..).zip(&clients) {
+        let package = test.sign_package(0, &build_file(file_len), &get_builder_key());
+        call_method(&clients[0], "submitAndWait", build_submit_params(&package)).await;
+        let mut packages = open_subscription(client, "Packages", rpc_params![start]).await;
+        let item = receive_match(&mut packages, |_| true).await;
+        assert_eq!(item["guarantee"]["package_hash"], json!(package.hash()));
+        let status = call_method(client, "packageStatus", rpc_params![package.hash()]).await;
+        assert_eq!(status["guarantee"], item["guarantee"]);
+        assert_eq!(status["guarantee"]["is_certified"], true);
+        start = json!({ "cursor": item["cursor"] });
+    }
+    for (start, message) in [
+        (json!({ "cores": [] }), "cores has 0"),
+        (json!({ "cores": [2] }), "core is 2"),
+        (json!({ "cursor": "0x01" }), "damaged"),
+    ] {
+        let [subscribe, unsubscribe] =
+            ["coreguard_subscribePackages", "coreguard_unsubscribePackages"];
+        let result = clients[0].subscribe::<Value, _>(subscribe, rpc_params![start], unsubscribe);
+        assert!(result.await.unwrap_err().to_string().contains(message), "{message}");
+    }
+}

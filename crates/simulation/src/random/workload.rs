@@ -254,6 +254,7 @@ impl Workload {
         let options = SubmitOptions {
             timeout: cluster.parameters().slot_duration() * SUBMIT_TIMEOUT_SLOTS,
             on_event: Some(Arc::new(check_event)),
+            ..Default::default()
         };
         let builder = self.builder.clone();
         self.submissions.spawn(async move {
@@ -280,6 +281,7 @@ impl Workload {
                     Err(error) => error.to_string(),
                 }
             }
+            Err(error @ SubmitError::ReportMismatch(_)) => error.to_string(),
             Err(error @ SubmitError::Rejected(_)) if is_valid => error.to_string(),
             Err(error @ (SubmitError::Rejected(_) | SubmitError::Expired(_))) => {
                 return self.final_failures.push((package, error));

@@ -1,16 +1,21 @@
-//! Audits of packages that two colluding guarantors signed and scattered.
+//! Audits, and the builder's own check, of packages that two colluding guarantors signed and scattered.
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use std::sync::Arc;
 
-use coreguard_client::{Audit, Error, PackageBuilder};
+use coreguard_client::{
+    Audit, Error, Evidence, PackageBuilder, ReportCheck, SignedPackage, SubmitError, SubmitOptions,
+};
+use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
-    ChainView, SegmentTreeRoot, development,
-    messages::{GuaranteeKey, kind},
+    ChainView, SegmentTreeRoot, WorkReport, codec, development,
+    messages::{GuaranteeKey, Status, kind},
 };
 use coreguard_refine::BuiltinRefiner;
-use coreguard_simulation::{Cluster, ClusterConfig, TestPackage};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
+};
 
 use crate::support::*;
 
@@ -76,5 +81,82 @@ fn builder_that_the_schedule_does_not_list_fails_the_audit() {
         let package = cluster.observer.register(signed);
         let error = scatter_and_audit(cluster, &package).await.unwrap_err();
         assert!(matches!(error, Error::Unauthorized(_)), "{error}");
+    });
+}
+
+/// Has two guarantors of core 0 certify `report` of the shards that encode `exports`, and answer
+/// each submission with that receipt.
+async fn collude(
+    cluster: &mut Cluster,
+    package: &TestPackage,
+    mut report: WorkReport,
+    exports: &Exports,
+) -> FaultyPeer {
+    let shards =
+        EncodedPackage::encode(cluster.parameters().code(), package.bundle.encoded(), exports);
+    report.package_spec.erasure_root = shards.erasure_root().into();
+    let (guarantee, [first, second]) = (sign_guarantee(cluster, report), cluster.get_pair(0));
+    let peer = FaultyPeer::start(cluster, first);
+    let forgery = Forgery { guarantee: guarantee.clone(), shards: Some(Arc::new(shards)) };
+    peer.distribute(Route::Push, &[forgery]).await;
+    let receipt = cluster.create_client().collect_receipt(&guarantee).await.unwrap().to_receipt();
+    let statuses =
+        [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
+    cluster.get_host(second).behavior.lock().rewrite =
+        Some(Box::new(move |context, message| match context.kind {
+            kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
+            _ => Some(message),
+        }));
+    peer
+}
+
+#[test]
+fn false_result_or_invalid_encoding_gives_the_builder_a_mismatch() {
+    for field in ["results", "erasure_root"] {
+        run(async |cluster| {
+            let builder = build_work(cluster, 1_000);
+            let (package, work) = (cluster.prepare(0, builder.clone()), builder.build().unwrap());
+            let (mut report, mut exports) = (package.report.clone(), package.exports.clone());
+            match field {
+                "results" => report.results[0].result = Ok(vec![1].into()),
+                _ => exports = prepare_small(cluster, 0).exports.clone(),
+            }
+            let _peer = collude(cluster, &package, report, &exports).await;
+            let (client, key) = (cluster.create_client(), get_builder_key());
+            let error =
+                client.submit_work(&work, &key, 0, &[], Default::default()).await.unwrap_err();
+            let SubmitError::ReportMismatch(mismatch) = &error else { panic!("{error}") };
+            assert!(
+                matches!(&mismatch.evidence, Evidence::ExpectedReport(report) if **report == package.report)
+            );
+            assert!(error.to_string().ends_with(&format!(" in {field}")), "{error}");
+
+            // Without the extrinsics, the builder can only audit the certified bundle.
+            let incomplete = SignedPackage { extrinsics: Vec::new(), ..package.signed.clone() };
+            cluster.wait_slots(cluster.parameters().window_slots()).await;
+            let submit = |report_check| {
+                client.submit(&incomplete, SubmitOptions { report_check, ..Default::default() })
+            };
+            let error = submit(ReportCheck::default()).await.unwrap_err();
+            let SubmitError::ReportMismatch(mismatch) = &error else { panic!("{error}") };
+            assert!(matches!(mismatch.evidence, Evidence::FailedAudit(_)));
+            let result =
+                submit(ReportCheck::Expect(Arc::new(move |_| package.report.clone()))).await;
+            assert!(matches!(result, Err(SubmitError::ReportMismatch(_))));
+            submit(ReportCheck::Skip).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn client_computes_the_report_of_a_package_with_repeated_and_interleaved_imports() {
+    run(async |cluster| {
+        let [first, second] = [certify_small(cluster, 1).await, certify_small(cluster, 2).await];
+        let (hash, root) = (first.hash(), SegmentTreeRoot::from(second.exports.root()));
+        let work =
+            build_work(cluster, 10).import(root, 2).import(hash, 1).import(root, 0).import(root, 2);
+        let (package, client) = (cluster.prepare(0, work), cluster.create_client());
+        let report = client.compute_report(&package.signed, Arc::new(BuiltinRefiner)).await;
+        assert_eq!(report.unwrap(), package.report);
     });
 }

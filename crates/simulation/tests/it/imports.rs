@@ -148,7 +148,7 @@ fn guaranteed_package_is_found_and_imported_by_hash_before_its_shards_are_pushed
         }
         let (client, timeout) = (cluster.create_client(), cluster.parameters().slot_duration() / 6);
         client
-            .submit(&exporter.signed, SubmitOptions { timeout, on_event: None })
+            .submit(&exporter.signed, SubmitOptions { timeout, ..Default::default() })
             .await
             .unwrap_err();
         let found = client.find_guarantee(GuaranteeKey::Package(exporter.hash())).await.unwrap();

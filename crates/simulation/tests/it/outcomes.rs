@@ -33,7 +33,7 @@ async fn submit(
     cluster: &mut Cluster,
     package: &SignedPackage,
 ) -> Result<VerifiedReceipt, SubmitError> {
-    let options = SubmitOptions { timeout: Duration::from_secs(150), on_event: None };
+    let options = SubmitOptions { timeout: Duration::from_secs(150), ..Default::default() };
     cluster.create_client().submit(package, options).await
 }
 
@@ -188,7 +188,7 @@ fn full_disks_of_assurers_are_named_as_the_cause() {
     run_with(config, async |cluster| {
         fill_disks(cluster, list_non_guarantors(cluster, 0));
         let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
-        let options = SubmitOptions { timeout: Duration::from_secs(60), on_event: None };
+        let options = SubmitOptions { timeout: Duration::from_secs(60), ..Default::default() };
         assert_failure(client.submit(&package.signed, options).await, UNKNOWN, "disk is full");
     });
 }
@@ -243,5 +243,32 @@ fn no_package_of_a_sequence_waits_longer_than_a_slot() {
         }
         latencies.retain(|&latency| latency > cluster.parameters().slot_duration());
         assert!(latencies.is_empty(), "{latencies:?}");
+    });
+}
+
+#[test]
+fn work_is_not_anchored_again_if_its_signers_lose_their_disks_during_the_submission() {
+    run(async |cluster| {
+        let [first, second, third] = cluster.get_guarantors(0);
+        cluster.kill([third]);
+        for host in [first, second] {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (context.kind != kind::SUBMIT_AND_WATCH).then_some(message)
+            }));
+        }
+        let (client, builder) = (cluster.create_client(), PackageBuilder::compute(1));
+        let (package, work) = (cluster.prepare(0, builder.clone()), builder.build().unwrap());
+        let submission = tokio::spawn(async move {
+            client.submit_work(&work, &get_builder_key(), 0, &[], Default::default()).await
+        });
+        for host in list_non_guarantors(cluster, 0) {
+            wait_for_shards(cluster, host, std::slice::from_ref(&package), 1).await;
+        }
+        for host in [first, second] {
+            cluster.wipe_disk(host);
+            cluster.get_host(host).behavior.lock().rewrite = None;
+        }
+        cluster.restart([first, second]).await;
+        assert_eq!(submission.await.unwrap().unwrap().guarantee().package_hash(), package.hash());
     });
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{Client, SignedPackage, SubmitOptions, Work};
+use coreguard_client::{Client, ReportCheck, SignedPackage, SubmitOptions, Work};
 use coreguard_protocol::{ChainView, CoreIndex, ImportSpec, SigningKey, Slot, VerifiedGuarantee};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
@@ -71,6 +71,8 @@ impl Builder {
         let options = SubmitOptions {
             timeout: get_time_until(timebase.get_time(planned.due_slot + GIVE_UP_SLOTS)),
             on_event: Some(trace.create_event_handler()),
+            // The builders share the validators' CPUs, and the invariants check the reports.
+            report_check: ReportCheck::Skip,
         };
         self.context.spawn_background(self.clone().resend_package(planned.clone(), trace.clone()));
         let result = match submission {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{AttemptError, SignedPackage, SubmitError, SubmitOptions};
+use coreguard_client::{AttemptError, ReportCheck, SignedPackage, SubmitError, SubmitOptions};
 use coreguard_protocol::{Reason, Slot, ValIndex};
 use futures::future::join_all;
 
@@ -125,6 +125,7 @@ impl Builder {
         SubmitOptions {
             timeout: self.client.parameters().slot_duration().mul_f64(GIVE_UP_SLOTS),
             on_event: Some(trace.create_resend_handler()),
+            report_check: ReportCheck::Skip,
         }
     }
 }

@@ -10,20 +10,24 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Public, Reason, Refusal,
+    Public, Reason, Refusal, WorkPackageHash,
     messages::{Progress, Stage},
 };
+use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
-use super::{AttemptError, Lateness};
+use super::{AttemptError, Lateness, guarantors::SIGNER_COUNT};
 
 /// Three missed progress messages. The round-trip time is added.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
+/// The first lead is late without a status after this time and [`FIRST_STATUS_ROUND_TRIPS`].
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(300);
+/// Round trips to the nearest other guarantor: a handshake, the request and one retransmission.
+const FIRST_STATUS_ROUND_TRIPS: u32 = 3;
 /// An upload's rate is judged only after this time and QUIC's slow start.
 const MIN_UPLOAD_SAMPLE_TIME: Duration = Duration::from_millis(450);
 const SLOW_START_ROUND_TRIPS: u32 = 8;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 /// One guarantor may lie, and two refusals leave no pair that could sign.
 const DECISIVE_REFUSAL_COUNT: usize = 2;
 
@@ -40,9 +44,28 @@ pub(super) enum Action {
     Stop(Refusal),
 }
 
+/// What the attempts of a package amount to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// An upload is advancing.
+    Uploading,
+    /// The current group has refused, and no attempt is making progress.
+    Refused,
+    Waiting,
+}
+
+/// When an attempt is late, besides after [`SILENCE_TIMEOUT`].
+#[derive(Clone, Copy)]
+struct Timeouts {
+    stage: Duration,
+    refine: Duration,
+    first_status: Option<Instant>,
+}
+
 /// The failover state of one package. A guarantor has at most one attempt at a time.
 #[derive(Debug)]
 pub(super) struct Failover {
+    package_hash: WorkPackageHash,
     upload_len: usize,
     stage_timeout: Duration,
     /// The current guarantors, in order of preference.
@@ -52,6 +75,9 @@ pub(super) struct Failover {
     pending_actions: VecDeque<Action>,
     /// Bytes per second of the last upload that was cancelled as too slow.
     cancelled_upload_rate: Option<f64>,
+    first_status_deadline: Option<Instant>,
+    is_first_attempt_unanswered: bool,
+    is_paused: bool,
     is_guaranteed: bool,
     /// Whether the signing window has ended, by the local clock or by two guarantors' clocks.
     is_window_closed: bool,
@@ -78,8 +104,13 @@ struct History {
 }
 
 impl Failover {
-    pub(super) fn new(upload_len: usize, slot_duration: Duration) -> Self {
+    pub(super) fn new(
+        package_hash: WorkPackageHash,
+        upload_len: usize,
+        slot_duration: Duration,
+    ) -> Self {
         Self {
+            package_hash,
             upload_len,
             stage_timeout: (slot_duration / 3).max(SILENCE_TIMEOUT),
             group: Vec::new(),
@@ -87,6 +118,9 @@ impl Failover {
             histories: BTreeMap::new(),
             pending_actions: VecDeque::new(),
             cancelled_upload_rate: None,
+            first_status_deadline: None,
+            is_first_attempt_unanswered: true,
+            is_paused: false,
             is_guaranteed: false,
             is_window_closed: false,
         }
@@ -96,6 +130,22 @@ impl Failover {
     /// outgoing group may sign for one more slot.
     pub(super) fn set_group(&mut self, group: Vec<Public>) {
         self.group = group;
+    }
+
+    /// Compares the first attempt, which started at `start_time`, with the other guarantors. Its own
+    /// round-trip time would excuse any delay.
+    pub(super) fn set_nearest_round_trip(
+        &mut self,
+        start_time: Instant,
+        round_trip_time: Duration,
+    ) {
+        self.first_status_deadline =
+            Some(start_time + FIRST_STATUS_TIMEOUT + round_trip_time * FIRST_STATUS_ROUND_TRIPS);
+    }
+
+    /// No attempt starts while another package of the same work is preferred.
+    pub(super) fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
     }
 
     /// Starts no further attempt. Running attempts continue, because scatter outlasts the window.
@@ -121,6 +171,7 @@ impl Failover {
 
     pub(super) fn handle_progress(&mut self, now: Instant, key: Public, mut progress: Progress) {
         let Some(attempt) = self.attempts.get_mut(&key) else { return };
+        self.is_first_attempt_unanswered = false;
         // Only an upload advances by its count: a second upload would share its bandwidth, whereas
         // in later stages the other guarantors already have the bundle.
         let is_upload = progress.stage == Stage::Receiving;
@@ -159,8 +210,9 @@ impl Failover {
 
     pub(super) fn handle_failure(&mut self, now: Instant, key: Public, error: AttemptError) {
         self.attempts.remove(&key);
+        self.is_first_attempt_unanswered = false;
         let failure_count = self.histories.get(&key).map_or(0, |history| history.failure_count);
-        let backoff = (MIN_RETRY_DELAY * (1 << failure_count.min(8))).min(MAX_RETRY_DELAY);
+        let backoff = RETRY_BACKOFF.get_delay(failure_count, self.package_hash);
         let retry_time = match &error {
             AttemptError::Refused(Refusal { reason, .. }) if is_final_for_guarantor(*reason) => {
                 None
@@ -198,25 +250,39 @@ impl Failover {
         let timeouts = self
             .attempts
             .values()
-            .filter_map(|attempt| Some(attempt.get_timeout(self.stage_timeout)?.0));
+            .filter_map(|attempt| Some(attempt.get_timeout(self.get_timeouts())?.0));
         let retry_times = self.get_candidates().filter_map(|(_, history)| history?.retry_time);
         timeouts.chain(retry_times).min()
     }
 
-    /// Returns whether the current group has refused and no attempt is making progress.
-    pub(super) fn is_refused(&self) -> bool {
-        self.needs_attempt() && self.get_group_refusals().next().is_some()
+    pub(super) fn get_phase(&self) -> Phase {
+        let is_uploading = |attempt: &Attempt| {
+            attempt.progress.stage == Stage::Receiving
+                && attempt.progress.count > 0
+                && !attempt.is_late
+        };
+        if self.attempts.values().any(is_uploading) {
+            Phase::Uploading
+        } else if self.needs_attempt() && self.get_group_refusals().next().is_some() {
+            Phase::Refused
+        } else {
+            Phase::Waiting
+        }
     }
 
-    /// Returns whether this package cannot have been guaranteed and the current group never will
-    /// sign it, provided that no other submission has sent it.
-    pub(super) fn is_safe_to_reanchor(&self) -> bool {
-        let mut contacted = self.attempts.keys().chain(self.histories.keys());
-        let refusals = self.get_group_refusals();
-        !self.is_guaranteed
-            && contacted.all(|key| self.group.contains(key))
-            && refusals.filter(|refusal| refusal.reason == Reason::AnchoredBeforeStart).count()
-                >= DECISIVE_REFUSAL_COUNT
+    pub(super) fn group(&self) -> &[Public] {
+        &self.group
+    }
+
+    fn get_timeouts(&self) -> Timeouts {
+        let refining =
+            self.attempts.values().filter(|attempt| attempt.progress.stage == Stage::Refining);
+        Timeouts {
+            stage: self.stage_timeout,
+            // Two guarantors that refine will sign, and the next group would repeat their work.
+            refine: self.stage_timeout * if refining.count() >= SIGNER_COUNT { 3 } else { 1 },
+            first_status: self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
+        }
     }
 
     fn needs_attempt(&self) -> bool {
@@ -232,7 +298,7 @@ impl Failover {
 
     /// Returns the guarantors that may be started, now or at their retry time.
     fn get_candidates(&self) -> impl Iterator<Item = (Public, Option<&History>)> {
-        let needs_attempt = self.needs_attempt() && !self.is_window_closed;
+        let needs_attempt = self.needs_attempt() && !self.is_window_closed && !self.is_paused;
         (self.group.iter())
             .filter(move |key| needs_attempt && !self.attempts.contains_key(key))
             .map(|key| (*key, self.histories.get(key)))
@@ -240,11 +306,12 @@ impl Failover {
     }
 
     fn mark_late_attempts(&mut self, now: Instant) {
+        let timeouts = self.get_timeouts();
         for (key, attempt) in &mut self.attempts {
-            if let Some((deadline, lateness)) = attempt.get_timeout(self.stage_timeout)
+            if let Some((deadline, lateness)) = attempt.get_timeout(timeouts)
                 && deadline <= now
             {
-                attempt.is_late = true;
+                (attempt.is_late, self.is_first_attempt_unanswered) = (true, false);
                 self.pending_actions.push_back(Action::ReportLate(*key, lateness));
             }
         }
@@ -296,12 +363,17 @@ impl Attempt {
     }
 
     /// Returns when the attempt becomes late, unless it already is or is being verified.
-    fn get_timeout(&self, stage_timeout: Duration) -> Option<(Instant, Lateness)> {
-        let silence = (self.last_message_time + SILENCE_TIMEOUT, Lateness::Silent);
-        let stall =
-            (self.last_advance_time + stage_timeout, Lateness::Stalled(self.progress.stage));
-        let (deadline, lateness) = if silence.0 <= stall.0 { silence } else { stall };
-        (!self.is_late && !self.is_verifying).then_some((deadline + self.round_trip_time, lateness))
+    fn get_timeout(&self, timeouts: Timeouts) -> Option<(Instant, Lateness)> {
+        let Self { round_trip_time, progress: Progress { stage, .. }, .. } = *self;
+        let stage_timeout = if stage == Stage::Refining { timeouts.refine } else { timeouts.stage };
+        let deadlines = [
+            (self.last_message_time + SILENCE_TIMEOUT + round_trip_time, Lateness::Silent),
+            (self.last_advance_time + stage_timeout + round_trip_time, Lateness::Stalled(stage)),
+        ];
+        (deadlines.into_iter())
+            .chain(timeouts.first_status.map(|deadline| (deadline, Lateness::Silent)))
+            .min_by_key(|&(deadline, _)| deadline)
+            .filter(|_| !self.is_late && !self.is_verifying)
     }
 
     /// Returns the upload's bytes per second if, at that rate, the rest takes more than `limit`.

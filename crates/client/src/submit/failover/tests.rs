@@ -23,7 +23,7 @@ impl Harness {
     /// Returns a submission whose attempt at guarantor 0 has started, with 1 and 2 next.
     fn new() -> Self {
         let now = Instant::now();
-        let failover = Failover::new(UPLOAD_LEN, Duration::from_secs(6));
+        let failover = Failover::new(Default::default(), UPLOAD_LEN, Duration::from_secs(6));
         let mut harness = Self { failover, start_time: now, now };
         assert_eq!(harness.set_group([0, 1, 2]), [start(0)]);
         harness
@@ -144,9 +144,9 @@ fn refusal_starts_the_next_guarantor_at_once_and_retry_time_is_honoured() {
     let refuse_for = |retry_after_ms| Refusal { reason: Reason::RateLimited, retry_after_ms };
     assert_eq!(harness.refuse(0, refuse_for(3_000)), [start(1)]);
     assert_eq!(harness.refuse(1, refuse_for(1_500)), [start(2)]);
-    assert!(!harness.failover.is_refused());
+    assert_eq!(harness.failover.get_phase(), Phase::Waiting);
     assert_eq!(harness.refuse(2, refuse_for(2_000)), NO_ACTIONS);
-    assert!(harness.failover.is_refused());
+    assert_eq!(harness.failover.get_phase(), Phase::Refused);
     assert_eq!(harness.get_deadline_ms(), Some(1_500));
     assert_eq!(harness.advance_to(1_499), NO_ACTIONS);
     assert_eq!(harness.advance_to(1_500), [start(1)]);
@@ -157,12 +157,12 @@ fn retry_delay_doubles_up_to_its_limit() {
     let mut harness = Harness::new();
     harness.refuse(0, Reason::Unauthorized);
     harness.fail(1, AttemptError::from_invalid_status("forged"));
-    let mut time_ms = 0;
-    for expected_delay_ms in [100, 200, 400, 800, 1_600, 2_000, 2_000] {
+    for max_delay_ms in [100, 200, 400, 800, 1_600, 2_000, 2_000] {
         assert_eq!(harness.refuse(2, Reason::Overloaded), NO_ACTIONS);
-        time_ms += expected_delay_ms;
-        assert_eq!(harness.get_deadline_ms(), Some(time_ms.into()));
-        assert_eq!(harness.advance_to(time_ms), [start(2)]);
+        let delay = harness.failover.get_deadline().unwrap() - harness.now;
+        assert!((max_delay_ms * 3 / 4..=max_delay_ms).contains(&delay.as_millis()), "{delay:?}");
+        harness.now += delay;
+        assert_eq!(harness.poll_actions(), [start(2)]);
     }
 }
 
@@ -230,19 +230,23 @@ fn rotation_resubmits_at_once_if_the_old_group_is_late() {
 }
 
 #[test]
-fn reanchoring_needs_two_refusals_from_the_only_group_contacted() {
+fn only_the_first_lead_is_compared_with_the_nearest_guarantor() {
     let mut harness = Harness::new();
-    harness.refuse(0, Reason::AnchoredBeforeStart);
-    assert!(!harness.failover.is_safe_to_reanchor());
-    harness.refuse(1, Reason::AnchoredBeforeStart);
-    assert!(harness.failover.is_safe_to_reanchor());
+    harness.failover.handle_connected(harness.now, get_key(0), Duration::from_secs(2));
+    harness.failover.set_nearest_round_trip(harness.now, Duration::from_millis(20));
+    let expected = [Action::ReportLate(get_key(0), Lateness::Silent), start(1)];
+    assert_eq!(harness.advance_to(359), NO_ACTIONS);
+    assert_eq!(harness.advance_to(360), expected);
+    assert_eq!(harness.get_deadline_ms(), Some(1_110));
+}
 
+#[test]
+fn next_group_is_not_started_while_two_guarantors_refine() {
     let mut harness = Harness::new();
-    harness.set_group([3, 4, 5]);
-    harness.refuse(0, Reason::NoCosigner);
-    harness.refuse(3, Reason::AnchoredBeforeStart);
-    harness.refuse(4, Reason::AnchoredBeforeStart);
-    assert!(!harness.failover.is_safe_to_reanchor());
+    assert!(harness.report_progress(0, Stage::Refining, 0, 100).contains(&start(1)));
+    assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
+    assert_eq!(harness.report_progress(1, Stage::Refining, 0, 24), NO_ACTIONS);
+    assert!(harness.report_progress(1, Stage::Refining, 0, 1).contains(&start(3)));
 }
 
 #[test]

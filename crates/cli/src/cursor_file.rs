@@ -1,0 +1,61 @@
+//! The file of `follow --cursor`: one cursor per line, of which the last intact one counts.
+//!
+//! Appending costs one system call per package, where an atomic replacement would cost two fsyncs.
+
+use std::{
+    fs::{File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail, ensure};
+use coreguard_client::{Cursor, files};
+use coreguard_runtime::read_limited;
+
+/// A longer file is replaced by its last line.
+const COMPACTION_LEN: usize = 1 << 20;
+const MAX_FILE_LEN: usize = 64 << 20;
+
+/// An open cursor file. No other process can open it.
+pub struct CursorFile {
+    path: PathBuf,
+    /// The file and its length, or `None` if the next cursor replaces the file.
+    log: Option<(File, usize)>,
+    _lock: File,
+}
+
+impl CursorFile {
+    /// Returns the file at `path`, and its cursor unless it is absent or empty.
+    pub fn open(path: &Path) -> Result<(Self, Option<Cursor>)> {
+        // Compaction replaces the file, so it cannot carry the lock itself.
+        let lock = File::create(path.with_added_extension("lock"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("it is locked by another process"),
+            result => result?,
+        }
+        let contents = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            file => read_limited(file?, MAX_FILE_LEN)?,
+        };
+        let cursor =
+            String::from_utf8_lossy(&contents).lines().rev().find_map(|line| line.parse().ok());
+        ensure!(cursor.is_some() || contents.is_empty(), coreguard_client::Error::InvalidCursor);
+        Ok((Self { path: path.into(), log: None, _lock: lock }, cursor))
+    }
+
+    /// Saves `cursor`. After a power loss, the file may hold an earlier one.
+    pub fn save(&mut self, cursor: &Cursor) -> io::Result<()> {
+        let line = format!("{cursor}\n");
+        match &mut self.log {
+            Some((file, len)) if *len < COMPACTION_LEN => {
+                *len += line.len();
+                file.write_all(line.as_bytes())
+            }
+            log => {
+                files::replace_file(&self.path, line.as_bytes())?;
+                *log = Some((File::options().append(true).open(&self.path)?, line.len()));
+                Ok(())
+            }
+        }
+    }
+}

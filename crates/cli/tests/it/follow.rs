@@ -1,0 +1,75 @@
+//! `follow`, and what a follower then does with a package.
+
+use std::io::{BufRead, BufReader};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Workspace, get_text};
+
+const NETWORK: &str = "--network net/network.json";
+
+#[test]
+fn follow_resumes_from_its_cursor_and_each_key_of_a_package_reads_it() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let submit = |len, options: &str| {
+        workspace.generate_file("file", len);
+        let arguments = "--key net/builder.key --file file --receipt receipt";
+        workspace.run_json(&format!("submit {NETWORK} {arguments} {options}"))
+    };
+    let follow = format!("follow {NETWORK} --cursor cursor --audit --json --core 0");
+    let start_follower = || {
+        let mut process = workspace.spawn_command(&format!("{follow},1"));
+        let lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
+        (process, lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap()))
+    };
+
+    let past = submit(9_000, "--core 0");
+    let (process, mut packages) = start_follower();
+    assert_eq!(packages.next().unwrap()["package_hash"], past["package_hash"]);
+    workspace.assert_failure(&format!("{follow},1"), 1, "locked");
+    let live = submit(1, "--core 1 --skip-report-check");
+    assert_eq!(packages.next().unwrap()["package_hash"], live["package_hash"]);
+    assert!(process.stop(Signal::TERM) && packages.next().is_none());
+    workspace.assert_failure(&follow, 1, "another --core");
+    workspace.assert_failure(&follow.replace("cursor cursor", "cursor receipt"), 1, "damaged");
+
+    // A power loss may leave half a line.
+    workspace.write_file("cursor", workspace.read_text("cursor") + "0x01");
+    let root = get_text(&past, "segments_root");
+    let importer = submit(2, &format!("--core 0 --import {root}:0-1"));
+    let (_process, mut packages) = start_follower();
+    let (followed, key) =
+        (packages.next().unwrap(), workspace.run_json("show-key --key net/builder.key --cores 0"));
+    for (field, expected) in [
+        ("package_hash", importer["package_hash"].clone()),
+        ("builder", key["ed25519"].clone()),
+        ("authorizer_hash", key["authorizer_hashes"][0].clone()),
+        ("programs", json!(["publish"])),
+        ("outputs", json!(["0x02000000"])),
+        ("import_count", json!(2)),
+        ("imports", json!([{ "segments_root": root, "first_index": 0, "count": 2 }])),
+    ] {
+        assert_eq!([&followed[field], &importer[field]], [&expected; 2], "{field}");
+    }
+
+    for key in [
+        "--receipt receipt".into(),
+        format!("--report {}", get_text(&importer, "report_hash")),
+        format!("--segments-root {}", get_text(&importer, "segments_root")),
+    ] {
+        let audit = workspace.run_json(&format!("audit {NETWORK} {key}"));
+        assert_eq!(audit["package_hash"], importer["package_hash"]);
+        let output = workspace.run_command(&format!("fetch file {NETWORK} {key} --output -"));
+        assert_eq!(output.stdout, workspace.read_file("file"));
+    }
+    let listing = workspace.run_json(&format!("list {NETWORK} --core 1"));
+    assert_eq!(listing["packages"][0]["is_certified"], true);
+    let status = workspace.run_json(&format!("status {NETWORK}"));
+    assert_eq!(status["versions"], json!({ env!("CARGO_PKG_VERSION"): [0, 1, 2, 3, 4, 5] }));
+    assert_eq!(
+        status["rollups"][0],
+        json!({ "core": 0, "authorizer_hash": past["authorizer_hash"] })
+    );
+}

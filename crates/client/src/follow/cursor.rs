@@ -1,0 +1,111 @@
+//! Which packages a follower selects, and which of them it has returned.
+
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+use coreguard_coding::hash_many;
+use coreguard_protocol::{
+    CoreIndex, Hash, Network, NetworkId, Public, Slot, VerifiedGuarantee,
+    codec::{Decode, Encode},
+    hex::{parse_hex, to_hex},
+    messages::ListPosition,
+};
+use coreguard_refine::BuilderAuthorizer;
+
+use crate::Error;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The packages to follow.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PackageFilter {
+    /// Their cores.
+    pub cores: BTreeSet<CoreIndex>,
+    /// Their builder, or `None` for every builder.
+    pub builder: Option<Public>,
+}
+
+impl PackageFilter {
+    pub(super) fn is_match(&self, guarantee: &VerifiedGuarantee) -> bool {
+        self.builder.is_none_or(|builder| {
+            let authorizer = BuilderAuthorizer { core: guarantee.core(), builder };
+            authorizer.hash() == guarantee.report().authorizer_hash
+        })
+    }
+}
+
+/// A follower's position, which converts to and from text.
+///
+/// Packages are not certified in the order of their anchors, so one slot cannot describe it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    pub(super) network_id: NetworkId,
+    filter: PackageFilter,
+    /// Whether `boundary` has moved. From then on, it is an error if retention overtakes it.
+    pub(super) has_advanced: bool,
+    /// Every position before this one is finished, unless it is in `undecided`.
+    pub(super) boundary: ListPosition,
+    /// The finished positions from `boundary` on.
+    finished: BTreeSet<ListPosition>,
+    /// Guarantees that no quorum has confirmed, but that may be certified.
+    pub(super) undecided: BTreeSet<ListPosition>,
+}
+
+impl Cursor {
+    /// Returns a cursor before the retained packages that are anchored from `first_slot` on.
+    pub fn new(network: &Network, filter: PackageFilter, first_slot: Slot) -> Self {
+        Self {
+            network_id: network.id(),
+            filter,
+            has_advanced: false,
+            boundary: ListPosition::from_slot(first_slot),
+            finished: BTreeSet::new(),
+            undecided: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the packages that the cursor selects.
+    pub fn filter(&self) -> &PackageFilter {
+        &self.filter
+    }
+
+    /// Returns whether the package at `position` was returned, or never will be.
+    pub(super) fn is_finished(&self, position: &ListPosition) -> bool {
+        (*position < self.boundary || self.finished.contains(position))
+            && !self.undecided.contains(position)
+    }
+
+    pub(super) fn mark_finished(&mut self, position: ListPosition) {
+        self.undecided.remove(&position);
+        self.finished.extend((position >= self.boundary).then_some(position));
+    }
+
+    pub(super) fn advance_to(&mut self, boundary: ListPosition) {
+        if boundary > self.boundary {
+            (self.boundary, self.has_advanced) = (boundary, true);
+            self.finished = self.finished.split_off(&boundary);
+        }
+    }
+
+    fn compute_checksum(&self) -> Hash {
+        hash_many(&[&self.encode()])[0]
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&to_hex(&(FORMAT_VERSION, self, self.compute_checksum())))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        match parse_hex::<(u8, Self, Hash)>(text.trim()) {
+            Ok((FORMAT_VERSION, cursor, checksum)) if cursor.compute_checksum() == checksum => {
+                Ok(cursor)
+            }
+            _ => Err(Error::InvalidCursor),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Computes a package's report without its guarantors.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Mappings, Package, Refusal, VerifiedBundle, WorkReport, codec::Encode, messages::GuaranteeKey,
+};
+use coreguard_recovery::{ProvenSegment, SegmentSelection, Source};
+use coreguard_refine::{Refiner, compute_report};
+use coreguard_runtime::{Pool, run_blocking};
+
+use crate::{Client, Error, SignedPackage};
+
+impl Client {
+    /// Fetches the imports of `package`, and returns the only report that honest guarantors sign.
+    pub async fn compute_report(
+        &self,
+        package: &SignedPackage,
+        refiner: Arc<dyn Refiner>,
+    ) -> Result<WorkReport, Error> {
+        let (code, extrinsics) = (self.parameters().code(), package.extrinsics.clone());
+        let package = Package::decode(&package.encoded)
+            .map_err(|error| Error::InvalidPackage(Refusal::from(error).reason))?;
+        let (mappings, imports) = self.fetch_imports(&package).await?;
+        run_blocking(Pool::Long, move || {
+            let mut encoded = Vec::with_capacity(package.max_bundle_len());
+            let parts = [package.encoded()].into_iter().chain(&extrinsics);
+            for part in parts.chain(imports.iter().map(ProvenSegment::data)) {
+                encoded.extend_from_slice(part);
+            }
+            imports.iter().for_each(|segment| segment.proof().encode_to(&mut encoded));
+            let bundle = VerifiedBundle::verify(package, mappings, encoded.into())
+                .map_err(|refusal| Error::InvalidPackage(refusal.reason))?;
+            Ok(compute_report(&*refiner, code, &bundle).map_err(Error::Report)?.report)
+        })
+        .await
+    }
+
+    /// Returns the mappings of `package`, and its imported segments in the bundle's order.
+    async fn fetch_imports(
+        &self,
+        package: &Package,
+    ) -> Result<(Mappings, Vec<ProvenSegment>), Error> {
+        let mut indices_by_key = BTreeMap::<GuaranteeKey, Vec<u16>>::new();
+        for import in package.contents().import_specs() {
+            indices_by_key.entry(import.root.into()).or_default().push(import.index);
+        }
+        if indices_by_key.is_empty() {
+            return Ok(Default::default());
+        }
+        self.fetch_latest_epoch().await?;
+        let keys = Vec::from_iter(indices_by_key.keys().copied());
+        let found = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await?;
+        let options = self.prepare_read(&found.concat(), Source::Any).await?;
+        let (mut mappings, mut selections) = (Mappings::new(), Vec::new());
+        for ((key, indices), guarantees) in indices_by_key.into_iter().zip(found) {
+            match (key, &guarantees[..]) {
+                (_, []) => return Err(Error::NotFound(key)),
+                (GuaranteeKey::Package(hash), [exporter]) => {
+                    mappings.insert(hash, exporter.segments_root());
+                }
+                (GuaranteeKey::Package(hash), _) => return Err(Error::Disputed(hash)),
+                _ => {}
+            }
+            selections.push(SegmentSelection { guarantees, indices });
+        }
+        let fetched = self.recovery.fetch_segments(&selections, options).await?;
+        let mut segments_by_key: BTreeMap<_, _> =
+            keys.into_iter().zip(fetched.into_iter().map(Vec::into_iter)).collect();
+        let imports = (package.contents().import_specs())
+            .filter_map(|import| segments_by_key.get_mut(&import.root.into())?.next());
+        Ok((mappings, imports.collect()))
+    }
+}

@@ -1,0 +1,123 @@
+//! Issues the same work as further packages: with a later anchor, or on a fallback core.
+
+use std::collections::BTreeSet;
+
+use coreguard_protocol::{CoreIndex, Reason, SigningKey, VerifiedReceipt};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::Instant;
+
+use super::{
+    Cause, Journal, JournalEntry, SubmitError, SubmitOptions, failover::Phase,
+    fallback::CoreSelector, observer::Observer, submission::Submission,
+};
+use crate::{Client, SignedPackage, Work};
+
+/// Signs and submits the packages of one work.
+pub(super) struct Issuer<'a> {
+    pub client: &'a Client,
+    pub work: &'a Work,
+    pub key: &'a SigningKey,
+    pub journal: Option<&'a Journal>,
+    pub observer: &'a Observer<'a>,
+}
+
+impl Issuer<'_> {
+    /// Returns the first receipt. An error is final only if that of every package is.
+    pub async fn run(
+        &self,
+        home_core: CoreIndex,
+        fallback_cores: &[CoreIndex],
+    ) -> Result<VerifiedReceipt, SubmitError> {
+        let Self { client, observer, .. } = *self;
+        let mut cores = [&[home_core], fallback_cores].concat();
+        cores.iter().try_for_each(|&core| client.check_core(core))?;
+        let (builder, start_time) = (self.key.public(), Instant::now());
+        let selector = CoreSelector { client, observer, builder, home_core, start_time };
+        let mut active_core = home_core;
+        if client.count_unreachable_guarantors(home_core).await? > 1 {
+            active_core = selector.select_replacement(home_core, &cores).await.unwrap_or(home_core);
+        }
+        let (mut submissions, mut used_cores) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut undecided = None;
+        loop {
+            if used_cores.insert(active_core) {
+                submissions
+                    .push(async move { (active_core, self.submit_on_core(active_core).await) });
+            }
+            tokio::select! {
+                biased;
+                Some((core, result)) = submissions.next() => {
+                    match result {
+                        Ok(_) | Err(SubmitError::ReportMismatch(_)) => return result,
+                        Err(error) if submissions.is_empty() => return Err(undecided.unwrap_or(error)),
+                        Err(error) if error.is_final() => {}
+                        Err(error) => undecided = Some(error),
+                    }
+                    cores.retain(|&other| other != core);
+                    observer.set_phase(core, Phase::Refused);
+                }
+                core = selector.wait_for_replacement(active_core, &cores), if cores != [active_core] => {
+                    active_core = core;
+                    observer.set_active_core(core);
+                }
+            }
+        }
+    }
+
+    async fn submit_on_core(&self, core: CoreIndex) -> Result<VerifiedReceipt, SubmitError> {
+        // A faulty guarantor could pass an abandoned package to the next group, so work that must
+        // be published at most once waits for the package to expire instead.
+        let may_abandon = self.journal.is_none();
+        loop {
+            let package = self.issue_package(core).await?;
+            let submission = Submission::new(self.client, &package, self.observer);
+            let submission = submission.run_unless_abandoned(may_abandon);
+            match self.client.check_report_during(&package, self.observer, submission).await {
+                Ok(Some(receipt)) => return Ok(receipt),
+                Ok(None) => self.client.wait_for_slot(package.anchor_slot.saturating_add(1)).await,
+                Err(SubmitError::Expired(Cause::Refused(refusal)))
+                    if refusal.reason == Reason::AnchoredBeforeStart => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn issue_package(&self, core: CoreIndex) -> Result<SignedPackage, SubmitError> {
+        let sign = |slot| self.work.sign(self.client.network(), core, slot, self.key);
+        let Some(journal) = self.journal.cloned() else {
+            return Ok(sign(self.client.wait_for_restarted_guarantor(core).await?));
+        };
+        // An entry that nobody can sign would delay a later call until it has expired.
+        let anchor_slot = self.client.wait_for_signable_slot(core).await?;
+        let package = sign(anchor_slot);
+        let entry = JournalEntry { core, anchor_slot, package_hash: package.hash() };
+        run_blocking(Pool::Short, move || journal.append(entry)).await?;
+        Ok(package)
+    }
+}
+
+impl Client {
+    /// Signs `work` for `core`, anchored at the current slot, submits it and waits for the receipt.
+    ///
+    /// If the guarantors restarted too recently to sign that anchor, the work is anchored again,
+    /// but only if they restarted before the first package was sent.
+    ///
+    /// If two guarantors of `core` are down or refuse, the work is also issued on the one of
+    /// `fallback_cores` whose group has the least load. That is another package, and **both may be
+    /// certified**. The receipt's guarantee names the core and hash of the first that was.
+    ///
+    /// Each call issues a new package. To retry safely, use [`submit_resumable`](Self::submit_resumable).
+    pub async fn submit_work(
+        &self,
+        work: &Work,
+        key: &SigningKey,
+        core: CoreIndex,
+        fallback_cores: &[CoreIndex],
+        options: SubmitOptions,
+    ) -> Result<VerifiedReceipt, SubmitError> {
+        let observer = &Observer::new(&options);
+        let issuer = Issuer { client: self, work, key, journal: None, observer };
+        observer.run(self, core, issuer.run(core, fallback_cores)).await
+    }
+}

@@ -1,0 +1,82 @@
+//! `coreguard_subscribePackages`: the client's follower, as a subscription.
+
+use std::collections::BTreeSet;
+
+use coreguard_client::{Cursor, Follower, PackageFilter};
+use coreguard_protocol::{CoreIndex, Slot};
+use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    backend::Backend,
+    error::Error,
+    limits::{Call, Reservation},
+    methods::{run_until_closed, send_item},
+    views::{GuaranteeView, PackageHashParam},
+};
+
+/// A cursor grows by about 2 KB per busy core, and every item has one.
+const MAX_FOLLOWED_CORES: usize = 16;
+
+/// Where a subscription starts.
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+#[serde(expecting = "expected {cores, from_slot?, builder?} or {cursor}")]
+pub enum FollowParam {
+    New { cores: BTreeSet<CoreIndex>, from_slot: Option<Slot>, builder: Option<PackageHashParam> },
+    Resumed { cursor: String },
+}
+
+/// A certified package, and the cursor that resumes after it.
+#[derive(Serialize)]
+pub struct FollowedPackage {
+    guarantee: GuaranteeView,
+    cursor: String,
+}
+
+impl Backend {
+    /// Sends each certified package that `start` selects, until the subscriber leaves.
+    pub async fn send_packages(
+        &self,
+        call: &Call,
+        pending: PendingSubscriptionSink,
+        start: FollowParam,
+    ) -> SubscriptionResult {
+        let (mut follower, _reservation) = match self.create_follower(call, start).await {
+            Ok(created) => created,
+            Err(error) => {
+                pending.reject(error).await;
+                return Ok(());
+            }
+        };
+        let sink = pending.accept().await?;
+        run_until_closed(&sink, async {
+            loop {
+                let guarantee = GuaranteeView::new(&follower.next_package().await?, true);
+                let cursor = follower.cursor().to_string();
+                send_item(&sink, &FollowedPackage { guarantee, cursor }).await?;
+            }
+        })
+        .await
+    }
+
+    async fn create_follower(
+        &self,
+        call: &Call,
+        start: FollowParam,
+    ) -> Result<(Follower, Reservation), Error> {
+        let (reservation, client) = (call.reserve_follower()?, self.get_client().await?);
+        let cursor = match start {
+            FollowParam::Resumed { cursor } => cursor.parse().map_err(Error::InvalidStart)?,
+            FollowParam::New { cores, from_slot, builder } => {
+                let filter = PackageFilter { cores, builder: builder.map(|key| key.0.0.into()) };
+                Cursor::new(client.network(), filter, from_slot.unwrap_or(0))
+            }
+        };
+        let actual = cursor.filter().cores.len();
+        if !(1..=MAX_FOLLOWED_CORES).contains(&actual) {
+            return Err(Error::CoreCount { limit: MAX_FOLLOWED_CORES, actual });
+        }
+        Ok((client.follow(cursor).map_err(Error::InvalidStart)?, reservation))
+    }
+}

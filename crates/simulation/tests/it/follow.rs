@@ -1,0 +1,148 @@
+//! A follower returns every certified package once, and no other.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::{Client, ClientConfig, Cursor, Error, Follower, PackageFilter};
+use coreguard_protocol::{ChainView, Public, Slot, WorkPackageHash, codec, messages::kind};
+use coreguard_runtime::TokioClock;
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::support::*;
+
+fn create_cursor(cluster: &Cluster, builder: Option<Public>) -> Cursor {
+    Cursor::new(cluster.schedule.network(), PackageFilter { cores: [0, 1].into(), builder }, 0)
+}
+
+/// Returns a follower with a new client, as after a restart.
+fn resume_from(cluster: &mut Cluster, cursor: &Cursor) -> Follower {
+    cluster.create_client().follow(cursor.to_string().parse().unwrap()).unwrap()
+}
+
+/// Returns the sorted hashes of the packages that `follower` returns within `slot_count` slots.
+async fn collect_hashes(
+    cluster: &Cluster,
+    follower: &mut Follower,
+    slot_count: Slot,
+) -> Vec<WorkPackageHash> {
+    let deadline = Instant::now() + cluster.parameters().slot_duration() * slot_count;
+    let mut hashes = Vec::new();
+    while let Ok(guarantee) = timeout_at(deadline, follower.next_package()).await {
+        hashes.push(guarantee.unwrap().package_hash());
+    }
+    hashes.sort();
+    hashes
+}
+
+fn sort_hashes(packages: &[Arc<TestPackage>]) -> Vec<WorkPackageHash> {
+    let mut hashes = Vec::from_iter(packages.iter().map(|package| package.hash()));
+    hashes.sort();
+    hashes
+}
+
+#[test]
+fn follower_that_restarts_after_each_package_returns_each_once_while_validators_fail() {
+    run(async |cluster| {
+        let mut packages = certify_series(cluster, 24).await;
+        packages.push(certify_small(cluster, 1).await);
+        certify_small(cluster, 2).await;
+        cluster.kill([0, 1].map(|core| cluster.get_guarantors(core)[0]));
+        let mut cursor = create_cursor(cluster, Some(get_builder_key().public()));
+        for package in &packages[..10] {
+            let mut follower = resume_from(cluster, &cursor);
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+            cursor = follower.cursor().clone();
+        }
+        let mut follower = resume_from(cluster, &cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 2).await, sort_hashes(&packages[10..]));
+        let live = certify_small(cluster, 1).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, [live.hash()]);
+        let mut follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
+
+        let mut follower = resume_from(cluster, &create_cursor(cluster, Some([7; 32].into())));
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+    });
+}
+
+#[test]
+fn package_that_is_certified_after_later_ones_is_not_skipped_even_with_a_wrong_clock() {
+    run(async |cluster| {
+        let late = prepare_small(cluster, 0);
+        let later_packages = certify_series(cluster, 5).await;
+        let time =
+            cluster.parameters().get_slot_start(cluster.get_slot()) + Duration::from_secs(3_600);
+        let socket = cluster.network.bind(1_000, cluster.link);
+        let config = ClientConfig {
+            clock: Arc::new(TokioClock::new(time)),
+            seed: [1; 32].into(),
+            ..ClientConfig::new(cluster.schedule.clone(), socket)
+        };
+        let mut follower =
+            Client::new(config).unwrap().follow(create_cursor(cluster, None)).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, sort_hashes(&later_packages));
+        certify(cluster, &late).await;
+        cluster.wait_slots(20).await;
+        let mut follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, [late.hash()]);
+    });
+}
+
+#[test]
+fn guarantee_without_shards_is_listed_as_uncertified_and_not_followed() {
+    run(async |cluster| {
+        let mut packages = certify_series(cluster, 9).await;
+        let package = prepare_small(cluster, 0);
+        let guarantee = sign_guarantee(cluster, package.report.clone());
+        let (uncertified_hash, [signer, _]) = (guarantee.package_hash(), cluster.get_pair(0));
+        let peer = FaultyPeer::start(cluster, signer);
+        peer.distribute(Route::Announcement, &[Forgery { guarantee, shards: None }]).await;
+        packages.extend(certify_series(cluster, 9).await);
+
+        let client = cluster.create_client();
+        let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        let expected = listed.iter().map(|guarantee| guarantee.package_hash() != uncertified_hash);
+        assert_eq!(listed.len(), 19);
+        assert_eq!(client.check_certified(&listed).await.unwrap(), Vec::from_iter(expected));
+        let mut follower = client.follow(create_cursor(cluster, None)).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, sort_hashes(&packages));
+    });
+}
+
+#[test]
+fn settled_package_is_returned_once_a_quorum_confirms_it_again() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(20).await;
+        for host in 0..3 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_check = context.kind == kind::CHECK_SHARDS;
+                Some(if is_check { codec::encode(&vec![false]) } else { message })
+            }));
+        }
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
+        cluster.get_host(0).behavior.lock().rewrite = None;
+        let mut follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn cursor_that_retention_has_overtaken_is_an_error() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 4;
+    run_with(config, async |cluster| {
+        cluster.wait_slots(12).await;
+        let package = certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+        cluster.wait_slots(12).await;
+        let result = resume_from(cluster, follower.cursor()).next_package().await;
+        assert!(matches!(result, Err(Error::ExpiredCursor { .. })));
+    });
+}
