@@ -26,10 +26,12 @@ impl<'a, T: PartialEq> Case<'a, T> {
         self
     }
 
-    /// Prints each version's time per call, unless a command-line filter excludes the case.
-    pub fn run_versions(self, expected: &T, calls_per_round: u32) {
-        let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
-        if filter.is_some_and(|filter| !self.name.contains(&filter)) {
+    /// Prints the time per call of each version that the command-line filters select.
+    pub fn run_versions(mut self, expected: &T, calls_per_round: u32) {
+        for filter in std::env::args().skip(1).filter(|argument| !argument.starts_with('-')) {
+            self.versions.retain(|(name, _)| self.name.contains(&filter) || name.contains(&filter));
+        }
+        if self.versions.is_empty() {
             return;
         }
         let mut samples = vec![Vec::new(); self.versions.len()];

@@ -1,5 +1,6 @@
-//! Single-core timings of this crate beside a straightforward and a best-existing-crates version.
-//! `cargo bench -p coreguard-coding -- FILTER` runs the cases whose name contains `FILTER`.
+//! Timings of this crate beside a straightforward and a best-existing-crates version.
+//! `cargo bench -p coreguard-coding -- FILTER...` runs the versions whose name, or whose case's
+//! name, contains each `FILTER`. With `--features allocator`, memory is reused as in a validator.
 #![allow(clippy::unwrap_used, reason = "a benchmark panics on failure")]
 
 mod harness;
@@ -12,8 +13,8 @@ mod support;
 
 use commonware_cryptography::reed_solomon::engine as commonware;
 use coreguard_coding::{
-    EncodedPackage, Exports, ProofPage, SEGMENT_LEN, SEGMENTS_PER_PAGE, SegmentClaim, hash_many,
-    verify_segments,
+    BundleShards, EncodedPackage, Exports, ProofPage, SEGMENT_LEN, SEGMENTS_PER_PAGE, SegmentClaim,
+    SegmentShards, hash_many, verify_segments,
 };
 use harness::Case;
 use libraries::{choose_block_len, decode_commonware, decode_simd, encode_commonware, encode_simd};
@@ -27,9 +28,15 @@ use support::{
 const MAX_BUNDLE_LEN: usize = 13_791_360;
 const MAX_EXPORT_COUNT: usize = 3072;
 
+#[cfg(feature = "allocator")]
+#[global_allocator]
+static ALLOCATOR: coreguard_coding::Allocator = coreguard_coding::Allocator;
+
 fn main() {
+    #[cfg(feature = "allocator")]
+    coreguard_coding::configure_allocator();
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    for shard_count in [1023, 33, 24, 9] {
+    for shard_count in [1023, 33, 24, 6] {
         measure_package(rng, shard_count, MAX_BUNDLE_LEN, MAX_EXPORT_COUNT, 1);
     }
     measure_package(rng, 1023, 5000, 0, 200);
@@ -70,6 +77,15 @@ fn measure_package(
     .run_versions(&package.erasure_root(), call_count);
 
     let shard = package.get_shard(5).unwrap();
+    Case::new(format!("code bundle: {parameters}"), || {
+        BundleShards::encode(code, &bundle).get_row(5).unwrap()
+    })
+    .run_versions(&shard.bundle_shard, call_count);
+    Case::new(format!("code exports: {parameters}"), || {
+        SegmentShards::encode(code, &exports).get_row(5).unwrap()
+    })
+    .run_versions(&shard.segment_shards, call_count);
+
     Case::new(format!("verify shard: {parameters}"), || shard.verify(&commitment, 5).is_ok())
         .run_versions(&true, 10 * call_count);
 
