@@ -1,10 +1,13 @@
 //! Code parameters, and the mapping between segments and shards.
 
 use crate::error::{check_len, count_items};
+use crate::parallel::{count_threads, run_workers};
 use crate::reed_solomon::{self, WORD_LEN};
 use crate::{Error, SEGMENT_LEN};
 
 const MAX_SHARD_COUNT: usize = 1023;
+/// One cache line of each of these segments stays in L1 from one row to the next.
+const SEGMENTS_PER_TILE: usize = 32;
 
 /// A systematic Reed-Solomon code: any `recovery_threshold` of `shard_count` shards give the data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +67,18 @@ impl Code {
         let mut segments = vec![0; rows.len()];
         if !rows.is_empty() {
             let rows: Vec<_> = rows.chunks_exact(rows.len() / self.recovery_threshold).collect();
-            transpose_cells(&rows, shard_len, &mut segments);
+            let thread_count = count_threads(segments.len());
+            let tasks = segments.chunks_mut(SEGMENTS_PER_TILE * SEGMENT_LEN).enumerate();
+            run_workers(thread_count, tasks, |tasks| {
+                for (tile_index, tile) in tasks {
+                    let first_segment = tile_index * SEGMENTS_PER_TILE;
+                    // A constant length replaces `memcpy` calls with moves for the shortest shards.
+                    match shard_len {
+                        12 => join_shards(&rows, 12, first_segment, tile),
+                        _ => join_shards(&rows, shard_len, first_segment, tile),
+                    }
+                }
+            });
         }
         Ok(segments)
     }
@@ -99,24 +113,13 @@ impl Code {
     }
 }
 
-/// Transposes a matrix of `cell_len`-byte cells: row `i` of `output` is cell `i` of every row.
-pub(crate) fn transpose_cells(rows: &[&[u8]], cell_len: usize, output: &mut [u8]) {
-    #[inline(always)]
-    fn transpose(rows: &[&[u8]], cell_len: usize, output: &mut [u8]) {
-        // The source cache lines of one tile stay in L1 from one output row to the next.
-        const TILE_ROW_COUNT: usize = 64;
-        for (tile_index, tile) in rows.chunks(TILE_ROW_COUNT).enumerate() {
-            for (column, output_row) in output.chunks_exact_mut(rows.len() * cell_len).enumerate() {
-                let cells = &mut output_row[tile_index * TILE_ROW_COUNT * cell_len..];
-                for (cell, row) in cells.chunks_exact_mut(cell_len).zip(tile) {
-                    cell.copy_from_slice(&row[column * cell_len..][..cell_len]);
-                }
-            }
+/// Fills `segments`, which start at `first_segment`. Row `i` concatenates shard `i` of all segments.
+#[inline(always)]
+fn join_shards(rows: &[&[u8]], shard_len: usize, first_segment: usize, segments: &mut [u8]) {
+    for (index, row) in rows.iter().enumerate() {
+        let shards = row[first_segment * shard_len..].chunks_exact(shard_len);
+        for (segment, shard) in segments.chunks_exact_mut(SEGMENT_LEN).zip(shards) {
+            segment[index * shard_len..][..shard_len].copy_from_slice(shard);
         }
-    }
-    // A constant length replaces a million `memcpy` calls with moves for the smallest cells.
-    match cell_len {
-        12 => transpose(rows, 12, output),
-        _ => transpose(rows, cell_len, output),
     }
 }

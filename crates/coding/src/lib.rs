@@ -34,8 +34,10 @@ mod blake2b;
 mod code;
 mod error;
 mod justification;
+mod matrix;
 mod merkle;
 mod package;
+mod parallel;
 mod reed_solomon;
 mod rows;
 mod segments;
@@ -48,14 +50,15 @@ pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;
 pub use package::{EncodedPackage, ErasureTree, verify_encoding};
+pub use parallel::{count_threads, run_with_threads, run_workers};
 pub use rows::{BundleShards, SegmentShards};
 pub use segments::{
     Exports, ProofPage, SEGMENTS_PER_PAGE, SegmentClaim, count_proof_pages, get_segment_proof_len,
     verify_segments,
 };
 pub use shard::{
-    Commitment, Shard, ShardDigest, justify_bundle_shard, justify_segment_shards,
-    verify_bundle_shard, verify_segment_shard,
+    Commitment, Shard, ShardClaim, ShardDigest, justify_bundle_shard, justify_segment_shards,
+    verify_bundle_shard, verify_segment_shard, verify_shards,
 };
 pub use simd::SimdLevel;
 

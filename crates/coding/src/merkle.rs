@@ -6,8 +6,11 @@
 
 use std::ops::Range;
 
-use crate::blake2b::{NODE_PREFIX, TreeStep, hash_into, hash_trees};
+use crate::blake2b::{NODE_PREFIX, TreeStep, hash_all, hash_into, hash_trees};
 use crate::{HASH_LEN, Hash, ZERO_HASH};
+
+/// [`compute_roots`] splits fewer trees into this many subtrees, so that few SIMD lanes are idle.
+const MIN_SUBTREE_COUNT: usize = 128;
 
 /// One edge of the path from the root to a leaf.
 #[derive(Clone, Copy)]
@@ -85,24 +88,66 @@ impl<Leaves: AsRef<[u8]>> Tree<Leaves> {
     }
 }
 
-/// Returns the root of each of the concatenated trees, which have `leaf_count >= 2` leaves each.
-pub(crate) fn compute_roots(trees: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
-    let mut program = Vec::with_capacity(leaf_count - 1);
-    append_tree_steps(&mut program, 0..leaf_count, leaf_len);
-    let tree_len = leaf_len * leaf_count;
-    let mut roots = hash_trees(trees, tree_len, &program);
-    let remaining_trees = trees.chunks_exact(tree_len).skip(roots.len());
-    roots.extend(remaining_trees.map(|tree| Tree::new(tree, leaf_len).root()));
-    roots
+/// Returns the root of each of one or more `trees`, which have the same number of leaves: two or
+/// more, or none for a zero root.
+pub(crate) fn compute_roots(trees: &[&[u8]], leaf_len: usize) -> Vec<Hash> {
+    let leaf_count = trees[0].len() / leaf_len;
+    if leaf_count == 0 {
+        return vec![ZERO_HASH; trees.len()];
+    }
+    if trees.len() * leaf_count < 2 * MIN_SUBTREE_COUNT {
+        return trees.iter().map(|tree| Tree::new(tree, leaf_len).root()).collect();
+    }
+    // Each subtree keeps two or more leaves, so that its root is a digest.
+    let max_width = 1 << (leaf_count / 2).ilog2();
+    let width = MIN_SUBTREE_COUNT.div_ceil(trees.len()).next_power_of_two().min(max_width);
+    let level = list_level(leaf_count, width);
+    let subtrees =
+        Vec::from_iter(trees.iter().flat_map(|tree| slice_level(tree, leaf_len, &level)));
+
+    // All lanes run one program, and the subtrees of a level have at most two sizes.
+    let mut nodes = vec![ZERO_HASH; subtrees.len()];
+    for subtree_leaf_count in leaf_count / width..=leaf_count.div_ceil(width) {
+        let mut program = Vec::with_capacity(subtree_leaf_count - 1);
+        append_tree_steps(&mut program, 0..subtree_leaf_count, leaf_len);
+        let (inputs, outputs): (Vec<&[u8]>, Vec<_>) = (subtrees.iter().zip(&mut nodes))
+            .filter(|(subtree, _)| subtree.len() == subtree_leaf_count * leaf_len)
+            .unzip();
+        outputs
+            .into_iter()
+            .zip(hash_trees(&inputs, &program))
+            .for_each(|(node, root)| *node = root);
+    }
+    while nodes.len() > trees.len() {
+        let pairs = Vec::from_iter(nodes.as_flattened().chunks_exact(2 * HASH_LEN));
+        nodes = hash_all(Some(NODE_PREFIX), &pairs);
+    }
+    nodes
+}
+
+/// Returns the leaves under each node of the level that has `width` nodes, a power of two.
+fn list_level(leaf_count: usize, width: usize) -> Vec<Range<usize>> {
+    let mut level = Vec::from_iter(std::iter::once(0..leaf_count));
+    while level.len() < width {
+        level = level.iter().map(split_leaves).collect::<Vec<_>>().into_flattened();
+    }
+    level
+}
+
+fn slice_level<'a>(
+    leaves: &'a [u8],
+    leaf_len: usize,
+    level: &[Range<usize>],
+) -> impl Iterator<Item = &'a [u8]> {
+    level.iter().map(move |node| &leaves[node.start * leaf_len..node.end * leaf_len])
 }
 
 /// Appends the nodes over two or more `leaves` in post-order.
 fn append_tree_steps(program: &mut Vec<TreeStep>, leaves: Range<usize>, leaf_len: usize) {
-    let mut step = TreeStep { digest_count: 0, leaf_offset: leaves.end * leaf_len, leaves_len: 0 };
+    let mut step = TreeStep { digest_count: 0, leaves_len: 0 };
     // The left child is never smaller than the right, so unhashed leaves end the preimage.
     for child in split_leaves(&leaves) {
         if child.len() == 1 {
-            step.leaf_offset -= leaf_len;
             step.leaves_len += leaf_len;
         } else {
             append_tree_steps(program, child, leaf_len);
@@ -114,13 +159,9 @@ fn append_tree_steps(program: &mut Vec<TreeStep>, leaves: Range<usize>, leaf_len
 
 /// Hashes one tree of `leaf_count >= 2` leaves level by level, and returns its nodes in heap order.
 fn hash_levels(leaves: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
-    let mut bottom = Vec::from_iter(std::iter::once(0..leaf_count));
-    while bottom[0].len() > 2 {
-        bottom = bottom.iter().map(split_leaves).collect::<Vec<_>>().into_flattened();
-    }
-    let bottom_leaves: Vec<_> =
-        bottom.iter().map(|node| &leaves[node.start * leaf_len..node.end * leaf_len]).collect();
-    let mut width = bottom_leaves.len();
+    let mut width = leaf_count.next_power_of_two() / 2;
+    let bottom_leaves =
+        Vec::from_iter(slice_level(leaves, leaf_len, &list_level(leaf_count, width)));
     let mut nodes = vec![ZERO_HASH; 2 * width];
 
     if leaf_count.is_power_of_two() {

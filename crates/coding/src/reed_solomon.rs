@@ -11,64 +11,80 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 #[cfg(target_arch = "x86_64")]
 use commonware_cryptography::reed_solomon::engine::{Avx2, Scalar};
 use commonware_cryptography::reed_solomon::engine::{
     DefaultEngine, Engine, GF_MODULUS, ShardsRefMut, tables, utils,
 };
 
+use crate::matrix::{BlockWriter, Shape};
+use crate::simd::prefetch_bytes;
 use crate::{Code, SimdLevel};
 
 pub(crate) const WORD_LEN: usize = 2;
 const CHUNK_LEN: usize = 64;
 /// Target size in bytes of one column block of one coset. Coding holds two.
 const COSET_BLOCK_LEN: usize = 256 * 1024;
+/// Small codes gain nothing from wider blocks.
+const MAX_BLOCK_LEN: usize = 16 * 1024;
 
 type Chunk = [u8; CHUNK_LEN];
 
-/// Writes the concatenated parity shards of the equal-length, non-empty `originals` to `parity`.
-pub(crate) fn encode_parity(code: Code, originals: &[&[u8]], parity: &mut [u8]) {
-    let engine = create_engine();
-    let shard_len = originals[0].len();
-    let coset_size = code.recovery_threshold().next_power_of_two();
-    for_each_block(coset_size, shard_len, |columns, coefficients, values| {
+/// Returns the shards from index `first_row` on, and the distance between them.
+/// `read_original(row, columns, buffer)` fills `buffer` with those columns of an original shard.
+pub(crate) fn encode_rows(
+    code: Code,
+    shard_len: usize,
+    first_row: usize,
+    read_original: impl Fn(usize, Range<usize>, &mut [u8]) + Sync,
+) -> (Bytes, usize) {
+    let original_count = code.recovery_threshold();
+    let coset_size = original_count.next_power_of_two();
+    let encode_block = |Workspace { engine, words, cosets }: Workspace,
+                        output: &mut BlockWriter| {
+        let [coefficients, values] = cosets;
         let mut rows = view_rows(coefficients, coset_size);
-        for (row, original) in originals.iter().enumerate() {
-            deinterleave_words(&original[columns.clone()], &mut rows[row]);
-        }
-        rows.zero(originals.len()..);
-        engine.ifft(&mut rows, 0, coset_size, originals.len(), 0);
-
-        for (coset, shards) in (1..).zip(parity.chunks_mut(coset_size * shard_len)) {
-            values.copy_from_slice(coefficients);
-            let mut rows = view_rows(values, coset_size);
-            engine.fft(&mut rows, 0, coset_size, shards.len() / shard_len, coset * coset_size);
-            for (row, shard) in shards.chunks_exact_mut(shard_len).enumerate() {
-                interleave_words(&rows[row], &mut shard[columns.clone()]);
+        for row in 0..original_count {
+            read_original(row, output.columns(), words);
+            deinterleave_words(words, &mut rows[row]);
+            if row >= first_row {
+                output.push_row(words);
             }
         }
-    });
+        rows.zero(original_count..);
+        engine.ifft(&mut rows, 0, coset_size, original_count, 0);
+
+        for (coset, start) in (1..).zip((original_count..code.shard_count()).step_by(coset_size)) {
+            let row_count = coset_size.min(code.shard_count() - start);
+            let mut rows = if start + row_count == code.shard_count() {
+                view_rows(coefficients, coset_size)
+            } else {
+                values.copy_from_slice(coefficients);
+                view_rows(values, coset_size)
+            };
+            engine.fft(&mut rows, 0, coset_size, row_count, coset * coset_size);
+            for row in 0..row_count {
+                interleave_words(&rows[row], words);
+                output.push_row(words);
+            }
+        }
+    };
+    let shape = choose_shape(code.shard_count() - first_row, shard_len, coset_size);
+    let rows = shape.fill_aligned(|| attach_workspace(coset_size, shape, &encode_block));
+    (rows, shape.get_aligned_stride())
 }
 
 /// Returns the concatenated original shards, given exactly `recovery_threshold` equal-length
 /// shards in ascending index order.
 pub(crate) fn decode_originals(code: Code, shards: &[(usize, &[u8])]) -> Vec<u8> {
-    let original_count = code.recovery_threshold();
-    let shard_len = shards[0].1.len();
-    let mut originals = vec![0; original_count * shard_len];
-    let mut missing = vec![true; original_count];
-    for &(index, shard) in shards.iter().take_while(|&&(index, _)| index < original_count) {
-        originals[index * shard_len..][..shard_len].copy_from_slice(shard);
-        missing[index] = false;
+    if shards.iter().all(|&(index, shard)| index < code.recovery_threshold() || shard.is_empty()) {
+        return Vec::from_iter(shards.iter().map(|&(_, shard)| shard)).concat();
     }
-    let missing: Vec<_> = (0..original_count).filter(|&index| missing[index]).collect();
-    if !missing.is_empty() && shard_len > 0 {
-        restore_originals(shards, &missing, &mut originals);
-    }
-    originals
+    restore_originals(shards)
 }
 
-/// Writes the `missing` rows of `originals`.
+/// As [`decode_originals`], if some of `shards` are parity shards.
 ///
 /// Let `f` be the codeword and `L` the locator polynomial, which vanishes at every unknown point.
 /// Then `F = f L` is known everywhere, and `f = F' / L'` at the missing points. The library's
@@ -76,8 +92,7 @@ pub(crate) fn decode_originals(code: Code, shards: &[(usize, &[u8])]) -> Vec<u8>
 /// then at the missing points of coset 0, `F' = P_0' + sum(P_i / i)` over `i > 0`: in the Cantor
 /// basis, coset 0's vanishing polynomial has derivative 1 and takes the value `i` on coset `i`.
 /// So one `K`-point inverse transform per occupied coset and one forward transform suffice.
-fn restore_originals(shards: &[(usize, &[u8])], missing: &[usize], originals: &mut [u8]) {
-    let engine = create_engine();
+fn restore_originals(shards: &[(usize, &[u8])]) -> Vec<u8> {
     let log = &tables::get_exp_log().log;
     let (original_count, shard_len) = (shards.len(), shards[0].1.len());
     let coset_size = original_count.next_power_of_two();
@@ -88,7 +103,9 @@ fn restore_originals(shards: &[(usize, &[u8])], missing: &[usize], originals: &m
     let known_points = shards.iter().map(|&(point, _)| point).chain(zero_points.clone());
     let inverse_locator_logs = sum_difference_logs(known_points, domain_size);
 
-    for_each_block(coset_size, shard_len, |columns, derivative, coefficients| {
+    let decode_block = |Workspace { engine, words, cosets }: Workspace,
+                        output: &mut BlockWriter| {
+        let ([derivative, coefficients], columns) = (cosets, output.columns());
         derivative.fill([0; CHUNK_LEN]);
         for coset_shards in shards.chunk_by(|a, b| a.0 / coset_size == b.0 / coset_size) {
             let coset = coset_shards[0].0 / coset_size;
@@ -96,7 +113,10 @@ fn restore_originals(shards: &[(usize, &[u8])], missing: &[usize], originals: &m
             coefficients.fill([0; CHUNK_LEN]);
             let mut rows = view_rows(coefficients, coset_size);
             let mut row_count = 0;
-            for &(point, shard) in coset_shards {
+            for (position, &(point, shard)) in coset_shards.iter().enumerate() {
+                if let Some((_, later_shard)) = coset_shards.get(position + 2) {
+                    prefetch_bytes(later_shard[columns.clone()].as_ptr(), columns.len());
+                }
                 let row = point - coset * coset_size;
                 let total_log = u32::from(inverse_locator_logs[point]) + u32::from(divisor_log);
                 deinterleave_words(&shard[columns.clone()], &mut rows[row]);
@@ -112,11 +132,20 @@ fn restore_originals(shards: &[(usize, &[u8])], missing: &[usize], originals: &m
         }
         let mut rows = view_rows(derivative, coset_size);
         engine.fft(&mut rows, 0, coset_size, original_count, 0);
-        for &row in missing {
-            engine.mul(&mut rows[row], inverse_locator_logs[row]);
-            interleave_words(&rows[row], &mut originals[row * shard_len..][columns.clone()]);
+        let mut known_rows = shards.iter().peekable();
+        for (row, &inverse_locator_log) in inverse_locator_logs[..original_count].iter().enumerate()
+        {
+            if let Some((_, shard)) = known_rows.next_if(|&&(point, _)| point == row) {
+                output.push_row(&shard[columns.clone()]);
+            } else {
+                engine.mul(&mut rows[row], inverse_locator_log);
+                interleave_words(&rows[row], words);
+                output.push_row(words);
+            }
         }
-    });
+    };
+    let shape = choose_shape(original_count, shard_len, coset_size);
+    shape.fill_packed(|| attach_workspace(coset_size, shape, &decode_block))
 }
 
 /// Adds the formal derivative of a polynomial with `row_count` coefficient rows to `sum`. In the
@@ -175,25 +204,39 @@ fn create_engine() -> Box<dyn Engine> {
     }
 }
 
-/// Splits `0..shard_len` into near-equal column ranges. Calls `process_block` with each range and
-/// two cache-aligned buffers of `coset_size` rows of that width, whose contents are unspecified.
-fn for_each_block(
-    coset_size: usize,
-    shard_len: usize,
-    mut process_block: impl FnMut(Range<usize>, &mut [Chunk], &mut [Chunk]),
-) {
-    let block_count = shard_len.div_ceil(COSET_BLOCK_LEN / coset_size);
+/// Splits `row_len` into near-equal column blocks of whole chunks.
+fn choose_shape(row_count: usize, row_len: usize, coset_size: usize) -> Shape {
+    let block_count = row_len.div_ceil(MAX_BLOCK_LEN.min(COSET_BLOCK_LEN / coset_size)).max(1);
     // An odd number of chunks per row spreads a butterfly's rows over the cache sets.
-    let block_len = (shard_len.div_ceil(block_count).div_ceil(CHUNK_LEN) | 1) * CHUNK_LEN;
-    let block_len = block_len.min(shard_len.next_multiple_of(CHUNK_LEN));
-    let mut buffer = vec![0; 2 * coset_size * block_len + CHUNK_LEN];
-    let alignment_offset = buffer.as_ptr().align_offset(CHUNK_LEN);
-    let chunks = buffer[alignment_offset..].as_chunks_mut().0;
-    for start in (0..shard_len).step_by(block_len) {
-        let columns = start..shard_len.min(start + block_len);
-        let chunk_count = coset_size * columns.len().div_ceil(CHUNK_LEN);
-        let (first, second) = chunks[..2 * chunk_count].split_at_mut(chunk_count);
-        process_block(columns, first, second);
+    let chunk_count = row_len.div_ceil(block_count).div_ceil(CHUNK_LEN) | 1;
+    let block_len = chunk_count.min(row_len.div_ceil(CHUNK_LEN)).max(1) * CHUNK_LEN;
+    Shape { row_count, row_len, block_len }
+}
+
+/// What one thread codes a block with. The buffers have the block's width and unspecified contents.
+struct Workspace<'a> {
+    engine: &'a dyn Engine,
+    /// One row.
+    words: &'a mut [u8],
+    /// Cache-aligned, with one row per point.
+    cosets: [&'a mut [Chunk]; 2],
+}
+
+/// Allocates a [`Workspace`], and returns a function that calls `code_block` with it.
+fn attach_workspace(
+    coset_size: usize,
+    shape: Shape,
+    code_block: impl Fn(Workspace, &mut BlockWriter),
+) -> impl FnMut(&mut BlockWriter) {
+    let engine = create_engine();
+    let mut buffer = vec![0; (2 * coset_size + 1) * shape.block_len + CHUNK_LEN];
+    move |output| {
+        let width = output.columns().len();
+        let alignment_offset = buffer.as_ptr().align_offset(CHUNK_LEN);
+        let (words, chunks) = buffer[alignment_offset..].split_at_mut(shape.block_len);
+        let chunk_count = coset_size * width.div_ceil(CHUNK_LEN);
+        let cosets = chunks.as_chunks_mut().0[..2 * chunk_count].split_at_mut(chunk_count).into();
+        code_block(Workspace { engine: &*engine, words: &mut words[..width], cosets }, output);
     }
 }
 

@@ -1,14 +1,15 @@
 //! The two erasure-coded halves of a package, which can be sent before either is hashed.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
-use crate::blake2b::hash_into;
-use crate::code::transpose_cells;
+use crate::blake2b::hash_all;
 use crate::merkle::compute_roots;
-use crate::reed_solomon::encode_parity;
-use crate::{Code, Exports, Hash, SEGMENT_LEN, ZERO_HASH};
+use crate::reed_solomon::encode_rows;
+use crate::simd::prefetch_bytes;
+use crate::{Code, Exports, Hash, SEGMENT_LEN};
 
 /// Every validator's shard of a bundle. Clones share the data and the hashes.
 #[derive(Clone)]
@@ -21,11 +22,17 @@ impl BundleShards {
     /// Erasure-codes `bundle` without hashing it. Keeps a reference to `bundle`.
     pub fn encode(code: Code, bundle: &Bytes) -> Self {
         let row_len = code.bundle_shard_len(bundle.len());
-        let head_len = bundle.len() - bundle.len().checked_rem(row_len).unwrap_or(0);
-        let remainder = &bundle[head_len..];
-        let matrix = ShardMatrix::encode(code, row_len, bundle.slice(..head_len), |originals| {
-            originals[..remainder.len()].copy_from_slice(remainder);
-        });
+        let shared_count = bundle.len().checked_div(row_len).unwrap_or(0);
+        let (coded, coded_stride) =
+            encode_rows(code, row_len, shared_count, |row, columns, buffer| {
+                let data = bundle.get(row * row_len + columns.start..).unwrap_or_default();
+                prefetch_bytes(data.as_ptr().wrapping_add(2 * row_len), columns.len());
+                let (copied, padding) = buffer.split_at_mut(data.len().min(columns.len()));
+                copied.copy_from_slice(&data[..copied.len()]);
+                padding.fill(0);
+            });
+        let shared = bundle.clone();
+        let matrix = ShardMatrix { code, row_len, shared, shared_count, coded, coded_stride };
         Self { matrix, hashes: Arc::default() }
     }
 
@@ -37,11 +44,7 @@ impl BundleShards {
     /// Returns the hash of every row, which only the first call computes. Calling it before the
     /// exports exist shortens [`EncodedPackage::commit`](crate::EncodedPackage::commit).
     pub fn hash_rows(&self) -> &[Hash] {
-        self.hashes.get_or_init(|| {
-            let mut hashes = vec![ZERO_HASH; self.code().shard_count()];
-            hash_into(None, (0..hashes.len()).map(|index| self.matrix.get_row(index)), &mut hashes);
-            hashes
-        })
+        self.hashes.get_or_init(|| hash_all(None, &self.matrix.list_rows()))
     }
 
     pub(crate) fn code(&self) -> Code {
@@ -61,9 +64,25 @@ impl SegmentShards {
             exports.data().chunks(SEGMENT_LEN).chain(pages.chunks(SEGMENT_LEN)).collect();
         let shard_len = code.segment_shard_len();
         // Original row `i` concatenates shard `i` of every segment, so one pass encodes them all.
-        Self(ShardMatrix::encode(code, segments.len() * shard_len, Bytes::new(), |originals| {
-            transpose_cells(&segments, shard_len, originals);
-        }))
+        let row_len = segments.len() * shard_len;
+        let (coded, coded_stride) = encode_rows(code, row_len, 0, |row, columns, buffer| {
+            // The next block reads the segments after these. Each row prefetches an equal part.
+            let next_offset = columns.end * code.recovery_threshold() + row * columns.len();
+            prefetch_bytes(exports.data().as_ptr().wrapping_add(next_offset), columns.len());
+            // A constant length replaces a million `memcpy` calls with moves for the shortest shards.
+            match shard_len {
+                12 => gather_shards(&segments, 12, row, columns, buffer),
+                _ => gather_shards(&segments, shard_len, row, columns, buffer),
+            }
+        });
+        Self(ShardMatrix {
+            code,
+            row_len,
+            shared: Bytes::new(),
+            shared_count: 0,
+            coded,
+            coded_stride,
+        })
     }
 
     /// Returns [`Shard::segment_shards`](crate::Shard::segment_shards) of `index` without copying
@@ -74,11 +93,7 @@ impl SegmentShards {
 
     /// Returns the root of the tree over each row's segment shards.
     pub(crate) fn compute_roots(&self) -> Vec<Hash> {
-        let leaf_len = self.code().segment_shard_len();
-        match self.0.row_len / leaf_len {
-            0 => vec![ZERO_HASH; self.code().shard_count()],
-            leaf_count => compute_roots(&self.0.tail, leaf_len, leaf_count),
-        }
+        compute_roots(&self.0.list_rows(), self.code().segment_shard_len())
     }
 
     pub(crate) fn code(&self) -> Code {
@@ -86,45 +101,55 @@ impl SegmentShards {
     }
 }
 
-/// One row per shard index, stored as `head ++ tail` so that `head` can share the input.
+/// Writes `columns` of the concatenation of shard `index` of all `segments` to `output`.
+#[inline(always)]
+fn gather_shards(
+    segments: &[&[u8]],
+    shard_len: usize,
+    index: usize,
+    columns: Range<usize>,
+    output: &mut [u8],
+) {
+    let first_whole = columns.start.div_ceil(shard_len);
+    let (head, output) =
+        output.split_at_mut(columns.len().min(first_whole * shard_len - columns.start));
+    if !head.is_empty() {
+        let offset = index * shard_len + columns.start % shard_len;
+        head.copy_from_slice(&segments[first_whole - 1][offset..][..head.len()]);
+    }
+    let mut cells = output.chunks_exact_mut(shard_len);
+    for (cell, segment) in cells.by_ref().zip(&segments[first_whole..]) {
+        cell.copy_from_slice(&segment[index * shard_len..(index + 1) * shard_len]);
+    }
+    let tail = cells.into_remainder();
+    if !tail.is_empty() {
+        tail.copy_from_slice(&segments[columns.end / shard_len][index * shard_len..][..tail.len()]);
+    }
+}
+
+/// One row per shard index. The first `shared_count` rows are slices of the input, `shared`.
 #[derive(Clone)]
 struct ShardMatrix {
     code: Code,
-    head: Bytes,
-    tail: Bytes,
     row_len: usize,
+    shared: Bytes,
+    shared_count: usize,
+    coded: Bytes,
+    coded_stride: usize,
 }
 
 impl ShardMatrix {
-    /// Appends the parity rows. `write_originals` fills in the zeroed original rows after `head`.
-    fn encode(
-        code: Code,
-        row_len: usize,
-        head: Bytes,
-        write_originals: impl FnOnce(&mut [u8]),
-    ) -> Self {
-        let mut tail = vec![0; code.shard_count() * row_len - head.len()];
-        if row_len > 0 {
-            let (originals, parity) =
-                tail.split_at_mut(code.recovery_threshold() * row_len - head.len());
-            write_originals(originals);
-            let rows: Vec<_> = head.chunks(row_len).chain(originals.chunks(row_len)).collect();
-            encode_parity(code, &rows, parity);
-        }
-        Self { code, head, tail: tail.into(), row_len }
-    }
-
     /// Returns the buffer that holds row `index`, and the row.
     fn locate_row(&self, index: usize) -> (&Bytes, &[u8]) {
-        let offset = index * self.row_len;
-        match offset.checked_sub(self.head.len()) {
-            None => (&self.head, &self.head[offset..][..self.row_len]),
-            Some(offset) => (&self.tail, &self.tail[offset..][..self.row_len]),
-        }
+        let (buffer, offset) = match index.checked_sub(self.shared_count) {
+            None => (&self.shared, index * self.row_len),
+            Some(index) => (&self.coded, index * self.coded_stride),
+        };
+        (buffer, &buffer[offset..][..self.row_len])
     }
 
-    fn get_row(&self, index: usize) -> &[u8] {
-        self.locate_row(index).1
+    fn list_rows(&self) -> Vec<&[u8]> {
+        (0..self.code.shard_count()).map(|index| self.locate_row(index).1).collect()
     }
 
     fn share_row(&self, index: u16) -> Option<Bytes> {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::blake2b::{NODE_PREFIX, hash_into};
+use crate::blake2b::{NODE_PREFIX, hash_all, hash_into};
 use crate::error::{check_len, count_items};
 use crate::merkle::Tree;
+use crate::parallel::{count_threads, run_workers};
 use crate::{Error, HASH_LEN, Hash, SEGMENT_LEN, ZERO_HASH};
 
 /// The number of exports that one proof page covers.
@@ -44,8 +45,8 @@ impl Exports {
         if count > 1 << MAX_DEPTH {
             return Err(Error::TooManyExports { actual: count, limit: 1 << MAX_DEPTH });
         }
-        let mut leaves = vec![ZERO_HASH; count.next_power_of_two()];
-        hash_into(Some(LEAF_PREFIX), segments.chunks_exact(SEGMENT_LEN), &mut leaves[..count]);
+        let mut leaves = hash_all(Some(LEAF_PREFIX), &Vec::from_iter(segments.chunks(SEGMENT_LEN)));
+        leaves.resize(count.next_power_of_two(), ZERO_HASH);
         Ok(Self { segments, tree: Arc::new(Tree::new(leaves.into_flattened(), HASH_LEN)) })
     }
 
@@ -156,8 +157,19 @@ impl SegmentClaim<'_> {
     }
 }
 
-/// Returns whether each claim holds. All claims are hashed together, level by level.
+/// Returns whether each claim holds.
 pub fn verify_segments(claims: &[SegmentClaim]) -> Vec<bool> {
+    const CLAIMS_PER_TASK: usize = 128;
+    let mut results = vec![false; claims.len()];
+    let tasks = claims.chunks(CLAIMS_PER_TASK).zip(results.chunks_mut(CLAIMS_PER_TASK));
+    run_workers(count_threads(claims.len() * SEGMENT_LEN), tasks, |tasks| {
+        tasks.for_each(|(claims, results)| mark_valid_claims(claims, results));
+    });
+    results
+}
+
+/// Hashes all `claims` together, level by level.
+fn mark_valid_claims(claims: &[SegmentClaim], results: &mut [bool]) {
     // With the longest proofs first, the claims that reach a given height are a prefix.
     let mut pending: Vec<_> =
         claims.iter().enumerate().filter(|(_, claim)| claim.is_well_formed()).collect();
@@ -176,9 +188,7 @@ pub fn verify_segments(claims: &[SegmentClaim]) -> Vec<bool> {
         hash_into(Some(NODE_PREFIX), children.iter().map(|pair| pair.as_flattened()), parents);
     }
 
-    let mut results = vec![false; claims.len()];
     for ((claim_index, claim), root) in pending.into_iter().zip(nodes) {
         results[claim_index] = root == claim.root;
     }
-    results
 }

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 
-use crate::blake2b::hash_one;
+use crate::blake2b::{hash_many, hash_one};
 use crate::error::{check_len, count_items};
 use crate::justification::{CoPath, Reader, append_entry};
-use crate::merkle::Tree;
-use crate::{Code, Error, HASH_LEN, Hash, ZERO_HASH, count_proof_pages};
+use crate::merkle::{Tree, compute_roots};
+use crate::{Code, Error, HASH_LEN, Hash, count_proof_pages};
 
 /// The length of an erasure-tree leaf: the two hashes of a [`ShardDigest`].
 pub(crate) const ERASURE_LEAF_LEN: usize = 2 * HASH_LEN;
@@ -93,16 +93,18 @@ pub struct Shard {
 impl Shard {
     /// Checks all lengths, and that this is shard `index` of `commitment`.
     pub fn verify(&self, commitment: &Commitment, index: u16) -> Result<ShardDigest, Error> {
+        let path = self.parse(commitment, index)?;
+        commitment.check_root(index, &path, self.compute_digest(commitment.code))
+    }
+
+    /// Checks all lengths, and returns the co-path.
+    fn parse(&self, commitment: &Commitment, index: u16) -> Result<CoPath<'_>, Error> {
         let (path, reader) = commitment.read_erasure_path(index, &self.justification)?;
         reader.finish()?;
-        let code = commitment.code;
+        let bundle_shard_len = commitment.code.bundle_shard_len(commitment.bundle_len);
         check_len("segment shards", &self.segment_shards, commitment.get_segment_shards_len())?;
-        check_len(
-            "bundle shard",
-            &self.bundle_shard,
-            code.bundle_shard_len(commitment.bundle_len),
-        )?;
-        commitment.check_root(index, &path, self.compute_digest(code))
+        check_len("bundle shard", &self.bundle_shard, bundle_shard_len)?;
+        Ok(path)
     }
 
     /// Hashes the shard without verifying it.
@@ -110,12 +112,37 @@ impl Shard {
     /// # Panics
     /// Unless `segment_shards` is empty or holds two or more whole segment shards of `code`.
     pub fn compute_digest(&self, code: Code) -> ShardDigest {
-        let segment_shards_root = match &self.segment_shards[..] {
-            [] => ZERO_HASH,
-            shards => Tree::new(shards, code.segment_shard_len()).root(),
-        };
-        ShardDigest { bundle_shard_hash: hash_one(None, &self.bundle_shard), segment_shards_root }
+        self.complete_digest(code, hash_one(None, &self.bundle_shard))
     }
+
+    fn complete_digest(&self, code: Code, bundle_shard_hash: Hash) -> ShardDigest {
+        let roots = compute_roots(&[&self.segment_shards], code.segment_shard_len());
+        ShardDigest { bundle_shard_hash, segment_shards_root: roots[0] }
+    }
+}
+
+/// The claim that `shard` is shard `index` of `commitment`.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct ShardClaim<'a> {
+    pub commitment: Commitment,
+    pub index: u16,
+    pub shard: &'a Shard,
+}
+
+/// Returns the result of [`Shard::verify`] for each claim. Bundle shards share the SIMD lanes.
+pub fn verify_shards(claims: &[ShardClaim]) -> Vec<Result<ShardDigest, Error>> {
+    let bundle_shards = claims.iter().map(|claim| &claim.shard.bundle_shard[..]);
+    let verify_claim = |(claim, bundle_shard_hash): (&ShardClaim, Hash)| {
+        let ShardClaim { commitment, index, shard } = *claim;
+        let path = shard.parse(&commitment, index)?;
+        commitment.check_root(
+            index,
+            &path,
+            shard.complete_digest(commitment.code, bundle_shard_hash),
+        )
+    };
+    claims.iter().zip(hash_many(&Vec::from_iter(bundle_shards))).map(verify_claim).collect()
 }
 
 /// Extends a CE 137 `justification` to that of a CE 138 response.

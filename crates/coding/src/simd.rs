@@ -1,6 +1,11 @@
-//! Run-time selection of the instruction set.
+//! Run-time selection of the instruction set, and prefetching.
 
 use std::cell::Cell;
+
+pub(crate) const CACHE_LINE_LEN: usize = 64;
+/// The hardware continues a longer sequential access by itself.
+#[cfg(target_arch = "x86_64")]
+const MAX_PREFETCH_LEN: usize = 1024;
 
 /// An instruction set for hashing and coding. The best one that the CPU supports is the default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,5 +53,17 @@ impl SimdLevel {
     /// Returns the calling thread's level, which the CPU supports.
     pub(crate) fn get_current() -> Self {
         CURRENT_LEVEL.get()
+    }
+}
+
+/// Starts loading the `len` bytes from `address`, which need not be valid, into the cache.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables, reason = "an intrinsic of x86-64")]
+pub(crate) fn prefetch_bytes(address: *const u8, len: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..len.min(MAX_PREFETCH_LEN)).step_by(CACHE_LINE_LEN) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: SSE is part of x86-64, and a prefetch never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.wrapping_add(offset).cast()) };
     }
 }

@@ -1,37 +1,33 @@
-//! Four lanes per AVX2 vector.
+//! Four lanes per AVX2 vector. CPUs without AVX-512 have a vector latency of one cycle, so a second
+//! interleaved vector would only add spills.
 
-use std::arch::asm;
 use std::arch::x86_64::*;
 
-use super::lanes::{Block, Lanes, Pair};
-use super::{Prefix, TreeStep, kernel};
+use super::assembly::apply_avx2_round;
+use super::lanes::{Block, Lanes};
+use super::{Prefix, TreeStep, kernel, tree};
 use crate::Hash;
 
-pub const LANE_COUNT: usize = Pair::<Avx2>::COUNT;
+pub const LANE_COUNT: usize = Avx2::COUNT;
 
 /// Hashes up to [`LANE_COUNT`] inputs.
 #[target_feature(enable = "avx2")]
 pub fn hash_batch(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
     // SAFETY: this function enables the features of `Avx2`.
-    unsafe {
-        if inputs.len() <= Avx2::COUNT {
-            kernel::hash_batch::<Avx2>(prefix, inputs, digests);
-        } else {
-            kernel::hash_batch::<Pair<Avx2>>(prefix, inputs, digests);
-        }
-    }
+    unsafe { kernel::hash_batch::<Avx2>(prefix, inputs, digests) }
 }
 
-/// Hashes exactly [`LANE_COUNT`] trees.
+/// Hashes up to [`LANE_COUNT`] trees.
 #[target_feature(enable = "avx2")]
-pub fn hash_trees(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
+pub fn hash_trees(trees: &[&[u8]], program: &[TreeStep], roots: &mut [Hash]) {
     // SAFETY: this function enables the features of `Avx2`.
-    unsafe { kernel::hash_trees::<Pair<Avx2>>(trees, program, roots) }
+    unsafe { tree::hash_trees::<Avx2>(trees, program, roots) }
 }
 
 /// Requires AVX2.
 #[derive(Clone, Copy)]
-struct Avx2(__m256i);
+#[repr(transparent)]
+pub struct Avx2(pub __m256i);
 
 // SAFETY, for every intrinsic below: the caller or `self` guarantees the CPU feature.
 impl Lanes for Avx2 {
@@ -98,24 +94,18 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    fn funnel_shift(self, next: Self) -> Self {
-        unsafe {
-            Self(_mm256_or_si256(_mm256_srli_epi64::<32>(self.0), _mm256_slli_epi64::<32>(next.0)))
-        }
+    fn shift_left(self, bits: u32) -> Self {
+        unsafe { Self(_mm256_sllv_epi64(self.0, Self::splat(bits.into()).0)) }
     }
 
     #[inline(always)]
-    fn apply_barrier(self) -> Self {
-        #[inline]
-        #[target_feature(enable = "avx2")]
-        fn pass_through(mut vector: __m256i) -> __m256i {
-            // SAFETY: the block has no instructions.
-            unsafe {
-                asm!("/* {} */", inout(ymm_reg) vector, options(nomem, nostack, preserves_flags))
-            };
-            vector
-        }
-        unsafe { Self(pass_through(self.0)) }
+    fn shift_right(self, bits: u32) -> Self {
+        unsafe { Self(_mm256_srlv_epi64(self.0, Self::splat(bits.into()).0)) }
+    }
+
+    #[inline(always)]
+    fn apply_rounds<const WORD_COUNT: usize>(v: &mut [Self; 16], block: &[Self; WORD_COUNT]) {
+        kernel::unroll_rounds!(ROUND => unsafe { apply_avx2_round::<ROUND, WORD_COUNT>(v, block) });
     }
 }
 

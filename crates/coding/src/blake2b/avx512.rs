@@ -3,8 +3,9 @@
 use std::arch::asm;
 use std::arch::x86_64::*;
 
+use super::assembly::apply_avx512_round;
 use super::lanes::{Block, Lanes, Pair};
-use super::{Prefix, TreeStep, kernel};
+use super::{Prefix, TreeStep, kernel, tree};
 use crate::Hash;
 
 pub const LANE_COUNT: usize = Pair::<Avx512>::COUNT;
@@ -22,16 +23,17 @@ pub fn hash_batch(prefix: Prefix, inputs: &[&[u8]], digests: &mut [Hash]) {
     }
 }
 
-/// Hashes exactly [`LANE_COUNT`] trees.
+/// Hashes up to [`LANE_COUNT`] trees.
 #[target_feature(enable = "avx512f,avx512bw")]
-pub fn hash_trees(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
+pub fn hash_trees(trees: &[&[u8]], program: &[TreeStep], roots: &mut [Hash]) {
     // SAFETY: this function enables the features of `Avx512`.
-    unsafe { kernel::hash_trees::<Pair<Avx512>>(trees, program, roots) }
+    unsafe { tree::hash_trees::<Pair<Avx512>>(trees, program, roots) }
 }
 
 /// Requires AVX-512F and AVX-512BW.
 #[derive(Clone, Copy)]
-struct Avx512(__m512i);
+#[repr(transparent)]
+pub struct Avx512(pub __m512i);
 
 // SAFETY, for every intrinsic below: the caller or `self` guarantees the CPU features.
 impl Lanes for Avx512 {
@@ -109,10 +111,13 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    fn funnel_shift(self, next: Self) -> Self {
-        unsafe {
-            Self(_mm512_or_si512(_mm512_srli_epi64::<32>(self.0), _mm512_slli_epi64::<32>(next.0)))
-        }
+    fn shift_left(self, bits: u32) -> Self {
+        unsafe { Self(_mm512_sllv_epi64(self.0, Self::splat(bits.into()).0)) }
+    }
+
+    #[inline(always)]
+    fn shift_right(self, bits: u32) -> Self {
+        unsafe { Self(_mm512_srlv_epi64(self.0, Self::splat(bits.into()).0)) }
     }
 
     #[inline(always)]
@@ -127,6 +132,14 @@ impl Lanes for Avx512 {
             vector
         }
         unsafe { Self(pass_through(self.0)) }
+    }
+
+    #[inline(always)]
+    fn apply_paired_rounds<const WORD_COUNT: usize>(
+        v: &mut [Pair<Self>; 16],
+        block: &[Pair<Self>; WORD_COUNT],
+    ) {
+        kernel::unroll_rounds!(ROUND => unsafe { apply_avx512_round::<ROUND, WORD_COUNT>(v, block) });
     }
 }
 

@@ -4,8 +4,9 @@
 //! Every `unsafe` function here requires the CPU features of its `L`, and nothing else.
 #![allow(unsafe_op_in_unsafe_fn, reason = "callers and callees share that one requirement")]
 
+use super::Prefix;
 use super::lanes::{BLOCK_LEN, Lanes, MAX_LANE_COUNT, ZERO_BLOCK};
-use super::{NODE_PREFIX, Prefix, TreeStep};
+use crate::simd::prefetch_bytes;
 use crate::{HASH_LEN, Hash, ZERO_HASH};
 
 const IV: [u64; 8] = [
@@ -20,7 +21,7 @@ const IV: [u64; 8] = [
 ];
 /// The first parameter word: depth 1, fanout 1, no key, and the digest length.
 const PARAMETERS: u64 = 0x0101_0000 | HASH_LEN as u64;
-const SIGMA: [[u8; 16]; 12] = [
+pub const SIGMA: [[u8; 16]; 12] = [
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
     [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
     [11, 8, 12, 0, 5, 2, 15, 13, 10, 14, 3, 6, 7, 1, 9, 4],
@@ -34,6 +35,20 @@ const SIGMA: [[u8; 16]; 12] = [
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
     [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
 ];
+
+/// The hardware does not prefetch 16 interleaved streams across page boundaries.
+const PREFETCH_DISTANCE: usize = 2 * BLOCK_LEN;
+
+/// Evaluates `$body` with the constant `$round` set to each round's index.
+macro_rules! unroll_rounds {
+    ($round:ident => $body:expr) => {
+        $crate::blake2b::kernel::unroll_rounds!($round => $body; 0 1 2 3 4 5 6 7 8 9 10 11)
+    };
+    ($round:ident => $body:expr; $($index:literal)*) => {{
+        $({ const $round: usize = $index; $body; })*
+    }};
+}
+pub(super) use unroll_rounds;
 
 /// Hashes `prefix ++ input` for up to `L::COUNT` inputs. All lanes run until the longest input
 /// ends, and each digest is read after its own final block.
@@ -82,54 +97,18 @@ pub unsafe fn hash_batch<L: Lanes>(prefix: Prefix, inputs: &[&[u8]], digests: &m
     }
 }
 
-/// Runs `program` on `L::COUNT` concatenated trees, one per lane. Digests stay in their lanes
-/// from one level to the next, so only leaves are transposed.
-#[inline(always)]
-pub unsafe fn hash_trees<L: Lanes>(trees: &[u8], program: &[TreeStep], roots: &mut [Hash]) {
-    let tree_len = trees.len() / L::COUNT;
-    let mut stack: Vec<[L; 4]> = Vec::with_capacity(16);
-    for step in program {
-        let mut inputs = [trees; MAX_LANE_COUNT];
-        for lane in 0..L::COUNT {
-            inputs[lane] = &trees[lane * tree_len + step.leaf_offset..][..step.leaves_len];
-        }
-        let header_len = NODE_PREFIX.len() + step.digest_count * HASH_LEN;
-        let len = header_len + step.leaves_len;
-        let mut state = initialize_state::<L>();
-        for start in (0..len).step_by(BLOCK_LEN) {
-            let mut block = match step.leaves_len {
-                0 => [L::splat(0); 16],
-                _ => load_message::<L>(&inputs, header_len, start, len),
-            };
-            if start == 0 {
-                let children_start = stack.len() - step.digest_count;
-                // The 4-byte prefix offsets every digest word by half a message word.
-                let mut previous = L::splat(u64::from(u32::from_le_bytes(NODE_PREFIX)) << 32);
-                let words = stack[children_start..].as_flattened();
-                for (index, &word) in words.iter().enumerate() {
-                    block[index] = previous.funnel_shift(word);
-                    previous = word;
-                }
-                block[words.len()] = block[words.len()].xor(previous.funnel_shift(L::splat(0)));
-                stack.truncate(children_start);
-            }
-            let (counter, final_flag) = splat_counter(start + BLOCK_LEN, len);
-            compress(&mut state, &block, counter, final_flag);
-        }
-        stack.push(truncate_state(&state));
-    }
-    L::store_digests(stack[0], roots);
-}
-
 /// Loads the block at `start` of each message `header ++ input`, with zeros for the header.
 /// Every message has at least `min_len` bytes.
 #[inline(always)]
-unsafe fn load_message<L: Lanes>(
+pub unsafe fn load_message<L: Lanes>(
     inputs: &[&[u8]; MAX_LANE_COUNT],
     header_len: usize,
     start: usize,
     min_len: usize,
 ) -> [L; 16] {
+    for lane in 0..L::COUNT {
+        prefetch_bytes(inputs[lane].as_ptr().wrapping_add(start + PREFETCH_DISTANCE), BLOCK_LEN);
+    }
     if start < header_len || min_len < start + BLOCK_LEN {
         return L::load_padded_blocks(inputs, start as isize - header_len as isize);
     }
@@ -144,17 +123,17 @@ unsafe fn load_message<L: Lanes>(
 
 /// Returns the byte counter and the final-block flag for the block that ends at `end`.
 #[inline(always)]
-unsafe fn splat_counter<L: Lanes>(end: usize, message_len: usize) -> (L, L) {
+pub unsafe fn splat_counter<L: Lanes>(end: usize, message_len: usize) -> (L, L) {
     (L::splat(end.min(message_len) as u64), L::splat(if message_len <= end { u64::MAX } else { 0 }))
 }
 
 #[inline(always)]
-fn truncate_state<L: Lanes>(state: &[L; 8]) -> [L; 4] {
+pub fn truncate_state<L: Lanes>(state: &[L; 8]) -> [L; 4] {
     [state[0], state[1], state[2], state[3]]
 }
 
 #[inline(always)]
-unsafe fn initialize_state<L: Lanes>() -> [L; 8] {
+pub unsafe fn initialize_state<L: Lanes>() -> [L; 8] {
     let mut state = [L::splat(IV[0] ^ PARAMETERS); 8];
     for index in 1..8 {
         state[index] = L::splat(IV[index]);
@@ -164,7 +143,12 @@ unsafe fn initialize_state<L: Lanes>() -> [L; 8] {
 
 /// The compression function `F`. `counter` is the number of bytes so far, including `block`'s.
 #[inline(always)]
-unsafe fn compress<L: Lanes>(state: &mut [L; 8], block: &[L; 16], counter: L, final_flag: L) {
+pub unsafe fn compress<L: Lanes, const WORD_COUNT: usize>(
+    state: &mut [L; 8],
+    block: &[L; WORD_COUNT],
+    counter: L,
+    final_flag: L,
+) {
     let mut v = [state[0]; 16];
     for index in 0..8 {
         v[index] = state[index];
@@ -172,48 +156,57 @@ unsafe fn compress<L: Lanes>(state: &mut [L; 8], block: &[L; 16], counter: L, fi
     }
     v[12] = v[12].xor(counter);
     v[14] = v[14].xor(final_flag);
-    if L::COUNT == 1 {
-        // Constant message indices leave the scalar registers to the working state.
-        macro_rules! apply_rounds {
-            ($($round:literal)*) => { $(apply_round(&mut v, block, &SIGMA[$round]);)* };
-        }
-        apply_rounds!(0 1 2 3 4 5 6 7 8 9 10 11);
-    } else {
-        // `black_box` keeps this a loop: 20 KB of unrolled vector code runs slower.
-        for sigma in std::hint::black_box(&SIGMA[..]) {
-            apply_round(&mut v, block, sigma);
-        }
-    }
+    L::apply_rounds(&mut v, block);
     for index in 0..8 {
         state[index] = state[index].xor(v[index]).xor(v[index + 8]);
     }
 }
 
+/// The default for [`Lanes::apply_rounds`].
 #[inline(always)]
-fn apply_round<L: Lanes>(v: &mut [L; 16], block: &[L; 16], sigma: &[u8; 16]) {
-    const COLUMNS: [[usize; 4]; 4] = [[0, 4, 8, 12], [1, 5, 9, 13], [2, 6, 10, 14], [3, 7, 11, 15]];
-    const DIAGONALS: [[usize; 4]; 4] =
-        [[0, 5, 10, 15], [1, 6, 11, 12], [2, 7, 8, 13], [3, 4, 9, 14]];
-    mix_words::<L, 32, 24>(v, COLUMNS, block, &sigma[0..]);
-    mix_words::<L, 16, 63>(v, COLUMNS, block, &sigma[1..]);
-    mix_words::<L, 32, 24>(v, DIAGONALS, block, &sigma[8..]);
-    mix_words::<L, 16, 63>(v, DIAGONALS, block, &sigma[9..]);
+pub fn apply_rounds<L: Lanes>(v: &mut [L; 16], block: &[L]) {
+    if L::COUNT == 1 {
+        // Constant message indices free scalar registers, and remove the additions of zeros.
+        unroll_rounds!(ROUND => apply_round(v, block, &SIGMA[ROUND]));
+    } else {
+        // `black_box` keeps this a loop: 20 KB of unrolled vector code runs slower.
+        for sigma in std::hint::black_box(&SIGMA[..]) {
+            apply_round(v, block, sigma);
+        }
+    }
 }
 
-/// One half of the mixing function `G`, on four independent groups of words.
 #[inline(always)]
-fn mix_words<L: Lanes, const D_BITS: i32, const B_BITS: i32>(
+fn apply_round<L: Lanes>(v: &mut [L; 16], block: &[L], sigma: &[u8; 16]) {
+    mix_words(v, [0, 4, 8, 12], block, &sigma[0..]);
+    mix_words(v, [1, 5, 9, 13], block, &sigma[2..]);
+    mix_words(v, [2, 6, 10, 14], block, &sigma[4..]);
+    mix_words(v, [3, 7, 11, 15], block, &sigma[6..]);
+    mix_words(v, [0, 5, 10, 15], block, &sigma[8..]);
+    mix_words(v, [1, 6, 11, 12], block, &sigma[10..]);
+    mix_words(v, [2, 7, 8, 13], block, &sigma[12..]);
+    mix_words(v, [3, 4, 9, 14], block, &sigma[14..]);
+}
+
+/// The mixing function `G`.
+#[inline(always)]
+fn mix_words<L: Lanes>(v: &mut [L; 16], group: [usize; 4], block: &[L], sigma: &[u8]) {
+    mix_half::<L, 32, 24>(v, group, block.get(usize::from(sigma[0]) % 16));
+    mix_half::<L, 16, 63>(v, group, block.get(usize::from(sigma[1]) % 16));
+}
+
+#[inline(always)]
+fn mix_half<L: Lanes, const D_BITS: i32, const B_BITS: i32>(
     v: &mut [L; 16],
-    groups: [[usize; 4]; 4],
-    block: &[L; 16],
-    sigma: &[u8],
+    [a, b, c, d]: [usize; 4],
+    word: Option<&L>,
 ) {
-    for group in 0..4 {
-        let [a, b, c, d] = groups[group];
-        // The barrier stops the compiler from adding the message word last, on the critical path.
-        v[a] = v[a].add(block[usize::from(sigma[2 * group]) % 16]).apply_barrier().add(v[b]);
-        v[d] = v[d].xor(v[a]).rotate_right::<D_BITS>();
-        v[c] = v[c].add(v[d]);
-        v[b] = v[b].xor(v[c]).rotate_right::<B_BITS>();
+    if let Some(&word) = word {
+        // The barrier stops the compiler from adding `word` last, on the critical path.
+        v[a] = v[a].add(word).apply_barrier();
     }
+    v[a] = v[a].add(v[b]);
+    v[d] = v[d].xor(v[a]).rotate_right::<D_BITS>();
+    v[c] = v[c].add(v[d]);
+    v[b] = v[b].xor(v[c]).rotate_right::<B_BITS>();
 }

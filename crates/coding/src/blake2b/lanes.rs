@@ -3,6 +3,7 @@
 //! Everything is `#[inline(always)]`, and no closure contains an intrinsic, so that all vector code
 //! is compiled inside the `#[target_feature]` function that calls it.
 
+use super::kernel;
 use crate::Hash;
 
 pub const BLOCK_LEN: usize = 128;
@@ -54,14 +55,32 @@ pub trait Lanes: Copy {
     /// `BITS` is 16, 24, 32 or 63.
     fn rotate_right<const BITS: i32>(self) -> Self;
 
-    /// Returns `self >> 32 | next << 32`: the word that starts four bytes into `self`.
-    fn funnel_shift(self, next: Self) -> Self;
+    /// `bits` is at most 64, here and in [`Self::shift_right`].
+    fn shift_left(self, bits: u32) -> Self;
+
+    fn shift_right(self, bits: u32) -> Self;
 
     /// Returns `self`. Vectors pass through an empty assembly block, which the optimizer cannot
     /// look through.
     #[inline(always)]
     fn apply_barrier(self) -> Self {
         self
+    }
+
+    /// Applies all rounds to the working state `v`. Message words beyond `block` are zero.
+    #[inline(always)]
+    fn apply_rounds<const WORD_COUNT: usize>(v: &mut [Self; 16], block: &[Self; WORD_COUNT]) {
+        kernel::apply_rounds(v, block);
+    }
+
+    /// [`Self::apply_rounds`] for [`Pair<Self>`].
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    fn apply_paired_rounds<const WORD_COUNT: usize>(
+        v: &mut [Pair<Self>; 16],
+        block: &[Pair<Self>; WORD_COUNT],
+    ) {
+        kernel::apply_rounds(v, block);
     }
 }
 
@@ -108,15 +127,21 @@ impl Lanes for u64 {
     }
 
     #[inline(always)]
-    fn funnel_shift(self, next: Self) -> Self {
-        self >> 32 | next << 32
+    fn shift_left(self, bits: u32) -> Self {
+        self.unbounded_shl(bits)
+    }
+
+    #[inline(always)]
+    fn shift_right(self, bits: u32) -> Self {
+        self.unbounded_shr(bits)
     }
 }
 
 /// Two vectors whose dependency chains overlap, for CPUs on which one is bound by latency.
 #[cfg(target_arch = "x86_64")]
 #[derive(Clone, Copy)]
-pub struct Pair<L>(L, L);
+#[repr(C)]
+pub struct Pair<L>(pub L, pub L);
 
 #[cfg(target_arch = "x86_64")]
 impl<L: Lanes> Lanes for Pair<L> {
@@ -171,13 +196,23 @@ impl<L: Lanes> Lanes for Pair<L> {
     }
 
     #[inline(always)]
-    fn funnel_shift(self, next: Self) -> Self {
-        Self(self.0.funnel_shift(next.0), self.1.funnel_shift(next.1))
+    fn shift_left(self, bits: u32) -> Self {
+        Self(self.0.shift_left(bits), self.1.shift_left(bits))
+    }
+
+    #[inline(always)]
+    fn shift_right(self, bits: u32) -> Self {
+        Self(self.0.shift_right(bits), self.1.shift_right(bits))
     }
 
     #[inline(always)]
     fn apply_barrier(self) -> Self {
         Self(self.0.apply_barrier(), self.1.apply_barrier())
+    }
+
+    #[inline(always)]
+    fn apply_rounds<const WORD_COUNT: usize>(v: &mut [Self; 16], block: &[Self; WORD_COUNT]) {
+        L::apply_paired_rounds(v, block);
     }
 }
 

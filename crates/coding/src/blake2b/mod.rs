@@ -2,35 +2,32 @@
 //!
 //! Blake2b is sequential within a message, and its four `G` chains leave most of a vector unit
 //! idle. [`kernel`] is written once over the [`Lanes`](lanes::Lanes) trait and instantiated for a
-//! scalar, one vector and two interleaved vectors; this module picks the narrowest that fits.
+//! scalar, one vector and two AVX-512 vectors; this module picks the narrowest that fits.
 #![allow(unsafe_code, reason = "SIMD intrinsics")]
 #![allow(clippy::needless_range_loop, reason = "loops of constant length unroll into registers")]
 
+#[cfg(target_arch = "x86_64")]
+mod assembly;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod kernel;
 mod lanes;
+mod tree;
 
 use std::cmp::Reverse;
 
+use crate::parallel::{count_threads, run_workers};
 use crate::{Hash, SimdLevel, ZERO_HASH};
 use lanes::{BLOCK_LEN, MAX_LANE_COUNT};
+pub(crate) use tree::TreeStep;
 
 /// A domain separator that precedes every message of a batch.
 pub(crate) type Prefix = Option<[u8; 4]>;
 
 /// The prefix of a Merkle node's preimage.
 pub(crate) const NODE_PREFIX: [u8; 4] = *b"node";
-
-/// One instruction of a stack machine that hashes a tree: pops `digest_count` digests, and pushes
-/// `hash("node" ++ digests ++ tree[leaf_offset..][..leaves_len])`.
-pub(crate) struct TreeStep {
-    pub digest_count: usize,
-    pub leaf_offset: usize,
-    pub leaves_len: usize,
-}
 
 /// Returns the Blake2b-256 digest of each input. The inputs can have any lengths.
 pub fn hash_many(inputs: &[&[u8]]) -> Vec<Hash> {
@@ -41,14 +38,13 @@ pub fn hash_many(inputs: &[&[u8]]) -> Vec<Hash> {
     while let [longest, ..] = *pending {
         // A batch costs as much as its longest input, so much shorter inputs start the next one.
         let min_len = (inputs[longest].len() / 2).saturating_sub(BLOCK_LEN);
-        let candidates = pending.iter().take(MAX_LANE_COUNT);
-        let batch_len = candidates.take_while(|&&index| inputs[index].len() >= min_len).count();
         let batch;
-        (batch, pending) = pending.split_at(batch_len);
-        let batch_digests = &mut [ZERO_HASH; MAX_LANE_COUNT][..batch_len];
-        hash_into(None, batch.iter().map(|&index| inputs[index]), batch_digests);
+        (batch, pending) =
+            pending.split_at(pending.partition_point(|&index| inputs[index].len() >= min_len));
+        let batch_digests =
+            hash_all(None, &Vec::from_iter(batch.iter().map(|&index| inputs[index])));
         for (&index, digest) in batch.iter().zip(batch_digests) {
-            digests[index] = *digest;
+            digests[index] = digest;
         }
     }
     digests
@@ -92,25 +88,48 @@ pub(crate) fn hash_into<'a>(
     }
 }
 
-/// Runs `program` on each of the concatenated `tree_len`-byte trees, and returns their roots.
-/// Stops at the last multiple of the lane count, leaving the other trees to the caller.
-pub(crate) fn hash_trees(trees: &[u8], tree_len: usize, program: &[TreeStep]) -> Vec<Hash> {
+/// As [`hash_into`], on several threads if `inputs` are long enough.
+pub(crate) fn hash_all(prefix: Prefix, inputs: &[&[u8]]) -> Vec<Hash> {
+    let thread_count = count_threads(inputs.iter().map(|input| input.len()).sum());
+    map_batches(thread_count, inputs, |batch, digests| {
+        hash_into(prefix, batch.iter().copied(), digests)
+    })
+}
+
+/// Runs `program` on each of `trees`, and returns their roots.
+pub(crate) fn hash_trees(trees: &[&[u8]], program: &[TreeStep]) -> Vec<Hash> {
     let level = SimdLevel::get_current();
-    let lane_count = count_lanes(level);
-    let mut roots = vec![ZERO_HASH; trees.len() / tree_len / lane_count * lane_count];
-    for (trees, roots) in trees.chunks(lane_count * tree_len).zip(roots.chunks_mut(lane_count)) {
-        // SAFETY: the CPU supports the current level, and `u64` lanes need no CPU feature.
-        unsafe {
-            match level {
-                #[cfg(target_arch = "x86_64")]
-                SimdLevel::Avx512 => avx512::hash_trees(trees, program, roots),
-                #[cfg(target_arch = "x86_64")]
-                SimdLevel::Avx2 => avx2::hash_trees(trees, program, roots),
-                SimdLevel::Portable => kernel::hash_trees::<u64>(trees, program, roots),
-            }
+    let hashed_len: usize = program.iter().map(|step| step.leaves_len.max(BLOCK_LEN)).sum();
+    // SAFETY: the CPU supports the current level, and `u64` lanes need no CPU feature.
+    map_batches(count_threads(trees.len() * hashed_len), trees, |trees, roots| unsafe {
+        match level {
+            #[cfg(target_arch = "x86_64")]
+            SimdLevel::Avx512 => avx512::hash_trees(trees, program, roots),
+            #[cfg(target_arch = "x86_64")]
+            SimdLevel::Avx2 => avx2::hash_trees(trees, program, roots),
+            SimdLevel::Portable => tree::hash_trees::<u64>(trees, program, roots),
         }
-    }
-    roots
+    })
+}
+
+/// Returns one digest per input. `hash_batch` gets at most as many inputs as there are lanes.
+fn map_batches(
+    thread_count: usize,
+    inputs: &[&[u8]],
+    hash_batch: impl Fn(&[&[u8]], &mut [Hash]) + Sync,
+) -> Vec<Hash> {
+    let mut digests = vec![ZERO_HASH; inputs.len()];
+    let batch_len =
+        inputs.len().div_ceil(thread_count).clamp(1, count_lanes(SimdLevel::get_current()));
+    // Tasks are short enough to end together, and few enough not to contend for their queue.
+    let task_len = batch_len * inputs.len().div_ceil(32 * thread_count * batch_len).max(1);
+    run_workers(thread_count, inputs.chunks(task_len).zip(digests.chunks_mut(task_len)), |tasks| {
+        for (inputs, digests) in tasks {
+            let batches = inputs.chunks(batch_len).zip(digests.chunks_mut(batch_len));
+            batches.for_each(|(batch, digests)| hash_batch(batch, digests));
+        }
+    });
+    digests
 }
 
 fn count_lanes(level: SimdLevel) -> usize {

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use coreguard_coding::{
-    Commitment, Error, Shard, ShardDigest, count_proof_pages, justify_bundle_shard,
-    justify_segment_shards, verify_bundle_shard, verify_segment_shard,
+    Commitment, Error, Shard, ShardClaim, ShardDigest, count_proof_pages, justify_bundle_shard,
+    justify_segment_shards, verify_bundle_shard, verify_segment_shard, verify_shards,
 };
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::support::{
@@ -86,6 +87,22 @@ fn corrupt_shards_are_rejected() {
         ] {
             assert!(matches!(shard.verify(&other, *index), Err(Error::LengthMismatch { .. })));
         }
+    });
+}
+
+#[test]
+fn a_batch_gives_each_shard_its_own_result() {
+    run_on_each_fixture(5, |rng, Fixture { commitment, index, shard, digest }| {
+        let mut shards = vec![shard.clone(); 40];
+        for shard in shards.iter_mut().step_by(2) {
+            let fields =
+                [&mut shard.bundle_shard, &mut shard.segment_shards, &mut shard.justification];
+            let field = fields.into_iter().choose(rng).unwrap();
+            *field = list_corruptions(rng, field).into_iter().choose(rng).unwrap();
+        }
+        let to_claim = |shard| ShardClaim { commitment: *commitment, index: *index, shard };
+        let results = verify_shards(&Vec::from_iter(shards.iter().map(to_claim)));
+        assert!(results.into_iter().map(Result::ok).eq([None, Some(*digest)].repeat(20)));
     });
 }
 

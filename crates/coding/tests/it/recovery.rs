@@ -1,7 +1,9 @@
 //! Encoding against the reference, recovery from any R shards, and the re-encoding check.
 
 use bytes::Bytes;
-use coreguard_coding::{Code, Commitment, Error, Exports, SEGMENT_LEN, verify_encoding};
+use coreguard_coding::{
+    Code, Commitment, Error, Exports, SEGMENT_LEN, run_with_threads, verify_encoding,
+};
 use rand::Rng;
 
 use crate::reference::{commit_shards, compute_erasure_root, encode_shards};
@@ -86,6 +88,35 @@ fn shards_of_many_column_blocks_recover_from_every_coset() {
                     code.decode(&borrow_shards(&shards)).unwrap()[..bundle.len()] == bundle,
                     "{code:?}, {indices:?}"
                 );
+            }
+        }
+    });
+}
+
+#[test]
+fn every_thread_count_gives_the_same_shards() {
+    run_on_each_level(7, |rng| {
+        // Each network has another length of segment shard, and trees with two sizes of subtree.
+        for (shard_count, export_count) in [(6, 77), (33, 21), (342, 290), (1020, 301), (1023, 777)]
+        {
+            let code = create_code(shard_count);
+            let bundle = generate_bytes(rng, 700_001);
+            let segments = generate_bytes(rng, export_count * SEGMENT_LEN);
+            let expected_root = compute_erasure_root(code, &bundle, &segments);
+            let indices = sample_indices(rng, code, code.recovery_threshold());
+            let check_round_trip = || {
+                let exports = Exports::new(segments.clone()).unwrap();
+                let (package, commitment) = encode_package(code, &bundle, &exports);
+                assert_eq!(package.erasure_root(), expected_root, "{commitment:?}");
+                package.get_shard(indices[0]).unwrap().verify(&commitment, indices[0]).unwrap();
+                let shards: Vec<_> = (indices.iter())
+                    .map(|&index| (index, package.get_shard(index).unwrap().segment_shards))
+                    .collect();
+                let decoded = code.decode_segments(&borrow_shards(&shards)).unwrap();
+                assert!(decoded[..segments.len()] == segments, "{commitment:?}");
+            };
+            for thread_count in [1, 3, 16] {
+                run_with_threads(thread_count, check_round_trip);
             }
         }
     });
