@@ -1,7 +1,7 @@
 //! Fills a new row-major byte matrix one column block at a time, on several threads.
 //!
-//! A maximum package has 66 MB of output, so coding is bound by memory traffic. Zeroing the buffer
-//! and then loading each cache line to overwrite it would move every byte three times.
+//! A maximum package has 66 MB of output, so coding is bound by memory traffic, which zeroing the
+//! buffer first would double.
 #![allow(unsafe_code, reason = "threads write disjoint columns of an uninitialized buffer")]
 
 use std::ops::Range;
@@ -9,10 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::parallel::{count_threads, run_workers};
-use crate::simd::CACHE_LINE_LEN;
-
-/// A larger matrix leaves the cache before it is read, so it is written with non-temporal stores.
-const MAX_CACHED_LEN: usize = 4 << 20;
+use crate::simd::{CACHE_LINE_LEN, prefetch_bytes};
 
 /// The dimensions of a matrix, and the positive width of its column blocks, in bytes.
 #[derive(Clone, Copy)]
@@ -30,7 +27,6 @@ pub(crate) struct BlockWriter {
     next_row: *mut u8,
     row_stride: usize,
     remaining_row_count: usize,
-    is_streaming: bool,
 }
 
 // SAFETY: a writer has exclusive access to its bytes.
@@ -89,8 +85,6 @@ impl Shape {
             next_row: first_row.wrapping_add(start),
             row_stride,
             remaining_row_count: self.row_count,
-
-            is_streaming: len > MAX_CACHED_LEN,
         });
         let (mut writers, thread_count) = (Vec::from_iter(writers), count_threads(len));
         // Adjacent blocks share pages and prefetched cache lines, so a task has several.
@@ -101,11 +95,6 @@ impl Shape {
                 fill_block(writer);
                 assert_eq!(writer.remaining_row_count, 0, "a block has unwritten rows");
             }
-            // SAFETY: SSE is part of x86-64. The fence publishes the non-temporal stores.
-            #[cfg(target_arch = "x86_64")]
-            unsafe {
-                std::arch::x86_64::_mm_sfence()
-            };
         });
         // SAFETY: the padding is zeroed, the blocks cover all columns, and each has all its rows.
         unsafe { buffer.set_len(buffer.len() + len) };
@@ -121,42 +110,9 @@ impl BlockWriter {
     pub fn push_row(&mut self, data: &[u8]) {
         assert!(self.remaining_row_count > 0 && data.len() == self.columns.len());
         // SAFETY: by the invariant, the target has `data.len()` bytes that nothing else refers to.
-        unsafe {
-            if self.is_streaming {
-                copy_streaming(data, self.next_row);
-            } else {
-                copy_cached(data, self.next_row);
-            }
-        }
+        unsafe { self.next_row.copy_from_nonoverlapping(data.as_ptr(), data.len()) };
         self.next_row = self.next_row.wrapping_add(self.row_stride);
         self.remaining_row_count -= 1;
+        prefetch_bytes(self.next_row.wrapping_add(self.row_stride), data.len());
     }
 }
-
-/// # Safety
-/// `target` must be valid for writing `data.len()` bytes that do not overlap `data`.
-unsafe fn copy_cached(data: &[u8], target: *mut u8) {
-    if !data.is_empty() {
-        unsafe { target.copy_from_nonoverlapping(data.as_ptr(), data.len()) }
-    }
-}
-
-/// As [`copy_cached`], but whole cache lines bypass the cache. A store fence must follow.
-#[cfg(target_arch = "x86_64")]
-unsafe fn copy_streaming(data: &[u8], target: *mut u8) {
-    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
-    let start = data.len().min(target.addr().wrapping_neg() % CACHE_LINE_LEN);
-    let end = data.len() - (data.len() - start) % CACHE_LINE_LEN;
-    // SAFETY: the three ranges partition `data`, and `target + start` is aligned.
-    unsafe {
-        copy_cached(&data[..start], target);
-        for offset in (start..end).step_by(size_of::<__m128i>()) {
-            let vector = _mm_loadu_si128(data.as_ptr().add(offset).cast());
-            _mm_stream_si128(target.add(offset).cast(), vector);
-        }
-        copy_cached(&data[end..], target.add(end));
-    }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-use copy_cached as copy_streaming;

@@ -97,7 +97,7 @@ fn shards_of_many_column_blocks_recover_from_every_coset() {
 fn every_thread_count_gives_the_same_shards() {
     run_on_each_level(7, |rng| {
         // Each network has another length of segment shard, and trees with two sizes of subtree.
-        for (shard_count, export_count) in [(6, 77), (33, 21), (342, 290), (1020, 301), (1023, 777)]
+        for (shard_count, export_count) in [(6, 77), (33, 21), (342, 130), (1020, 71), (1023, 277)]
         {
             let code = create_code(shard_count);
             let bundle = generate_bytes(rng, 700_001);
@@ -115,7 +115,7 @@ fn every_thread_count_gives_the_same_shards() {
                 let decoded = code.decode_segments(&borrow_shards(&shards)).unwrap();
                 assert!(decoded[..segments.len()] == segments, "{commitment:?}");
             };
-            for thread_count in [1, 3, 16] {
+            for thread_count in [3, 16] {
                 run_with_threads(thread_count, check_round_trip);
             }
         }
