@@ -40,8 +40,11 @@ pub struct EndpointConfig {
     pub network_id: [u8; 32],
     /// Whether the endpoint accepts connections.
     pub role: Role,
-    /// Initial UDP payload size, 1,200 to 16,000. Path MTU discovery raises it to at most 1,452.
+    /// Initial UDP payload size, 1,200 to 16,000.
     pub mtu: u16,
+    /// The limit of path MTU discovery, 1,200 to 16,000. Toward a public address, discovery also
+    /// ends at 1,452, and toward a private one at the MTU of the route.
+    pub max_mtu: u16,
     /// UDP payload size for loopback addresses, 1,200 to 16,000.
     pub loopback_mtu: u16,
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
@@ -65,6 +68,7 @@ impl EndpointConfig {
             role,
             // Every IPv6 path carries 1,280 bytes, of which the IP and UDP headers take 48.
             mtu: 1_232,
+            max_mtu: 16_000,
             loopback_mtu: 16_000,
             link_mbit: 500,
             seed: 0,

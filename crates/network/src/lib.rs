@@ -12,6 +12,7 @@ mod endpoint;
 mod engine;
 mod error;
 mod interceptor;
+mod mtu;
 mod pacer;
 mod quic;
 mod reordering;

@@ -1,21 +1,21 @@
 //! QUIC parameters. `journal/transport.md` has the measurements behind them.
 
-use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use quinn_proto::{
-    ClientConfig, MtuDiscoveryConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig,
-    TransportConfig, crypto,
+    ClientConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig, TransportConfig,
+    crypto,
 };
 use ring::hmac;
 
 use crate::{
-    EndpointConfig, Error, PeerId, Result, Role, congestion::Path, reordering::PacketFilter,
+    EndpointConfig, Error, PeerId, Result, Role,
+    congestion::Path,
+    mtu::{MTU_RANGE, configure_mtu},
+    reordering::PacketFilter,
     tls::Tls,
 };
 
-const MTU_RANGE: RangeInclusive<u16> = 1_200..=16_000;
-/// The UDP payload of a 1,500-byte IPv6 packet.
-const ETHERNET_MTU: u16 = 1_452;
 /// Exceeds the largest bundle, so that no transfer waits a round trip for credit.
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// Leaves credit for other streams while the readers of two full streams are paused.
@@ -32,7 +32,11 @@ pub(crate) struct QuicSettings {
 
 impl QuicSettings {
     pub fn new(config: EndpointConfig) -> Result<Self> {
-        for (name, value) in [("mtu", config.mtu), ("loopback_mtu", config.loopback_mtu)] {
+        for (name, value) in [
+            ("mtu", config.mtu),
+            ("max_mtu", config.max_mtu),
+            ("loopback_mtu", config.loopback_mtu),
+        ] {
             if !MTU_RANGE.contains(&value) {
                 return Err(Error::Setup(format!("{name} {value} is outside {MTU_RANGE:?}")));
             }
@@ -102,11 +106,6 @@ impl QuicSettings {
     }
 
     fn build_transport(&self, remote: SocketAddr, path: &Path) -> Arc<TransportConfig> {
-        let is_loopback = remote.ip().to_canonical().is_loopback();
-        let mtu = if is_loopback { self.config.loopback_mtu } else { self.config.mtu };
-        // Discovery also restores the MTU after burst loss was mistaken for a black hole.
-        let mut discovery = MtuDiscoveryConfig::default();
-        discovery.upper_bound(if is_loopback { mtu } else { mtu.max(ETHERNET_MTU) });
         let stream_limit = match self.config.role {
             Role::Validator => INITIAL_STREAM_LIMIT.min(self.config.outsider_limits.max_streams),
             Role::Builder => 0,
@@ -122,9 +121,8 @@ impl QuicSettings {
             .receive_window(CONNECTION_WINDOW_BYTES.into())
             .send_window(CONNECTION_WINDOW_BYTES.into())
             .send_fairness(false)
-            .initial_mtu(mtu)
-            .mtu_discovery_config(Some(discovery))
             .congestion_controller_factory(Arc::new(path.clone()));
+        configure_mtu(&mut transport, &self.config, remote);
         Arc::new(transport)
     }
 }

@@ -86,7 +86,7 @@ pub struct Settings {
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: NonZeroU32,
     /// The UDP payload size, from 1,200 to 16,000, if every path to a peer is known to carry it.
-    /// By default it is discovered, up to 1,452, and is 16,000 on loopback.
+    /// By default it is discovered: up to 1,452 for public addresses, and 16,000 for others.
     pub mtu: Option<u16>,
     /// The download rate in Mbit/s that handover and repair may use for shards.
     pub repair_mbit: NonZeroU32,

@@ -112,6 +112,7 @@ impl Node {
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
             mtu: settings.mtu.unwrap_or(defaults.mtu),
+            max_mtu: settings.mtu.unwrap_or(defaults.max_mtu),
             loopback_mtu: settings.mtu.unwrap_or(defaults.loopback_mtu),
             link_mbit: settings.link_mbit.get(),
             seed: random_seed,

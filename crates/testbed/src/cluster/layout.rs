@@ -43,7 +43,7 @@ pub struct Deployment {
     /// The first of the consecutive UDP ports of validators, builders and readers
     #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
     pub base_port: u16,
-    /// The UDP payload size of validators [default: discovered, up to 1452; 16000 on loopback]
+    /// The UDP payload size of validators [default: discovered, up to 16000]
     #[arg(long)]
     pub mtu: Option<u16>,
     /// Makes fetches ask no more assurers than they need, as an experimental control

@@ -54,7 +54,7 @@ impl Report {
             writeln!(output, "  not the scenario as written: {:?}", self.overrides)?;
         }
         if !self.settings.iter().any(|setting| is_mtu(setting)) {
-            writeln!(output, "  default MTU: 16000 on loopback, at most 1452 elsewhere")?;
+            writeln!(output, "  default MTU: 16000 on loopback, discovered elsewhere")?;
         }
         let settings =
             if self.settings.is_empty() { "none".into() } else { self.settings.join(", ") };
