@@ -3,9 +3,10 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, anyhow};
+use coreguard_runtime::build_executor;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::Runtime,
     signal::unix::{SignalKind, signal},
 };
 
@@ -17,13 +18,8 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Builds an executor. With one thread it has no scheduler threads and no cross-thread wake-ups.
 pub fn build_runtime(thread_count: NonZeroUsize) -> Result<Runtime> {
-    let runtime = match thread_count.get() {
-        1 => Builder::new_current_thread().enable_all().build(),
-        count => Builder::new_multi_thread().worker_threads(count).enable_all().build(),
-    };
-    runtime.context("cannot start the async runtime")
+    build_executor(thread_count).context("cannot start the async runtime")
 }
 
 /// Handles SIGINT and SIGTERM from now on, and returns a future that completes on either.

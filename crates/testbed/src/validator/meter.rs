@@ -8,12 +8,10 @@ use std::{
     time::Instant,
 };
 
+use coreguard_runtime::EXECUTOR_THREAD_NAME;
 use parking_lot::Mutex;
 
 use crate::usage::Usage;
-
-/// The name of the threads that run the protocol's tasks, the main thread among them.
-pub(super) const EXECUTOR_POOL: &str = "executor";
 
 pub(super) struct Meter {
     start: Instant,
@@ -79,7 +77,7 @@ impl Meter {
 fn sample_thread(directory: &Path) -> Option<ThreadSample> {
     let read_file = |name| fs::read_to_string(directory.join(name)).ok();
     let pool = if directory.ends_with(std::process::id().to_string()) {
-        EXECUTOR_POOL.into()
+        EXECUTOR_THREAD_NAME.into()
     } else {
         read_file("comm")?.trim_end().into()
     };

@@ -21,12 +21,12 @@ use coreguard_network::bind_socket;
 use coreguard_node::{Environment, Event, Node, Timeline};
 use coreguard_protocol::{Network, development::get_seed};
 use coreguard_rpc::Server;
+use coreguard_runtime::build_executor;
 use coreguard_store::{FileSystem, OsFileSystem};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use rustix::process::{Signal, nice, set_parent_process_death_signal};
 use tokio::{
-    runtime::Builder,
     signal::unix::{SignalKind, signal},
     sync::broadcast::{Receiver, error::RecvError},
     time::sleep,
@@ -43,7 +43,7 @@ pub(crate) use self::{
 use self::{
     fault_state::FaultState,
     messages::FaultyInterceptor,
-    meter::{EXECUTOR_POOL, Meter},
+    meter::Meter,
     recorder::Recorder,
     sabotage::Forger,
     settings::{build_rpc_settings, build_settings, get_worker_threads, list_changed_settings},
@@ -97,13 +97,7 @@ pub fn run(Arguments { config_path }: Arguments) -> anyhow::Result<()> {
     let format = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
     tracing_subscriber::registry().with(filter).with(format).init();
 
-    let worker_threads = get_worker_threads(&config);
-    let mut builder = match worker_threads {
-        1 => Builder::new_current_thread(),
-        _ => Builder::new_multi_thread(),
-    };
-    let runtime =
-        builder.worker_threads(worker_threads).thread_name(EXECUTOR_POOL).enable_all().build()?;
+    let runtime = build_executor(get_worker_threads(&config).try_into()?)?;
     // Waking a task is cheaper than waking the future of `block_on`, which takes a system call.
     let result = runtime.block_on(runtime.spawn(host_node(config)));
     runtime.shutdown_background();
