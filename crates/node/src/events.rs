@@ -94,7 +94,7 @@ pub struct Timeline {
     pub refusal: Option<Refusal>,
 }
 
-/// The CPU time that computing one report took. It is zero until [`Milestone::Encoded`].
+/// The CPU time on the critical path of one report. The bundle is encoded beside refine.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuTimes {
     /// Up to [`Milestone::Refined`].

@@ -8,7 +8,7 @@ use coreguard_protocol::{
     messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
 use coreguard_recovery::{Recovery, RecoveryConfig};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, get_cpu_count, run_blocking};
 use coreguard_store::{Identity, StoreConfig};
 use rand::Rng;
 use tokio::{sync::broadcast, time::sleep};
@@ -20,7 +20,7 @@ use crate::{
     distribution::{Assurer, Distributor},
     events::EventSender,
     guarantor::{Guarantor, GuarantorState},
-    limits::LoadMonitor,
+    limits::{CpuQueue, LoadMonitor},
     reads::Reads,
     relay::Relay,
     server::Server,
@@ -169,7 +169,9 @@ impl Node {
             transfers: Default::default(),
         };
 
-        let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
+        let cpu_queue = Arc::new(CpuQueue::new(get_cpu_count(), chain.timing));
+        let assurer =
+            Assurer::new(chain.clone(), custody.clone(), signer.clone(), cpu_queue.clone());
         let guarantor = Guarantor {
             chain: chain.clone(),
             custody: custody.clone(),
@@ -185,6 +187,7 @@ impl Node {
             endpoint: endpoint.clone(),
             recovery: recovery.clone(),
             refiner,
+            cpu_queue,
             load: load.clone(),
             settings: settings.clone(),
             events: events.clone(),

@@ -116,6 +116,7 @@ impl Server {
             kind::UPDATE_GROUP => (Validators, guarantor.handle_group_updates(request).boxed()),
 
             kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),
+            kind::PUSH_SHARD_EARLY => (Validators, assurer.handle_early_push(request).boxed()),
             kind::PUSH_SHARDS => (Validators, assurer.handle_batch(request).boxed()),
             kind::RELAY_SHARDS => (Validators, relay.handle_shards(request).boxed()),
 

@@ -29,6 +29,19 @@ pub struct Timing {
     /// The first delay after a failed stream of group updates.
     pub group_retry_delay: Duration,
 
+    /// How long a refine keeps a CPU to itself. The next package then starts beside it.
+    pub max_cpu_turn: Duration,
+    /// The age at which a package that newer ones overtake counts as starved.
+    pub max_cpu_wait: Duration,
+    /// How long a shard may wait for a refine on the same CPU.
+    pub max_shard_delay: Duration,
+    /// How long a guarantor that has not begun to refine leaves a guaranteed package to its signers.
+    pub standby_delay: Duration,
+
+    /// The longest time between the start of refine and the first early shard.
+    pub max_early_delay: Duration,
+    /// How long an assurer keeps early bytes without their guarantee.
+    pub early_shard_timeout: Duration,
     /// The time between two batches of assurances to a co-guarantor.
     pub forward_interval: Duration,
     /// The time that a co-guarantor's assurances need to reach this guarantor.
@@ -57,6 +70,13 @@ impl Timing {
             share_repeat_delay: slot / 12,
             group_retry_delay: slot / 24,
 
+            max_cpu_turn: slot / 2,
+            max_cpu_wait: slot * 2,
+            max_shard_delay: slot / 8,
+            standby_delay: slot / 3,
+
+            max_early_delay: slot / 12,
+            early_shard_timeout: MIN_PUSH_TIMEOUT.max(slot),
             forward_interval,
             forward_delay: MIN_FORWARD_DELAY.max(2 * forward_interval),
             push_timeout: MIN_PUSH_TIMEOUT.max(slot),
@@ -71,6 +91,9 @@ impl Timing {
     }
 
     fn assert_relations(&self) {
+        // A package that waits for one turn, and whose shards wait too, can still meet its slot.
+        assert!(self.max_cpu_turn + self.max_shard_delay < self.slot);
+        assert!(self.max_cpu_turn < self.early_shard_timeout);
         assert!(self.forward_interval < self.forward_delay);
         // The second backup pushes, and retries through another relay, before the scatter ends.
         assert!(2 * self.backup_delay + 4 * self.relay_retry_delay < self.scatter_linger);

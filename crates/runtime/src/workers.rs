@@ -17,14 +17,14 @@ pub enum Pool {
 
 /// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
 const SHORT_THREAD_COUNT: usize = 8;
+/// A package is refined and encoded at once, possibly beside a refine that has outlasted its turn.
+const LONG_THREADS_PER_CPU: usize = 3;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 const BACKGROUND_NICENESS: i32 = 10;
 
 static SHORT: LazyLock<Runtime> = LazyLock::new(|| build_pool("short", SHORT_THREAD_COUNT, || ()));
-static LONG: LazyLock<Runtime> = LazyLock::new(|| {
-    let cpu_count = thread::available_parallelism().map_or(1, NonZero::get);
-    build_pool("long", cpu_count.max(2), || ())
-});
+static LONG: LazyLock<Runtime> =
+    LazyLock::new(|| build_pool("long", LONG_THREADS_PER_CPU * get_cpu_count(), || ()));
 static BACKGROUND: LazyLock<Runtime> =
     LazyLock::new(|| build_pool("background", BACKGROUND_THREAD_COUNT, lower_thread_priority));
 
@@ -60,6 +60,15 @@ pub async fn run_blocking<T: Send + 'static>(
         .spawn_blocking(job)
         .await
         .unwrap_or_else(|error| panic::resume_unwind(error.into_panic()))
+}
+
+/// Returns the number of CPUs that this process may use. It is 1 under inline execution, so that a
+/// simulation does not depend on its host.
+pub fn get_cpu_count() -> usize {
+    match INLINE_LATENCY.get() {
+        Some(_) => 1,
+        None => thread::available_parallelism().map_or(1, NonZero::get),
+    }
 }
 
 /// Makes [`run_blocking`] run jobs on the calling thread, which deterministic simulation requires.

@@ -150,7 +150,8 @@ impl Probe {
                 }
             },
             // The guarantee may be the only message that carries the sender's signature.
-            (kind::PUSH_SHARD | kind::RELAY_SHARDS, true, 0) => {
+            (kind::PUSH_SHARD | kind::RELAY_SHARDS, true, 0)
+            | (kind::PUSH_SHARD_EARLY, true, 4) => {
                 let guarantee: ReportGuarantee = codec::decode(message).ok()?;
                 self.record_signature(guarantee.report.hash());
                 self.record_guarantee(&guarantee);
@@ -161,7 +162,7 @@ impl Probe {
                 }
             }
             // The subject is the package hash, which a forged report can repeat.
-            (kind::PUSH_SHARD, false, _)
+            (kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY, false, _)
                 if self.is_own(&codec::decode(message).ok()?, context.subject) =>
             {
                 self.record_assurance(context.subject?.into())

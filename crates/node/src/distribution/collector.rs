@@ -16,6 +16,9 @@ use tokio::{
 
 use crate::chain::Chain;
 
+/// Assurances are verified as they arrive, so that only the last batch delays the certificate.
+const VERIFICATION_BATCH_LEN: usize = 128;
+
 pub struct Collector {
     assurances: watch::Sender<AssuranceSet>,
     certificate: SetOnce<Certificate>,
@@ -49,9 +52,9 @@ impl Collector {
         })
     }
 
-    /// Waits for a quorum of assurances, which may be unverified.
-    pub async fn wait_for_quorum(&self) {
-        drop(self.subscribe().wait_for(AssuranceSet::has_quorum).await);
+    /// Waits for a quorum that no waiter can still find invalid.
+    pub async fn wait_until_settled(&self) {
+        drop(self.subscribe().wait_for(|set| set.has_quorum() && set.waiter_count == 0).await);
     }
 
     /// Waits until a call of [`Self::certify`] has returned.
@@ -67,7 +70,10 @@ impl Collector {
             if let Some(certificate) = self.certificate.get() {
                 return certificate.clone();
             }
-            self.wait_for_quorum().await;
+            let has_batch = |set: &AssuranceSet| {
+                set.len >= quorum.min(set.verified_count + VERIFICATION_BATCH_LEN)
+            };
+            drop(self.subscribe().wait_for(has_batch).await);
             let mut selected = self.borrow().select(quorum);
             let is_verified = |&(_, provenance): &_| provenance == Provenance::Verified;
             if selected.len() == quorum && selected.iter().all(is_verified) {
@@ -105,6 +111,7 @@ pub struct AssuranceSet {
     provenances: Vec<Option<Provenance>>,
     signatures: Vec<Signature>,
     len: usize,
+    verified_count: usize,
     /// What this guarantor collected itself, in order of arrival, for forwarding.
     collected: Vec<Assurance>,
     /// Forwarded assurances that were invalid, and that `insert` does not accept again. A forwarder
@@ -123,6 +130,7 @@ impl AssuranceSet {
             provenances: vec![None; validator_count.into()],
             signatures: vec![Signature([0; 64].into()); validator_count.into()],
             len: 0,
+            verified_count: 0,
             collected: Vec::new(),
             rejected: BTreeSet::new(),
             quorum,
@@ -172,6 +180,7 @@ impl AssuranceSet {
             return;
         }
         self.len += usize::from(existing.replace(provenance).is_none());
+        self.verified_count += usize::from(provenance == Provenance::Verified);
         self.signatures[index] = assurance.signature;
         if provenance == Provenance::Collected {
             self.collected.push(assurance);

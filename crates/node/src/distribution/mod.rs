@@ -3,6 +3,7 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `targets` | Divides the assurers between the three guarantors |
+//! | `early` | Sends shards before their guarantee exists |
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
 //! | `push` | Delivers shards, directly or through a relay |
@@ -10,6 +11,7 @@
 //! | `receive` | The assurer's side |
 
 mod collector;
+mod early;
 mod plan;
 mod push;
 mod receive;
@@ -19,7 +21,7 @@ mod targets;
 use std::sync::Arc;
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{CoreIndex, Group, ValIndex};
+use coreguard_protocol::{Group, ValIndex, messages::EarlyPackage};
 use tokio::{sync::watch, time::Instant};
 
 pub use self::{
@@ -39,13 +41,15 @@ pub struct Distributor {
 
 /// One guarantor's part in the distribution of one package.
 pub struct ScatterTask<'a, G> {
-    pub core: CoreIndex,
+    pub package: EarlyPackage,
+    pub admission_instant: Instant,
     pub group: Group,
     pub own_index: ValIndex,
     /// When the scatter fails if it has no quorum.
     pub deadline: Instant,
     pub group_view: watch::Receiver<G>,
     pub collector: &'a Collector,
+    pub early_pushes: early::EarlyPushes,
 }
 
 /// What a guarantor knows about the other two.

@@ -1,19 +1,24 @@
-//! Delivers shards of one package to their assurers: one directly (CE 204), or a row's through its relay (CE 212).
+//! Delivers one shard directly (CE 204 and 241), or the shards of a row through its relay (CE 212).
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Shard};
-use coreguard_network::TrafficClass;
+use coreguard_network::{Stream, TrafficClass};
 use coreguard_protocol::{
     Assurance, Epoch, PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShardParts, kind},
 };
 use coreguard_recovery::exchange;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Collector, Distributor, Provenance, plan::Push};
+use super::{
+    Collector, Distributor, Provenance,
+    early::{EarlyPush, EarlyPushes},
+    plan::Push,
+};
 use crate::{
     custody::Arrival,
     relay::Rows,
@@ -31,6 +36,7 @@ pub struct Pusher<'a> {
     guarantee: VerifiedGuarantee,
     encoded_guarantee: Bytes,
     shards: Arc<EncodedPackage>,
+    early_pushes: Mutex<EarlyPushes>,
 }
 
 impl<'a> Pusher<'a> {
@@ -39,8 +45,16 @@ impl<'a> Pusher<'a> {
         collector: &'a Collector,
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
+        early_pushes: EarlyPushes,
     ) -> Self {
-        Self { distributor, collector, encoded_guarantee: guarantee.encode(), guarantee, shards }
+        Self {
+            distributor,
+            collector,
+            encoded_guarantee: guarantee.encode(),
+            guarantee,
+            shards,
+            early_pushes: Mutex::new(early_pushes),
+        }
     }
 
     /// Performs `push`, and adds its assurances to the collector.
@@ -60,28 +74,28 @@ impl<'a> Pusher<'a> {
     ) -> Result<(), RequestError> {
         let (endpoint, shard) = (&self.distributor.endpoint, self.get_shard(validator));
         let holder = self.get_holders()?.get_validator(validator).to_peer();
-        let assurance = if holder.id == endpoint.local_id() {
-            self.distributor
-                .assurer
-                .assure(Arrival::new(self.guarantee.clone(), Some(shard)))
-                .await?
-        } else {
-            let mut stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;
-            let Shard { bundle_shard, segment_shards, justification } = shard;
-            stream
-                .send_all([
-                    self.encoded_guarantee.clone(),
-                    bundle_shard,
-                    segment_shards,
-                    justification,
-                ])
-                .await?;
-            stream.finish();
-            let assurance = codec::decode(&stream.receive(MAX_SMALL_MESSAGE_LEN).await?)?;
-            stream.receive_end().await?;
-            assurance
-        };
-        self.collect(&[validator], vec![assurance])
+        if holder.id == endpoint.local_id() {
+            let arrival = Arrival::new(self.guarantee.clone(), Some(shard));
+            return self
+                .collect(&[validator], vec![self.distributor.assurer.assure(arrival).await?]);
+        }
+        let parts = [shard.bundle_shard, shard.segment_shards, shard.justification];
+        let guarantee = [self.encoded_guarantee.clone()];
+        let early_push = self.early_pushes.lock().remove(&holder);
+        if let Some(EarlyPush { mut stream, part_count }) = early_push {
+            stream.set_class(class);
+            // An assurer that has dropped the early bytes, or restarted, gets the whole shard.
+            if let Ok(assurance) =
+                finish_push(stream, [&parts[part_count..], &guarantee].concat()).await
+            {
+                return self.collect(&[validator], vec![assurance]);
+            }
+        }
+        let stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;
+        self.collect(
+            &[validator],
+            vec![finish_push(stream, [&guarantee[..], &parts].concat()).await?],
+        )
     }
 
     /// Sends the shards of `validators`, all of one row, to that row's reachable relay of rank `rank`.
@@ -174,4 +188,12 @@ impl<'a> Pusher<'a> {
         self.collector.insert(assurances, Provenance::Collected);
         Ok(())
     }
+}
+
+async fn finish_push(mut stream: Stream, messages: Vec<Bytes>) -> Result<Assurance, RequestError> {
+    stream.send_all(messages).await?;
+    stream.finish();
+    let assurance = codec::decode(&stream.receive(MAX_SMALL_MESSAGE_LEN).await?)?;
+    stream.receive_end().await?;
+    Ok(assurance)
 }

@@ -1,39 +1,60 @@
 //! The assurer: receives a shard, has custody make it durable, and only then signs that it holds it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    Assurance, Reason, ReportGuarantee, WorkReportHash, codec, get_commitment, is_within_limits,
+    Assurance, ChainView, CoreIndex, MAX_CLOCK_SKEW, Public, Reason, ReportGuarantee,
+    WorkReportHash, codec, get_commitment, is_within_limits,
     messages::{
-        MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, ShardParts,
+        EarlyShardHeader, MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN,
+        MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, ShardParts,
     },
 };
+use tokio::time::{Instant, timeout};
 
 use crate::{
     chain::Chain,
     custody::{Arrival, Custody, Origin},
-    limits::{MemoryBudget, PeerTurns},
+    limits::{CpuQueue, MemoryBudget, PeerTurns},
     request::{Request, RequestError},
     signer::Signer,
 };
 
 /// Memory for shards between their announcement and their fsync.
-const SHARD_MEMORY_BYTES: usize = 256 << 20;
+const SHARD_MEMORY_BYTES: usize = 128 << 20;
+/// Apart from `SHARD_MEMORY_BYTES`, so that a package without a guarantee delays no other.
+const EARLY_MEMORY_BYTES: usize = 128 << 20;
 
 pub struct Assurer {
     chain: Arc<Chain>,
     custody: Arc<Custody>,
     signer: Arc<Signer>,
+    cpu_queue: Arc<CpuQueue>,
     shard_memory: MemoryBudget,
+    early_memory: MemoryBudget,
     /// A batch has hundreds of signatures to verify, in little memory.
     batch_turns: PeerTurns,
 }
 
 impl Assurer {
-    pub fn new(chain: Arc<Chain>, custody: Arc<Custody>, signer: Arc<Signer>) -> Arc<Self> {
-        let shard_memory = MemoryBudget::for_validators(SHARD_MEMORY_BYTES, chain.parameters());
-        Arc::new(Self { chain, custody, signer, shard_memory, batch_turns: PeerTurns::default() })
+    pub fn new(
+        chain: Arc<Chain>,
+        custody: Arc<Custody>,
+        signer: Arc<Signer>,
+        cpu_queue: Arc<CpuQueue>,
+    ) -> Arc<Self> {
+        let [shard_memory, early_memory] = [SHARD_MEMORY_BYTES, EARLY_MEMORY_BYTES]
+            .map(|bytes| MemoryBudget::for_validators(bytes, chain.parameters()));
+        Arc::new(Self {
+            chain,
+            custody,
+            signer,
+            cpu_queue,
+            shard_memory,
+            early_memory,
+            batch_turns: PeerTurns::default(),
+        })
     }
 
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
@@ -61,6 +82,47 @@ impl Assurer {
         request.receive_end().await?;
         let assurance = self.assure(Arrival::from_unverified(guarantee, Some(shard))).await?;
         request.reply(&assurance).await
+    }
+
+    /// Serves CE 241. The early bytes exist only in this call, so nothing can serve or store them
+    /// before `assure` has verified them.
+    pub async fn handle_early_push(&self, request: &mut Request) -> Result<(), RequestError> {
+        let EarlyShardHeader { package, age_ms } = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let admission_instant = Instant::now().checked_sub(Duration::from_millis(age_ms.into()));
+        if !self.is_current_guarantor(&request.peer.0, package.core) {
+            return Err(Reason::Forbidden.into());
+        }
+        let [bundle_shard_len, segment_shards_len] =
+            package.get_part_lens(self.chain.parameters()).ok_or(Reason::Oversize)?;
+        let _memory =
+            (self.early_memory.try_acquire(request.peer, bundle_shard_len + segment_shards_len))
+                .ok_or(Reason::Overloaded)?;
+        let receive_shard = async {
+            Ok::<_, RequestError>(Shard {
+                bundle_shard: request.receiver.receive(bundle_shard_len).await?,
+                segment_shards: request.receiver.receive(segment_shards_len).await?,
+                justification: request.receiver.receive(MAX_JUSTIFICATION_LEN).await?,
+            })
+        };
+        let shard = timeout(self.chain.timing.early_shard_timeout, receive_shard).await??;
+        let guarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
+        if let Some(admission_instant) = admission_instant {
+            self.cpu_queue.yield_to_older_packages(admission_instant).await;
+        }
+        let assurance = self.assure(Arrival::from_unverified(guarantee, Some(shard))).await?;
+        request.reply(&assurance).await
+    }
+
+    /// A group may sign until one slot after its rotation, by a clock that may be skewed.
+    fn is_current_guarantor(&self, key: &Public, core: CoreIndex) -> bool {
+        let (parameters, now) = (self.chain.parameters(), self.chain.now());
+        let first_slot = parameters.get_slot(now.saturating_sub(MAX_CLOCK_SKEW)).saturating_sub(1);
+        (first_slot..=parameters.get_slot(now + MAX_CLOCK_SKEW)).any(|slot| {
+            self.chain.get_epoch_at(slot).is_some_and(|epoch| {
+                let mut group = epoch.get_guarantors(core, slot).into_iter().flatten();
+                group.any(|index| epoch.get_validator(index).ed25519 == *key)
+            })
+        })
     }
 
     /// Serves CE 213.

@@ -55,15 +55,15 @@ impl Distributor {
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
     ) -> Result<(), Reason> {
-        let ScatterTask { core, group, own_index, mut group_view, collector, .. } = task;
+        let ScatterTask { package, group, own_index, mut group_view, collector, .. } = task;
         let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
         let start = Instant::now();
         let relay_interval = get_relay_interval(parameters, self.shard_relay, &guarantee);
         let rows = relay_interval.map(|_| Rows::new(parameters));
-        let targets = list_targets(parameters, core, group, own_index, rows);
+        let targets = list_targets(parameters, package.core, group, own_index, rows);
         let mut plan =
             ScatterPlan::new(parameters.quorum(), timing, targets, relay_interval, start);
-        let pusher = Pusher::new(self, collector, guarantee, shards);
+        let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut assurances, mut full_disks) = (collector.subscribe(), BTreeSet::new());
         loop {

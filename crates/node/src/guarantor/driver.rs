@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
-    Reason, ReportGuarantee, SEGMENT_LEN, VerifiedBundle, VerifiedGuarantee, WorkReport,
-    WorkReportHash, hex::to_hex, messages::ReportSignature,
+    Reason, ReportGuarantee, SEGMENT_LEN, VerifiedGuarantee, WorkReport, WorkReportHash,
+    hex::to_hex, messages::ReportSignature,
 };
-use coreguard_refine::{ComputedReport, refine_bundle};
-use coreguard_runtime::{Pool, get_thread_cpu_time, run_blocking};
+use coreguard_refine::ComputedReport;
 use tokio::time::timeout_at;
 
 use super::{Guarantor, handle::Job, job::JobState};
-use crate::{CpuTimes, Event, Milestone, request::RequestError};
+use crate::{Event, Milestone, request::RequestError};
 
 impl Guarantor {
     pub(super) async fn run_job(self: Arc<Self>, job: Arc<Job>) {
@@ -46,8 +45,13 @@ impl Guarantor {
             .package_memory
             .acquire_local(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
             .await;
+        let Some(cpu_turn) = timeout_at(job.release_deadline, self.acquire_cpu(job)).await? else {
+            return Ok(());
+        };
+        let mut scatter_task = job.to_scatter_task(&bundle);
         let ComputedReport { report, exports, shards } =
-            self.compute_report(job, bundle.clone()).await?;
+            self.compute_report(job, &bundle, &mut scatter_task).await?;
+        drop(cpu_turn);
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         let report_hash = report.hash();
         let signed = self.sign_report(job, report_hash).await?;
@@ -67,33 +71,12 @@ impl Guarantor {
                     "both co-guarantors signed a different report",
                 ));
             }
-            Ok(self.distributor.scatter(job.to_scatter_task(), guarantee, shards.clone()).await?)
+            Ok(self.distributor.scatter(scatter_task, guarantee, shards.clone()).await?)
         };
         self.inform_group_during(job, signed, guarantee_and_scatter).await?;
         // While `shards` is allocated, so that its memory is not the memory touched.
         self.custody.cache.prefault_growth().await;
         Ok(())
-    }
-
-    async fn compute_report(
-        &self,
-        job: &Arc<Job>,
-        bundle: VerifiedBundle,
-    ) -> Result<ComputedReport, RequestError> {
-        let (refiner, job) = (self.refiner.clone(), job.clone());
-        let code = self.chain.parameters().code();
-        run_blocking(Pool::Long, move || {
-            let start = get_thread_cpu_time();
-            let refined = refine_bundle(&*refiner, &bundle).map_err(RequestError::from_local)?;
-            let refine = get_thread_cpu_time() - start;
-            job.record(Milestone::Refined);
-            let computed = refined.encode(code);
-            let encode = get_thread_cpu_time() - start - refine;
-            job.record_cpu_times(CpuTimes { refine, encode });
-            job.record(Milestone::Encoded);
-            Ok(computed)
-        })
-        .await
     }
 
     async fn sign_report(

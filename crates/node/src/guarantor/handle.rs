@@ -5,8 +5,9 @@ use std::time::Duration;
 use coreguard_protocol::{
     CoreIndex, Package, Reason, Refusal, SignedMessage, ValIndex, VerifiedBundle,
     VerifiedGuarantee, get_guarantee_message,
-    messages::{Progress, ReportSignature},
+    messages::{EarlyPackage, Progress, ReportSignature},
 };
+use coreguard_runtime::get_thread_cpu_time;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
@@ -138,14 +139,21 @@ impl Job {
         self.update(|state| state.handle_guarantee(guarantee))
     }
 
-    pub fn to_scatter_task(&self) -> ScatterTask<'_, JobState> {
+    pub fn to_scatter_task(&self, bundle: &VerifiedBundle) -> ScatterTask<'_, JobState> {
         ScatterTask {
-            core: self.core,
+            package: EarlyPackage {
+                hash: self.package.hash(),
+                core: self.core,
+                bundle_len: bundle.encoded().len() as u32,
+                export_count: self.package.export_count() as u16,
+            },
+            admission_instant: self.admission_instant,
             group: self.term.group,
             own_index: self.term.own_index,
             deadline: self.deadline,
             group_view: self.state.subscribe(),
             collector: &self.collector,
+            early_pushes: Default::default(),
         }
     }
 
@@ -171,8 +179,17 @@ impl Job {
         }
     }
 
-    pub fn record_cpu_times(&self, cpu_times: CpuTimes) {
-        self.timeline.lock().cpu_times = cpu_times;
+    pub fn record_refine(&self, cpu_time: Duration) {
+        self.record(Milestone::Refined);
+        self.timeline.lock().cpu_times.refine = cpu_time;
+    }
+
+    /// Runs `encode`, and adds its CPU time to the timeline.
+    pub fn measure_encoding<T>(&self, encode: impl FnOnce() -> T) -> T {
+        let start = get_thread_cpu_time();
+        let output = encode();
+        self.timeline.lock().cpu_times.encode += get_thread_cpu_time() - start;
+        output
     }
 
     /// Notes why a source or the driver failed, unless an earlier failure explains it.

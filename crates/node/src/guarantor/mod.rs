@@ -7,13 +7,14 @@
 //! | Check the package and find or create its job | `admission`, `term`, `rate_limit` |
 //! | Hold the job's state | `job`, `handle` |
 //! | Receive the bundle, fetch its imports and share it | `bundle` |
-//! | Refine, code, log, sign, and start the distribution | `driver` |
+//! | Refine, code, log, sign, and start the distribution | `driver`, `compute` |
 //! | Exchange signatures and assurances | `group` |
 //! | Report to the builder | `status`, `backlog` |
 
 mod admission;
 mod backlog;
 mod bundle;
+mod compute;
 mod driver;
 mod group;
 mod handle;
@@ -41,7 +42,7 @@ use crate::{
     custody::Custody,
     distribution::Distributor,
     events::EventSender,
-    limits::{LoadMonitor, MemoryBudget},
+    limits::{CpuQueue, LoadMonitor, MemoryBudget},
     signer::Signer,
     supervisor::Supervisor,
     timing::JOB_ARRIVAL_TIMEOUT,
@@ -58,6 +59,7 @@ pub struct Guarantor {
     pub endpoint: Endpoint,
     pub recovery: Recovery,
     pub refiner: Arc<dyn Refiner>,
+    pub cpu_queue: Arc<CpuQueue>,
     pub load: Arc<LoadMonitor>,
     pub settings: Arc<Settings>,
     pub events: EventSender,

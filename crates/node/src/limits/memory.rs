@@ -42,6 +42,13 @@ impl MemoryBudget {
         Some(MemoryPermit { _permits: permits, _peer: peer })
     }
 
+    /// Takes `len` bytes if both `peer` and the total have them now.
+    pub fn try_acquire(&self, peer: PeerId, len: usize) -> Option<MemoryPermit> {
+        let peer = self.get_peer_budget(peer);
+        let permits = [peer.try_acquire(len)?, self.total.try_acquire(len)?];
+        Some(MemoryPermit { _permits: permits, _peer: peer })
+    }
+
     /// Waits for `len` bytes whose release depends on no peer.
     pub async fn acquire_local(&self, len: usize) -> BytePermit {
         self.total.acquire(len).await

@@ -40,6 +40,9 @@ pub const RELAY_BUNDLE: u8 = 202;
 pub const UPDATE_GROUP: u8 = 203;
 /// `-> ReportGuarantee`, `-> Bundle Shard`, `-> [Segment Shard]`, `-> Justification`, `<- Assurance`.
 pub const PUSH_SHARD: u8 = 204;
+/// `-> EarlyShardHeader`, `-> Bundle Shard`, `-> [Segment Shard]`, `-> Justification`,
+/// `-> ReportGuarantee`, each as soon as it exists, and `<- Assurance`.
+pub const PUSH_SHARD_EARLY: u8 = 241;
 /// `-> [GuaranteeKey]`, then `<- GuaranteeLookup` for each key.
 pub const FIND_GUARANTEES: u8 = 205;
 /// `-> Work-Report Hash`, `<- Assurance`.

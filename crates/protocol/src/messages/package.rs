@@ -1,11 +1,11 @@
 //! Messages on a package's path from its builder to its receipt.
 
 use bytes::Bytes;
-use coreguard_coding::Shard;
+use coreguard_coding::{Commitment, Shard};
 
 use crate::{
-    Assurance, Certificate, CoreIndex, Mappings, Refusal, ReportGuarantee, Signature, ValIndex,
-    WorkReportHash,
+    Assurance, Certificate, CoreIndex, Mappings, Parameters, Refusal, ReportGuarantee, Signature,
+    ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
 };
 
@@ -35,6 +35,38 @@ impl From<ShardParts> for Shard {
     fn from(ShardParts([bundle_shard, segment_shards, justification]): ShardParts) -> Self {
         Self { bundle_shard, segment_shards, justification }
     }
+}
+
+/// What a guarantor knows about a package's shards before refine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct EarlyPackage {
+    pub hash: WorkPackageHash,
+    pub core: CoreIndex,
+    pub bundle_len: u32,
+    pub export_count: u16,
+}
+
+impl EarlyPackage {
+    /// Returns the lengths of one validator's bundle shard and segment shards, or `None` if the
+    /// package exceeds the Gray Paper's limits.
+    pub fn get_part_lens(&self, parameters: &Parameters) -> Option<[usize; 2]> {
+        let (code, bundle_len, export_count) =
+            (parameters.code(), self.bundle_len as usize, self.export_count.into());
+        let commitment = Commitment { code, erasure_root: [0; 32], bundle_len, export_count };
+        (bundle_len <= jam_std_common::max_bundle_size()
+            && u32::from(self.export_count) <= jam_types::max_exports())
+        .then(|| [code.bundle_shard_len(bundle_len), commitment.get_segment_shards_len()])
+    }
+}
+
+/// The first message of CE 241.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct EarlyShardHeader {
+    /// Bounds the early bytes. Only the guarantee decides what they are shards of.
+    pub package: EarlyPackage,
+    /// The time since the sender admitted the package, by which a busy assurer orders its work.
+    pub age_ms: u16,
 }
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.

@@ -312,7 +312,7 @@ fn is_data_reply(context: &MessageContext) -> bool {
         GET_SHARD..=GET_JUSTIFIED_SEGMENT_SHARDS
             | GET_BUNDLE
             | GET_SEGMENTS
-            | RELAY_SHARDS | PUSH_SHARDS | SUBMIT_AND_WATCH
+            | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH
             | PUSH_SHARD..=GET_HELD_SEGMENT_SHARDS
     );
     is_data && !context.is_initiator

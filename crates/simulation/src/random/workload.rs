@@ -222,7 +222,12 @@ impl Workload {
             return PackageBuilder::publish("state".into()).refine_gas_limit(unique_gas_limit);
         }
         // One package in a hundred is large enough to be relayed.
-        let lens = if rng.random_ratio(1, 100) { 2 << 20..3 << 20 } else { 8..4 << 10 };
+        // The first range has relayed bundles, and the first two have early shards.
+        let lens = match rng.random_range(0..100) {
+            0 => 2 << 20..3 << 20,
+            1..25 => 64 << 10..96 << 10,
+            _ => 8..4 << 10,
+        };
         let mut extrinsic = vec![0; rng.random_range(lens)];
         rng.fill(&mut extrinsic[..]);
         let mut builder = PackageBuilder::compute(1)

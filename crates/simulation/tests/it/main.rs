@@ -4,6 +4,8 @@ mod audits;
 mod authority;
 mod bad_input;
 mod clock_errors;
+mod cpu_order;
+mod early_shards;
 mod failover;
 mod false_listings;
 mod faulty_third;

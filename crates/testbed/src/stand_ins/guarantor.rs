@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_client::PackageBuilder;
-use coreguard_coding::{SEGMENTS_PER_PAGE, Shard};
+use coreguard_coding::SEGMENTS_PER_PAGE;
 use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_node::{ImportPath, Settings};
 use coreguard_protocol::{
     ChainView, Mappings, Package, Reason, ReportGuarantee, Seed, ValIndex, ValSignature,
     VerifiedBundle, VerifiedGuarantee, WorkReport, codec, get_guarantee_message,
-    messages::{MAX_SMALL_MESSAGE_LEN, SegmentShardsRequest, ShardRequest, kind},
+    messages::{SegmentShardsRequest, ShardRequest, kind},
 };
 use coreguard_recovery::{
     FetchOptions, Recovery, RecoveryConfig, SegmentSelection, Source, exchange, find_refusal,
@@ -19,15 +19,16 @@ use coreguard_runtime::SystemClock;
 use futures::future::join_all;
 use jam_std_common::GUARANTEE_MIN_SIGNATURES;
 use rand::{Rng, seq::index::sample};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{
     StandIn, StandIns,
     plan::{Origin, SamplePackage},
+    timing::Arrival,
 };
 use crate::{
     scenario::ImportPick,
-    timebase::{Timestamp, get_time_until, get_timestamp},
+    timebase::{Timestamp, get_time_until},
 };
 
 /// The share of all assurers that a fetch from shards asks. The first wave is 549 of 1,023, and a
@@ -35,8 +36,6 @@ use crate::{
 const ASKED_ASSURER_SHARE: f64 = 0.5;
 /// A real package that was due less than this many slots ago may still be scattering.
 const MIN_REPLAY_AGE_SLOTS: f64 = 0.75;
-/// A push that starts this much after its time shows that the stand-ins lack CPU time.
-const MAX_PUSH_LATENESS_US: u64 = 50_000;
 /// Longer than the node's, so that a slow assurer is measured and keeps its load.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -75,17 +74,22 @@ impl StandIns {
         let mut rng = self.scenario.derive_rng(("stand-in", package_id));
         let lead = &self.members[&guarantors[rng.random_range(0..guarantors.len())]];
 
-        let refined_time = start_time + (package.planned.refine_ms * 1e3) as u64;
         let due_limit = self.layout.timebase.get_time(start_slot - MIN_REPLAY_AGE_SLOTS);
         let mut pushes = Vec::new();
         for &assurer in self.real_validators.keys() {
-            let delays = (self.measurements.draw_arrivals(package.class, due_limit, &mut rng))
+            let arrivals = (self.measurements.draw_arrivals(package.class, due_limit, &mut rng))
                 .unwrap_or_else(|| vec![self.estimate_arrival(package, &mut rng)]);
             // An assurer stays in one guarantor's third, and a duplicate comes from the next.
             let senders = guarantors.iter().cycle().skip(usize::from(assurer) % guarantors.len());
-            pushes.extend(senders.zip(delays).map(|(sender, delay)| {
-                let time = refined_time + delay.as_micros() as u64;
-                self.push_shard(&self.members[sender], assurer, package_id, guarantee, time)
+            pushes.extend(senders.zip(arrivals).map(|(sender, arrival)| {
+                self.push_shard(
+                    &self.members[sender],
+                    assurer,
+                    package,
+                    guarantee,
+                    start_time,
+                    arrival,
+                )
             }));
         }
         let imports = self.draw_imports(package, &mut rng);
@@ -126,59 +130,14 @@ impl StandIns {
     }
 
     /// Until a class has been measured, a push follows the upload and a random part of one third.
-    fn estimate_arrival(&self, package: &SamplePackage, rng: &mut impl Rng) -> Duration {
+    fn estimate_arrival(&self, package: &SamplePackage, rng: &mut impl Rng) -> Arrival {
         let commitment = self.plan.data[&package.planned.id].commitment;
         let third_len = commitment.get_shard_len() * commitment.code.shard_count() / 3;
         let link_mbit = (self.scenario.cluster.link_mbit)
             .map_or(Settings::default().link_mbit.get(), |rate| rate as u32);
-        get_transfer_time(commitment.bundle_len + rng.random_range(0..=third_len), link_mbit)
-    }
-
-    /// Performs CE 204 at `time`.
-    async fn push_shard(
-        &self,
-        sender: &StandIn,
-        assurer: ValIndex,
-        package_id: u32,
-        guarantee: &VerifiedGuarantee,
-        time: Timestamp,
-    ) {
-        sleep(get_time_until(time)).await;
-        self.ledger.write().insert_guarantee(package_id, guarantee);
-        if !self.is_reachable(sender.index) || !self.is_reachable(assurer) {
-            return;
-        }
-        self.add_to_counter("pushes_sent", 1);
-        self.add_to_counter("pushes_late", (get_timestamp() > time + MAX_PUSH_LATENESS_US).into());
-        let shard_index =
-            self.layout.schedule.parameters().get_shard_index(guarantee.core(), assurer);
-        let shard = self.plan.data[&package_id].get_shard(shard_index);
-        let Shard { bundle_shard, segment_shards, justification } =
-            shard.expect("the plan has the shard of every real validator");
-        // A fault's delay belongs to the validator that has it, and must not be copied to others.
-        let has_no_fault = |index| self.list_faults(index, 1.0).next().is_none();
-        let measurement = (has_no_fault(sender.index) && has_no_fault(assurer))
-            .then(|| self.measurements.register_push());
-        let (peer, start) = (&self.real_validators[&assurer], Instant::now());
-        let push = async {
-            let mut stream =
-                sender.endpoint.open(peer, kind::PUSH_SHARD, TrafficClass::Shards).await?;
-            stream
-                .send_all([guarantee.encode(), bundle_shard, segment_shards, justification])
-                .await?;
-            stream.finish();
-            stream.receive(MAX_SMALL_MESSAGE_LEN).await?;
-            stream.receive_end().await
-        };
-        if self.complete_request(kind::PUSH_SHARD, push).await.is_some() {
-            let round_trip_time =
-                self.layout.get_round_trip_time(&self.scenario, sender.index, assurer);
-            let reply_time = start.elapsed().saturating_sub(round_trip_time);
-            self.add_to_counter("pushes_assured", 1);
-            self.add_to_counter("pushes_assured_total_us", reply_time.as_micros() as u64);
-            // The receiver is gone once newer pushes have replaced this one.
-            let _ = measurement.map(|measurement| measurement.send(reply_time));
-        }
+        let delay =
+            get_transfer_time(commitment.bundle_len + rng.random_range(0..=third_len), link_mbit);
+        Arrival { early_us: None, end_us: delay.as_micros() as i64 }
     }
 
     /// Awaits a `request` to a real validator. A refusal that blames the request ends the run,

@@ -18,6 +18,7 @@ mod data;
 mod guarantor;
 mod ledger;
 mod plan;
+mod push;
 mod server;
 mod tickets;
 mod timing;

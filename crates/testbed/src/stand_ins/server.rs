@@ -17,8 +17,12 @@ use coreguard_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{StandIn, StandIns};
-use crate::{scenario::FaultKind, timebase::get_timestamp, validator::is_data_request};
+use super::{StandIn, StandIns, timing::Arrival};
+use crate::{
+    scenario::FaultKind,
+    timebase::{Timestamp, get_timestamp},
+    validator::is_data_request,
+};
 
 /// A mute node holds a request for this long, and then resets it.
 const MUTE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -45,9 +49,10 @@ impl StandIns {
             stream.reset(Refusal::from(Reason::Overloaded).to_stream_code());
             return Ok(());
         }
-        let (arrival, mut request) = (Instant::now(), Vec::new());
+        let (mut request, mut arrival_times) = (Vec::new(), Vec::new());
         while let Some(message) = stream.receive_optional(usize::MAX).await? {
             request.push(message);
+            arrival_times.push(get_timestamp());
         }
         if is_data_request(kind)
             && self.list_faults(member.index, 0.0).any(|fault| fault == FaultKind::Mute)
@@ -56,7 +61,9 @@ impl StandIns {
             return Ok(());
         }
         let reply = match kind {
-            kind::PUSH_SHARD => self.answer_push(member, peer, &request, arrival).await,
+            kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => {
+                self.answer_push(member, peer, &request, &arrival_times).await
+            }
             _ => self.answer_request(member, kind, &request.concat()),
         };
         match reply.map_err(anyhow::Error::downcast::<Reason>) {
@@ -78,14 +85,20 @@ impl StandIns {
         member: &StandIn,
         sender: PeerId,
         request: &[Bytes],
-        arrival: Instant,
+        arrival_times: &[Timestamp],
     ) -> anyhow::Result<Vec<Bytes>> {
-        let [guarantee, bundle_shard, segment_shards, justification] =
-            <&[Bytes; 4]>::try_from(request)?.clone();
-        let guarantee = VerifiedGuarantee::decode_trusted(&guarantee)?;
+        let (guarantee, parts, early_times) = match (request, arrival_times) {
+            ([_header, parts @ .., guarantee], &[_, bundle_time, segments_time, _, _]) => {
+                (guarantee, parts, Some([bundle_time, segments_time]))
+            }
+            ([guarantee, parts @ ..], _) => (guarantee, parts, None),
+            ([], _) => bail!("the request is empty"),
+        };
+        let [bundle_shard, segment_shards, justification] = <&[Bytes; 3]>::try_from(parts)?.clone();
+        let guarantee = VerifiedGuarantee::decode_trusted(guarantee)?;
         let payload_hash = guarantee.report().results[0].payload_hash.0;
         let package_id = *self.plan.sampled_ids.get(&payload_hash).context("unknown payload")?;
-        self.measure_arrival(package_id, sender, member.index, arrival);
+        self.measure_arrival(package_id, sender, member.index, early_times);
         self.add_to_counter("pushes_received", 1);
         {
             let shard = Shard { bundle_shard, segment_shards, justification };
@@ -93,7 +106,7 @@ impl StandIns {
             ledger.insert_guarantee(package_id, &guarantee);
             ledger.insert_shard(&guarantee, self.get_shard_index(member, &guarantee), shard);
         }
-        self.measurements.wait_for_reply_time(arrival).await;
+        self.measurements.wait_for_reply_time(Instant::now()).await;
         Ok(vec![self.sign_assurance(member, &guarantee)])
     }
 
@@ -103,7 +116,7 @@ impl StandIns {
         package_id: u32,
         sender: PeerId,
         assurer: ValIndex,
-        arrival: Instant,
+        early_times: Option<[Timestamp; 2]>,
     ) {
         let (package, timebase) = (self.plan.get_package(package_id), self.layout.timebase);
         let due_time = timebase.get_time(package.planned.due_slot);
@@ -112,11 +125,14 @@ impl StandIns {
             |index: &_| self.real_validators.get(index).is_some_and(|peer| peer.id == sender);
         let Some(sender) = group.into_iter().find(is_sender) else { return };
         let excluded_time = Duration::from_secs_f64(package.planned.refine_ms / 1e3)
-            + self.layout.get_round_trip_time(&self.scenario, sender, assurer) / 2
-            + arrival.elapsed();
-        let delay = Duration::from_micros(get_timestamp().saturating_sub(due_time))
-            .saturating_sub(excluded_time);
-        self.measurements.record_arrival((package.class, due_time, package_id), assurer, delay);
+            + self.layout.get_round_trip_time(&self.scenario, sender, assurer) / 2;
+        let get_offset =
+            |time: Timestamp| time as i64 - due_time as i64 - excluded_time.as_micros() as i64;
+        let arrival = Arrival {
+            early_us: early_times.map(|times| times.map(get_offset)),
+            end_us: get_offset(get_timestamp()),
+        };
+        self.measurements.record_arrival((package.class, due_time, package_id), assurer, arrival);
     }
 
     /// Answers a request of at most one `message`. An error that is a [`Reason`] is a refusal.

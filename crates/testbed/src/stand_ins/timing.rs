@@ -21,8 +21,16 @@ const REPLAYED_PACKAGE_COUNT: usize = 3;
 /// Reply times are drawn from this many of the most recent pushes to real validators.
 const REPLAYED_PUSH_COUNT: usize = 32;
 
-/// By stand-in, the time from a package's due time to each push of it, less its `refine_ms`.
-type Arrivals = BTreeMap<ValIndex, Vec<Duration>>;
+/// When the parts of one push arrived, in microseconds after its package's due time plus `refine_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Arrival {
+    /// The bundle shard and the segment shards, if they came before the guarantee.
+    pub early_us: Option<[i64; 2]>,
+    pub end_us: i64,
+}
+
+/// The pushes of one package, by stand-in.
+type Arrivals = BTreeMap<ValIndex, Vec<Arrival>>;
 
 /// The class, due time and ID of a real package.
 type PackageKey = (usize, Timestamp, u32);
@@ -36,9 +44,9 @@ pub(super) struct Measurements {
 
 impl Measurements {
     /// Records that a push of the real `package` reached `assurer`.
-    pub fn record_arrival(&self, package: PackageKey, assurer: ValIndex, delay: Duration) {
+    pub fn record_arrival(&self, package: PackageKey, assurer: ValIndex, arrival: Arrival) {
         let mut arrivals = self.arrivals.lock();
-        arrivals.entry(package).or_default().entry(assurer).or_default().push(delay);
+        arrivals.entry(package).or_default().entry(assurer).or_default().push(arrival);
     }
 
     /// Returns the arrivals at one stand-in, duplicates included, of a recent real package of
@@ -48,7 +56,7 @@ impl Measurements {
         class: usize,
         due_limit: Timestamp,
         rng: &mut impl Rng,
-    ) -> Option<Vec<Duration>> {
+    ) -> Option<Vec<Arrival>> {
         let arrivals = self.arrivals.lock();
         let recent = arrivals.range((class, 0, 0)..(class, due_limit, 0)).rev();
         let (_, package) = recent.take(REPLAYED_PACKAGE_COUNT).choose(rng)?;
@@ -84,13 +92,14 @@ mod tests {
     #[test]
     fn arrivals_come_from_the_same_class_before_the_limit_and_keep_duplicates() {
         let (measurements, rng) = (Measurements::default(), &mut rand::rng());
-        for (class, due_time, seconds) in [(0, 10, 1), (1, 10, 2), (1, 10, 3), (1, 20, 4)] {
+        let to_arrival = |end_us| Arrival { early_us: None, end_us };
+        for (class, due_time, end_us) in [(0, 10, 1), (1, 10, 2), (1, 10, 3), (1, 20, 4)] {
             // Two packages that are due together are not duplicates of each other.
             for id in 0..2 {
-                measurements.record_arrival((class, due_time, id), 7, SECOND * seconds);
+                measurements.record_arrival((class, due_time, id), 7, to_arrival(end_us));
             }
         }
-        assert_eq!(measurements.draw_arrivals(1, 20, rng), Some(vec![SECOND * 2, SECOND * 3]));
+        assert_eq!(measurements.draw_arrivals(1, 20, rng), Some([2, 3].map(to_arrival).into()));
         assert_eq!(measurements.draw_arrivals(1, 10, rng), None);
     }
 

@@ -122,7 +122,7 @@ impl Recorder {
     pub fn record_message(&self, context: &MessageContext, message: &[u8]) {
         let MessageContext { is_initiator, message_index, subject, .. } = *context;
         match (context.kind, is_initiator, message_index) {
-            (kind::PUSH_SHARD | kind::GET_ASSURANCE, false, _) => {
+            (kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY | kind::GET_ASSURANCE, false, _) => {
                 self.record_assurances([subject.unwrap_or_default()])
             }
             (kind::PUSH_SHARDS, false, _) => {
@@ -144,6 +144,7 @@ impl Recorder {
                 }
             }
             (kind::PUSH_SHARD | kind::RELAY_SHARDS | kind::ANNOUNCE_GUARANTEE, true, 0)
+            | (kind::PUSH_SHARD_EARLY, true, 4)
                 if self.is_new(message) =>
             {
                 decode(message).into_iter().for_each(|guarantee| self.record_guarantee(guarantee));

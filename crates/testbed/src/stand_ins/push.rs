@@ -1,0 +1,101 @@
+//! One push of a stand-in's shard to a real validator.
+
+use coreguard_coding::Shard;
+use coreguard_network::{Stream, TrafficClass};
+use coreguard_protocol::{
+    ChainView, ValIndex, VerifiedGuarantee, codec,
+    messages::{EarlyPackage, EarlyShardHeader, MAX_SMALL_MESSAGE_LEN, kind},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{StandIn, StandIns, plan::SamplePackage, timing::Arrival};
+use crate::timebase::{Timestamp, get_time_until, get_timestamp};
+
+/// A push that starts this much after its time shows that the stand-ins lack CPU time.
+const MAX_PUSH_LATENESS_US: u64 = 50_000;
+
+impl StandIns {
+    /// Performs CE 204 or 241 with the timing of `arrival`, for a package that began at `start_time`.
+    pub(super) async fn push_shard(
+        &self,
+        sender: &StandIn,
+        assurer: ValIndex,
+        package: &SamplePackage,
+        guarantee: &VerifiedGuarantee,
+        start_time: Timestamp,
+        arrival: Arrival,
+    ) -> Option<()> {
+        let (package_id, core) = (package.planned.id, guarantee.core());
+        let refined_time = start_time + (package.planned.refine_ms * 1e3) as u64;
+        let get_time = |offset_us| refined_time.saturating_add_signed(offset_us);
+        let is_reachable = || self.is_reachable(sender.index) && self.is_reachable(assurer);
+        let shard_index = self.layout.schedule.parameters().get_shard_index(core, assurer);
+        let shard = self.plan.data[&package_id].get_shard(shard_index);
+        let Shard { bundle_shard, segment_shards, justification } =
+            shard.expect("the plan has the shard of every real validator");
+        let open = |kind| {
+            sender.endpoint.open(&self.real_validators[&assurer], kind, TrafficClass::Shards)
+        };
+
+        let send_early = async {
+            let [bundle_time, segments_time] = arrival.early_us?.map(get_time);
+            sleep(get_time_until(bundle_time)).await;
+            is_reachable().then_some(())?;
+            let spec = &guarantee.report().package_spec;
+            let header = EarlyShardHeader {
+                package: EarlyPackage {
+                    hash: spec.hash,
+                    core,
+                    bundle_len: spec.len,
+                    export_count: spec.exports_count,
+                },
+                age_ms: (get_timestamp().saturating_sub(start_time) / 1_000) as u16,
+            };
+            let mut stream = open(kind::PUSH_SHARD_EARLY).await.ok()?;
+            stream.send_all([codec::encode(&header), bundle_shard.clone()]).await.ok()?;
+            sleep(get_time_until(segments_time)).await;
+            stream.send(segment_shards.clone()).await.ok()?;
+            Some(stream)
+        };
+        let early_stream: Option<Stream> = send_early.await;
+        let end_time = get_time(arrival.end_us);
+        sleep(get_time_until(end_time)).await;
+        self.ledger.write().insert_guarantee(package_id, guarantee);
+        is_reachable().then_some(())?;
+        self.add_to_counter("pushes_sent", 1);
+        self.add_to_counter(
+            "pushes_late",
+            (get_timestamp() > end_time + MAX_PUSH_LATENESS_US).into(),
+        );
+        // A fault's delay belongs to the validator that has it, and must not be copied to others.
+        let has_no_fault = |index| self.list_faults(index, 1.0).next().is_none();
+        let measurement = (has_no_fault(sender.index) && has_no_fault(assurer))
+            .then(|| self.measurements.register_push());
+        let (stream_kind, messages) = match early_stream {
+            Some(_) => (kind::PUSH_SHARD_EARLY, vec![justification, guarantee.encode()]),
+            None => (
+                kind::PUSH_SHARD,
+                vec![guarantee.encode(), bundle_shard, segment_shards, justification],
+            ),
+        };
+        let push = async {
+            let mut stream = match early_stream {
+                Some(stream) => stream,
+                None => open(stream_kind).await?,
+            };
+            stream.send_all(messages).await?;
+            stream.finish();
+            stream.receive(MAX_SMALL_MESSAGE_LEN).await?;
+            stream.receive_end().await
+        };
+        let start = Instant::now();
+        self.complete_request(stream_kind, push).await?;
+        let round_trip_time =
+            self.layout.get_round_trip_time(&self.scenario, sender.index, assurer);
+        let reply_time = start.elapsed().saturating_sub(round_trip_time);
+        self.add_to_counter("pushes_assured", 1);
+        self.add_to_counter("pushes_assured_total_us", reply_time.as_micros() as u64);
+        // The receiver is gone once newer pushes have replaced this one.
+        measurement?.send(reply_time).ok()
+    }
+}
