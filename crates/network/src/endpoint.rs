@@ -1,6 +1,11 @@
 //! The public face of the transport.
 
-use std::{future::poll_fn, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    future::{pending, poll_fn},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use quinn::AsyncUdpSocket;
 use tokio::time::timeout;
@@ -151,6 +156,22 @@ impl Endpoint {
     /// Returns the state of the connection that [`Endpoint::open`] would use for `peer`.
     pub fn get_peer_state(&self, peer: &PeerId) -> PeerState {
         self.engine.lock().get_peer_state(peer)
+    }
+
+    /// Waits until `peer` is unreachable. It sends nothing, and never returns for a peer that is
+    /// neither a validator nor dialed.
+    pub async fn wait_until_unreachable(&self, peer: &PeerId) {
+        let Some(notification) = self.engine.lock().watch_unreachable(peer) else {
+            return pending().await;
+        };
+        if !self.get_peer_state(peer).is_unreachable {
+            notification.await;
+        }
+    }
+
+    /// Returns the measured rate of the uplink in Mbit/s, which is at least 1.
+    pub fn get_send_rate_mbit(&self) -> u32 {
+        self.engine.lock().get_send_rate_mbit()
     }
 
     /// Pings up to `max_count` validators with idle connections, others on each call. Those that do

@@ -63,6 +63,12 @@ impl SendHalf {
         self.engine.lock().set_fan_in(self.key, sender_count);
     }
 
+    /// Sets whether silence on the stream is expected. A dormant stream causes no pings, so it does
+    /// not notice that its peer has died. The setting covers both directions.
+    pub fn set_dormant(&mut self, is_dormant: bool) {
+        self.engine.lock().set_dormant(self.key, is_dormant);
+    }
+
     /// Sends one message. Returns when little of it is left to transmit, not when it has arrived.
     pub async fn send(&mut self, message: impl Into<Bytes>) -> Result<()> {
         self.send_all([message.into()]).await
@@ -206,6 +212,11 @@ impl ReceiveHalf {
         Ok(part)
     }
 
+    /// See [`SendHalf::set_dormant`].
+    pub fn set_dormant(&mut self, is_dormant: bool) {
+        self.engine.lock().set_dormant(self.key, is_dormant);
+    }
+
     /// Refuses further data. The peer's sending fails with `code`.
     pub fn stop(&mut self, code: u64) {
         self.engine.lock().stop_receiving(self.key, code);
@@ -278,6 +289,11 @@ impl Stream {
     /// See [`SendHalf::set_fan_in`].
     pub fn set_fan_in(&mut self, sender_count: usize) {
         self.send.set_fan_in(sender_count);
+    }
+
+    /// See [`SendHalf::set_dormant`].
+    pub fn set_dormant(&mut self, is_dormant: bool) {
+        self.send.set_dormant(is_dormant);
     }
 
     /// See [`SendHalf::send`].

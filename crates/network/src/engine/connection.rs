@@ -161,11 +161,11 @@ impl Engine {
 
     /// Files the connection under its next deadline, or removes it if nothing refers to it.
     pub(super) fn update_deadline(&mut self, key: ConnectionKey) {
-        let is_expendable = self.is_expendable(key);
+        let usage = self.get_usage(key);
         let connection = &mut self.connections[key];
         let is_drained = connection.quic.is_drained();
         let deadline =
-            if is_drained { None } else { connection.get_deadline(is_expendable, self.started_at) };
+            if is_drained { None } else { connection.get_deadline(usage, self.started_at) };
         let previous = std::mem::replace(&mut connection.deadline, deadline);
         if previous != deadline {
             if let Some(previous) = previous {

@@ -10,6 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tokio::sync::futures::OwnedNotified;
+
 use super::{
     ConnectionKey, Engine,
     connection::{CloseReason, Connection},
@@ -63,12 +65,14 @@ enum Stage {
 pub(super) struct Liveness {
     /// Since when an acknowledgement is outstanding.
     unanswered_since: Option<Instant>,
-    /// An estimate of the bytes that await it.
+    /// The bytes that were sent since nothing last awaited one.
     unanswered_bytes: usize,
     stage: Stage,
     first_received_at: Option<Instant>,
     received_at: Instant,
     pinged_at: Instant,
+    /// When data or a ping was last sent.
+    sent_at: Instant,
     /// Whether the next datagram carries a ping that follows unanswered traffic.
     pub has_unsent_probe: bool,
     /// When a stream was last opened or released.
@@ -84,6 +88,7 @@ impl Liveness {
             first_received_at: None,
             received_at: now,
             pinged_at: now,
+            sent_at: now,
             has_unsent_probe: false,
             used_at: now,
         }
@@ -92,11 +97,23 @@ impl Liveness {
     pub fn expect_acknowledgement(&mut self, byte_count: usize, now: Instant) {
         self.unanswered_since.get_or_insert(now);
         self.unanswered_bytes += byte_count;
+        self.sent_at = now;
     }
 
     pub fn has_failed_callers(&self) -> bool {
         self.stage == Stage::CallersFailed
     }
+}
+
+/// What happens to a connection while it is silent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Usage {
+    /// It has a stream that is not dormant, and is pinged.
+    Active,
+    /// It is kept without traffic.
+    Idle,
+    /// It is closed after `CONNECTION_TIMEOUT`.
+    Expendable,
 }
 
 #[derive(Clone, Copy)]
@@ -117,8 +134,8 @@ impl Connection {
     }
 
     /// Returns when the connection next needs attention.
-    pub fn get_deadline(&mut self, is_expendable: bool, epoch: Instant) -> Option<Instant> {
-        let action_deadline = self.get_next_action(is_expendable).map(|(deadline, _)| deadline);
+    pub fn get_deadline(&mut self, usage: Usage, epoch: Instant) -> Option<Instant> {
+        let action_deadline = self.get_next_action(usage).map(|(deadline, _)| deadline);
         let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
         let adjust = |at| if is_quiet { postpone_deadline(at, epoch) } else { at };
         let quic_deadline = self.quic.poll_timeout().map(adjust);
@@ -128,7 +145,7 @@ impl Connection {
             .min()
     }
 
-    fn get_next_action(&self, is_expendable: bool) -> Option<(Instant, Action)> {
+    fn get_next_action(&self, usage: Usage) -> Option<(Instant, Action)> {
         let liveness = &self.liveness;
         if self.error.is_some() {
             return None;
@@ -141,11 +158,11 @@ impl Connection {
         let handshake_expiry = handshake_start.map(|start| (start + HANDSHAKE_TIMEOUT, give_up));
         let next_action = if let Some(unanswered_since) = liveness.unanswered_since {
             Some(self.get_silence_action(unanswered_since))
-        } else if !self.streams.is_empty() || !self.is_established {
+        } else if usage == Usage::Active || !self.is_established {
             Some((liveness.received_at.max(liveness.used_at) + PING_INTERVAL, Action::Ping))
         } else {
             let idle_expiry = liveness.used_at + CONNECTION_TIMEOUT;
-            is_expendable.then_some((idle_expiry, Action::Close(CloseReason::Idle)))
+            (usage == Usage::Expendable).then_some((idle_expiry, Action::Close(CloseReason::Idle)))
         };
         [next_action, handshake_expiry].into_iter().flatten().min_by_key(|(deadline, _)| *deadline)
     }
@@ -158,8 +175,13 @@ impl Connection {
         let (timeout, action) = match (self.liveness.stage, self.is_established) {
             (Stage::Waiting, true) => {
                 let is_bulk = self.liveness.unanswered_bytes > self.quic.current_mtu().into();
-                let first_ping =
-                    rtt * 3 / 2 + if is_bulk { TAIL_PING_TIMEOUT } else { LONE_PING_TIMEOUT };
+                let first_ping = match is_bulk {
+                    // Acknowledgements of earlier packets do not postpone it.
+                    true => {
+                        (self.liveness.sent_at.min(since) + rtt * 3 / 2 + TAIL_PING_TIMEOUT) - since
+                    }
+                    false => rtt * 3 / 2 + LONE_PING_TIMEOUT,
+                };
                 let next_ping = first_ping.max(2 * (self.liveness.pinged_at - since));
                 let limit = 2 * rtt + UNREACHABLE_TIMEOUT;
                 if next_ping < limit {
@@ -218,9 +240,13 @@ impl Engine {
         liveness.received_at = now;
         let was_unreachable = liveness.stage >= Stage::Unreachable;
         if let Some(feedback) = feedback {
-            liveness.unanswered_bytes =
-                feedback.in_flight_bytes as usize + connection.backlog_bytes;
-            liveness.unanswered_since = (liveness.unanswered_bytes > 0).then_some(now);
+            let outstanding_bytes = feedback.in_flight_bytes as usize + connection.backlog_bytes;
+            liveness.unanswered_since = (outstanding_bytes > 0).then_some(now);
+            liveness.unanswered_bytes = match outstanding_bytes {
+                0 => 0,
+                _ => liveness.unanswered_bytes.max(outstanding_bytes),
+            };
+
             liveness.stage = Stage::Waiting;
             if connection.is_established {
                 self.prefer_connection(key);
@@ -242,11 +268,22 @@ impl Engine {
         }
     }
 
+    pub(super) fn get_usage(&self, key: ConnectionKey) -> Usage {
+        let streams = &self.connections[key].streams;
+        if streams.iter().any(|(_, stream_key)| !self.streams[*stream_key].is_dormant) {
+            Usage::Active
+        } else if streams.is_empty() && self.is_expendable(key) {
+            Usage::Expendable
+        } else {
+            Usage::Idle
+        }
+    }
+
     /// Takes the connection's next action if it is due.
     pub(super) fn check_liveness(&mut self, key: ConnectionKey, now: Instant) {
-        let is_expendable = self.is_expendable(key);
+        let usage = self.get_usage(key);
         let connection = &mut self.connections[key];
-        let next_action = connection.get_next_action(is_expendable);
+        let next_action = connection.get_next_action(usage);
         let Some((_, action)) = next_action.filter(|(deadline, _)| *deadline <= now) else {
             return;
         };
@@ -284,8 +321,16 @@ impl Engine {
     }
 
     pub(super) fn mark_unreachable(&mut self, id: PeerId, now: Instant) {
-        self.peers.entry(id.0).and_modify(|peer| peer.is_unreachable = true);
+        if let Some(peer) = self.peers.get_mut(&id.0) {
+            peer.is_unreachable = true;
+            peer.became_unreachable.notify_waiters();
+        }
         self.queue_probe(id, now);
+    }
+
+    /// Returns a future for the next time that `id` becomes unreachable, unless the peer is unknown.
+    pub fn watch_unreachable(&self, id: &PeerId) -> Option<OwnedNotified> {
+        Some(self.peers.get(&id.0)?.became_unreachable.clone().notified_owned())
     }
 
     pub(super) fn queue_probe(&mut self, id: PeerId, now: Instant) {

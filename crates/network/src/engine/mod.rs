@@ -137,10 +137,14 @@ impl Engine {
             outsider_connections: self.outsiders.len(),
             connection_count: self.connections.len(),
             stream_count: self.streams.len(),
-            send_rate_mbit: (self.pacer.get_rate() / 125_000.0) as u64,
+            send_rate_mbit: self.get_send_rate_mbit().into(),
             receive_buffer_bytes: socket::get_receive_buffer_bytes(),
             ..self.stats
         }
+    }
+
+    pub fn get_send_rate_mbit(&self) -> u32 {
+        (self.pacer.get_rate() / 125_000.0).ceil() as u32
     }
 
     fn mark_dirty(&mut self, key: ConnectionKey) {

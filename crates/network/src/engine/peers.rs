@@ -3,9 +3,12 @@
 use std::{
     collections::BTreeSet,
     net::SocketAddr,
+    sync::Arc,
     task::{Context, Poll},
     time::{Duration, Instant},
 };
+
+use tokio::sync::Notify;
 
 use super::{ConnectionKey, Engine, Wakers, connection::CloseReason, get_now};
 use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role, tls};
@@ -22,6 +25,7 @@ pub(super) struct Peer {
     /// An established connection in the other direction, which is closed once it is idle.
     pub spare_connection: Option<ConnectionKey>,
     pub is_unreachable: bool,
+    pub became_unreachable: Arc<Notify>,
     pub answered_at: Option<Instant>,
     pub is_in_probe_queue: bool,
     pub is_in_demand_queue: bool,
@@ -40,6 +44,7 @@ impl Peer {
             connection: None,
             spare_connection: None,
             is_unreachable: false,
+            became_unreachable: Arc::default(),
             answered_at: None,
             is_in_probe_queue: false,
             is_in_demand_queue: false,

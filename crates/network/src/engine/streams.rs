@@ -22,6 +22,8 @@ pub(super) struct StreamState {
     pub receive: ReceiveState,
     /// Whether the peer opened the stream and its kind byte has not arrived yet.
     pub is_awaiting_kind: bool,
+    /// Whether the stream's silence causes no pings.
+    pub is_dormant: bool,
     /// Set while the stream awaits its kind byte, and once its caller has left it to deliver.
     pub unowned_deadline: Option<Instant>,
     /// The halves that callers have not dropped.
@@ -81,6 +83,14 @@ impl Engine {
         Poll::Ready(())
     }
 
+    pub fn set_dormant(&mut self, key: StreamKey, is_dormant: bool) {
+        let stream = &mut self.streams[key];
+        stream.is_dormant = is_dormant;
+        let connection_key = stream.connection;
+        self.connections[connection_key].liveness.used_at = get_now();
+        self.mark_dirty(connection_key);
+    }
+
     pub fn reset(&mut self, key: StreamKey, code: u64) {
         self.stop_receiving(key, code);
         self.reset_sending(key, code);
@@ -106,6 +116,7 @@ impl Engine {
             send,
             receive: ReceiveState::default(),
             is_awaiting_kind: id.initiator() != connection.quic.side(),
+            is_dormant: false,
             unowned_deadline: None,
             half_count: 2,
         });

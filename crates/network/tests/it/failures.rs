@@ -5,7 +5,7 @@ use futures::future::{join_all, try_join, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    echo::{Request, create_config, get_details},
+    echo::{KIND, Request, create_config, get_details},
     fixtures::*,
     simulation::{Link, Network, get_address},
 };
@@ -213,4 +213,23 @@ async fn dials_to_absent_or_invalid_addresses_fail() {
     sleep(millis(700_000)).await;
     assert_eq!(client.get_stats().connection_count, 0);
     assert_eq!(client.get_peer_state(&PeerId([0; 32].into())), Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn dormant_stream_detects_a_dead_peer_only_once_it_is_active_again() {
+    let network = Network::new(1);
+    let mesh = start_mesh(&network, 2).await;
+    let peer = get_details(&mesh[1]);
+    let mut stream = mesh[0].open(&peer, KIND, TrafficClass::Shards).await.unwrap();
+    stream.set_dormant(true);
+    network.set_link(1, create_dead_link());
+    let stats = mesh[0].get_stats();
+    assert!(timeout(millis(20_000), mesh[0].wait_until_unreachable(&peer.id)).await.is_err());
+    assert_eq!(mesh[0].get_stats(), stats);
+
+    stream.set_dormant(false);
+
+    for timeout_ms in [2_500, 0] {
+        timeout(millis(timeout_ms), mesh[0].wait_until_unreachable(&peer.id)).await.unwrap();
+    }
 }
