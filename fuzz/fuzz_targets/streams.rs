@@ -72,7 +72,19 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let shard_request = (guarantee.erasure_root(), shard_index).encode();
     let segment_shards_request = [shard_request.clone(), vec![0_u16, 2].encode()].concat();
     let (package_hash, report_hash) = (package.hash().encode(), guarantee.report_hash().encode());
-    let requests: [(&[u8], &[&[u8]]); 19] = [
+    let spec = &guarantee.report().package_spec;
+    let early_header = (spec.hash, core, spec.len, spec.exports_count, 0_u16).encode();
+    let requests: [(&[u8], &[&[u8]]); _] = [
+        (
+            &[kind::PUSH_SHARD_EARLY],
+            &[
+                &early_header,
+                &shard.bundle_shard,
+                &shard.segment_shards,
+                &shard.justification,
+                &guarantee.encode(),
+            ],
+        ),
         (&[kind::RELAY_SHARDS], &[&guarantee.encode(), &vec![(group[0], &shard_parts)].encode()]),
         (&[kind::PUSH_SHARDS], &[&(guarantee.guarantee(), &shard_parts).encode()]),
         (&[kind::SUBMIT_PACKAGE, kind::SUBMIT_AND_WATCH], &[&submission, b"extrinsic"]),

@@ -33,8 +33,11 @@ pub struct EarlyPush {
 }
 
 impl EarlyPushes {
+    /// Removes a push in order to complete it.
     pub fn remove(&mut self, assurer: &PeerDetails) -> Option<EarlyPush> {
-        self.pushes.remove(&assurer.id.0)
+        let mut push = self.pushes.remove(&assurer.id.0)?;
+        push.stream.set_dormant(false);
+        Some(push)
     }
 }
 
@@ -64,7 +67,7 @@ impl Distributor {
                 continue;
             }
             let assurer = holders.get_validator(validator).to_peer();
-            let push = task.early_pushes.remove(&assurer);
+            let push = task.early_pushes.pushes.remove(&assurer.id.0);
             let Some(mut push) = push.or_else(|| self.begin_push(&assurer, header.clone())) else {
                 continue;
             };
@@ -85,6 +88,7 @@ impl Distributor {
     fn begin_push(&self, assurer: &PeerDetails, header: Bytes) -> Option<EarlyPush> {
         let open = self.endpoint.open(assurer, kind::PUSH_SHARD_EARLY, TrafficClass::Shards);
         let mut stream = open.now_or_never()?.ok()?;
+        stream.set_dormant(true);
         stream.send(header).now_or_never()?.ok()?;
         Some(EarlyPush { stream, part_count: 0 })
     }

@@ -97,6 +97,7 @@ impl Assurer {
         let _memory =
             (self.early_memory.try_acquire(request.peer, bundle_shard_len + segment_shards_len))
                 .ok_or(Reason::Overloaded)?;
+        request.receiver.set_dormant(true);
         let receive_shard = async {
             Ok::<_, RequestError>(Shard {
                 bundle_shard: request.receiver.receive(bundle_shard_len).await?,

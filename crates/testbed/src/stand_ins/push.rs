@@ -52,6 +52,7 @@ impl StandIns {
                 age_ms: (get_timestamp().saturating_sub(start_time) / 1_000) as u16,
             };
             let mut stream = open(kind::PUSH_SHARD_EARLY).await.ok()?;
+            stream.set_dormant(true);
             stream.send_all([codec::encode(&header), bundle_shard.clone()]).await.ok()?;
             sleep(get_time_until(segments_time)).await;
             stream.send(segment_shards.clone()).await.ok()?;

@@ -49,6 +49,7 @@ impl StandIns {
             stream.reset(Refusal::from(Reason::Overloaded).to_stream_code());
             return Ok(());
         }
+        stream.set_dormant(kind == kind::PUSH_SHARD_EARLY);
         let (mut request, mut arrival_times) = (Vec::new(), Vec::new());
         while let Some(message) = stream.receive_optional(usize::MAX).await? {
             request.push(message);
