@@ -1,6 +1,7 @@
 //! Durable appends at the cost of one write and one `fdatasync`.
 
 use crate::Error;
+use crate::aligned::{DIRECT_ALIGNMENT, get_misalignment, reset_aligned};
 use crate::directory::NamedFile;
 
 /// The length of the zeros written after a small append that extends the file. Later appends
@@ -11,12 +12,14 @@ const PREFILL_LEN: usize = 256 << 10;
 /// A larger append is not followed by zeros: that would halve the disk's usable bandwidth.
 const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN / 4;
 
-/// The end of a file that stays in the page cache: two and a half slots at full load. New data
-/// reuses the pages of older data, which is far cheaper than fresh memory on a virtual machine
-/// (`journal/fresh-memory.md`).
+/// The end of a file that stays in the page cache. New data reuses the pages of older data, which
+/// is far cheaper than fresh memory on a virtual machine (`journal/fresh-memory.md`).
 const CACHED_TAIL_LEN: u64 = 64 << 20;
 /// The largest folio. The kernel evicts only folios that lie inside the range.
 const EVICTION_ALIGNMENT: u64 = 2 << 20;
+
+/// A larger `direct_buffer` is freed after its append.
+const MAX_KEPT_BUFFER_LEN: usize = 32 << 20;
 
 /// A file that grows by durable appends.
 pub struct AppendFile {
@@ -27,12 +30,23 @@ pub struct AppendFile {
     prefilled_len: u64,
     /// Whether a failed append may have left bytes after `len`.
     has_failed: bool,
+    /// The data from the last aligned offset to `len`, if the last append was direct.
+    direct_tail: Option<Vec<u8>>,
+    /// Kept between direct appends, so that its pages stay mapped.
+    direct_buffer: Vec<u8>,
 }
 
 impl AppendFile {
     /// Continues `file`, whose whole content is `len` durable bytes.
     pub fn new(file: NamedFile, len: u64) -> Self {
-        Self { file, len, prefilled_len: len, has_failed: false }
+        Self {
+            file,
+            len,
+            prefilled_len: len,
+            has_failed: false,
+            direct_tail: None,
+            direct_buffer: Vec::new(),
+        }
     }
 
     pub fn get_len(&self) -> u64 {
@@ -41,9 +55,8 @@ impl AppendFile {
 
     /// Appends `data` durably. After an error the length is unchanged and a retry is safe.
     pub fn append(&mut self, mut data: Vec<u8>) -> Result<(), Error> {
-        if self.has_failed {
-            self.trim()?;
-        }
+        self.trim_after_failure()?;
+        self.direct_tail = None;
         let end = self.len + data.len() as u64;
         let evicted_range = get_cache_start(self.len)..get_cache_start(end);
         if !evicted_range.is_empty() {
@@ -53,16 +66,69 @@ impl AppendFile {
             // Growing with the file keeps short logs and sections small.
             data.resize(data.len() + PREFILL_LEN.min(end as usize + (16 << 10)), 0);
         }
-        if let Err(error) = self.file.write(&data, self.len).and_then(|()| self.file.sync()) {
+        let write = self.file.write(&data, self.len);
+        self.sync_append(write, end, self.len + data.len() as u64)
+    }
+
+    /// As [`Self::append`], but bypasses the page cache. `encode` appends at most `max_len` bytes.
+    ///
+    /// The write covers whole aligned blocks: it repeats the acknowledged start of the first one,
+    /// as a write-back of that page would, and pads the last one with zeros.
+    pub fn append_direct(
+        &mut self,
+        max_len: usize,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), Error> {
+        self.trim_after_failure()?;
+        let tail_len = get_misalignment(self.len);
+        let offset = self.len - tail_len as u64;
+        let mut tail = match self.direct_tail.take() {
+            Some(tail) => tail,
+            None => self.file.read(offset, tail_len)?.into(),
+        };
+        // The read is short if the file was truncated from outside, which must not shift new data.
+        tail.resize(tail_len, 0);
+
+        let buffer = &mut self.direct_buffer;
+        reset_aligned(buffer, max_len + 2 * DIRECT_ALIGNMENT);
+        let start = buffer.len();
+        buffer.append(&mut tail);
+        encode(buffer);
+        let data_len = buffer.len() - start;
+        tail.extend_from_slice(&buffer[buffer.len() - data_len % DIRECT_ALIGNMENT..]);
+        let padded_len = data_len.next_multiple_of(DIRECT_ALIGNMENT);
+        buffer.resize(start + padded_len, 0);
+
+        let write = self.file.write_direct(&buffer[start..], offset);
+        if buffer.capacity() > MAX_KEPT_BUFFER_LEN {
+            *buffer = Vec::new();
+        }
+        self.sync_append(write, offset + data_len as u64, offset + padded_len as u64)?;
+        self.direct_tail = Some(tail);
+        Ok(())
+    }
+
+    /// Acknowledges the data up to `end`, if `write`, which ends at `padded_end`, becomes durable.
+    fn sync_append(
+        &mut self,
+        write: Result<(), Error>,
+        end: u64,
+        padded_end: u64,
+    ) -> Result<(), Error> {
+        if let Err(error) = write.and_then(|()| self.file.sync()) {
             // The page cache may hold bytes that the disk lacks. If this fails too, the next
             // append repeats it, and recovery after a restart rewrites those bytes.
             self.has_failed = true;
             let _ = self.trim();
             return Err(error);
         }
-        self.prefilled_len = self.prefilled_len.max(self.len + data.len() as u64);
+        self.prefilled_len = self.prefilled_len.max(padded_end);
         self.len = end;
         Ok(())
+    }
+
+    fn trim_after_failure(&mut self) -> Result<(), Error> {
+        if self.has_failed { self.trim() } else { Ok(()) }
     }
 
     /// Durably removes everything after the acknowledged data.

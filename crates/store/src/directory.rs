@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::aligned::{DIRECT_ALIGNMENT, get_misalignment, reset_aligned};
 use crate::error::WithPath;
 use crate::{Error, File, FileLock, FileSystem};
 
@@ -148,6 +149,24 @@ impl NamedFile {
 
     pub fn write(&self, data: &[u8], offset: u64) -> Result<(), Error> {
         self.file.write_at(data, offset).with_path(&self.path)
+    }
+
+    /// As [`Self::read`], but bypasses the page cache.
+    pub fn read_direct(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let skipped_len = get_misalignment(offset);
+        let padded_len = (skipped_len + len).next_multiple_of(DIRECT_ALIGNMENT);
+        let mut buffer = Vec::new();
+        reset_aligned(&mut buffer, padded_len);
+        let start = buffer.len();
+        buffer.resize(start + padded_len, 0);
+        let read = self.file.read_direct(&mut buffer[start..], offset - skipped_len as u64);
+        let count = read.with_path(&self.path)?.clamp(skipped_len, skipped_len + len);
+        Ok(Bytes::from(buffer).slice(start + skipped_len..start + count))
+    }
+
+    /// `data` and `offset` must be aligned.
+    pub fn write_direct(&self, data: &[u8], offset: u64) -> Result<(), Error> {
+        self.file.write_direct(data, offset).with_path(&self.path)
     }
 
     pub fn get_len(&self) -> Result<u64, Error> {

@@ -7,6 +7,7 @@
 //! Every method is synchronous and takes `&self`. The crate starts no threads, and all I/O goes
 //! through [`FileSystem`].
 
+mod aligned;
 mod append_file;
 mod directory;
 mod error;

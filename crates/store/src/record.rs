@@ -205,6 +205,17 @@ impl StoredRecord {
         self.get_blocks_range().end - self.location.get_offset()
     }
 
+    /// Returns whether `blocks`, read from [`Self::get_blocks_range`], hold an intact shard.
+    pub(crate) fn verify_blocks(&self, salt: Salt, blocks: &[u8]) -> bool {
+        if self.layout.shard_index.is_none() || blocks.len() != self.layout.get_blocks_len() {
+            return false;
+        }
+        let seed = self.get_block_seed(salt);
+        let (first, others) = blocks.split_at(self.layout.get_first_block_len());
+        let blocks = [first].into_iter().chain(others.chunks(SEGMENT_BLOCK_LEN + CHECKSUM_LEN));
+        blocks.enumerate().all(|(number, block)| verify_block(seed, number, block).is_some())
+    }
+
     /// Binds blocks to their head: a torn write may pair it with the blocks of a failed append.
     fn get_block_seed(&self, salt: Salt) -> u64 {
         let shard_index = u64::from(self.layout.shard_index.unwrap_or(NO_SHARD));

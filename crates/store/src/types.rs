@@ -34,11 +34,18 @@ pub struct Tuning {
     pub max_run_records: u64,
     /// The size at which a section is closed.
     pub section_bytes: u32,
+    /// The length from which a record is written and scrubbed without the page cache.
+    pub direct_record_bytes: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { flush_records: 4096, max_run_records: 24 << 20, section_bytes: 2 << 30 }
+        Self {
+            flush_records: 4096,
+            max_run_records: 24 << 20,
+            section_bytes: 2 << 30,
+            direct_record_bytes: 32 << 10,
+        }
     }
 }
 

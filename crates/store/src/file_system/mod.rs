@@ -56,6 +56,17 @@ pub trait File: Send + Sync {
     /// Writes all of `data` at `offset`, extending the file if necessary.
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
 
+    /// As [`Self::read_at`], but may bypass the page cache. The address and the length of `buffer`
+    /// are multiples of 4,096, as is `offset`.
+    fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.read_at(buffer, offset)
+    }
+
+    /// As [`Self::write_at`], with the effect and the alignment of [`Self::read_direct`].
+    fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(data, offset)
+    }
+
     /// Returns the length in bytes.
     fn get_len(&self) -> io::Result<u64>;
 

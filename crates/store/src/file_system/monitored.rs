@@ -92,6 +92,14 @@ impl File for Monitored<dyn File> {
         self.failures.record(self.inner.write_at(data, offset))
     }
 
+    fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.inner.read_direct(buffer, offset)
+    }
+
+    fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.failures.record(self.inner.write_direct(data, offset))
+    }
+
     fn get_len(&self) -> io::Result<u64> {
         self.inner.get_len()
     }

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use super::{File, FileLock, FileSystem};
@@ -11,7 +11,47 @@ use super::{File, FileLock, FileSystem};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFileSystem;
 
-struct OsFile(fs::File);
+struct OsFile {
+    file: fs::File,
+    /// The same file with `O_DIRECT`, opened on first use. `None` if it cannot be opened so.
+    direct_file: OnceLock<Option<fs::File>>,
+}
+
+impl OsFile {
+    /// Returns `None` if the file system has no direct I/O, or needs a larger alignment.
+    fn try_direct<T>(
+        &self,
+        operation: impl FnOnce(&fs::File) -> io::Result<T>,
+    ) -> Option<io::Result<T>> {
+        let file = self.direct_file.get_or_init(|| reopen_direct(&self.file)).as_ref()?;
+        match operation(file) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidInput | io::ErrorKind::Interrupted
+                ) =>
+            {
+                None
+            }
+            result => Some(result),
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn reopen_direct(file: &fs::File) -> Option<fs::File> {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{Mode, OFlags, open};
+    // A duplicated descriptor would share its flags, and the file's own path may have changed.
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    open(path, OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok().map(Into::into)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn reopen_direct(_file: &fs::File) -> Option<fs::File> {
+    None
+}
 
 fn open_file(path: &Path, create: bool) -> io::Result<fs::File> {
     fs::File::options().read(true).write(true).create(create).truncate(false).open(path)
@@ -19,7 +59,7 @@ fn open_file(path: &Path, create: bool) -> io::Result<fs::File> {
 
 impl FileSystem for OsFileSystem {
     fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OsFile(open_file(path, create)?)))
+        Ok(Arc::new(OsFile { file: open_file(path, create)?, direct_file: OnceLock::new() }))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -59,7 +99,7 @@ impl File for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut len = 0;
         while len < buffer.len() {
-            match self.0.read_at(&mut buffer[len..], offset + len as u64) {
+            match self.file.read_at(&mut buffer[len..], offset + len as u64) {
                 Ok(0) => break,
                 Ok(count) => len += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -70,19 +110,30 @@ impl File for OsFile {
     }
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.file.write_all_at(data, offset)
+    }
+
+    fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let len = self.try_direct(|file| file.read_at(buffer, offset)).unwrap_or(Ok(0))?;
+        // A short read leaves the rest unaligned.
+        Ok(len + self.read_at(&mut buffer[len..], offset + len as u64)?)
+    }
+
+    fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.try_direct(|file| file.write_all_at(data, offset))
+            .unwrap_or_else(|| self.write_at(data, offset))
     }
 
     fn get_len(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {
-        self.0.set_len(len)
+        self.file.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     #[cfg(target_os = "linux")]
@@ -90,7 +141,7 @@ impl File for OsFile {
         use rustix::fs::{Advice, fadvise};
         if let Some(len) = std::num::NonZero::new(range.end - range.start) {
             // A failure only leaves the pages cached.
-            let _ = fadvise(&self.0, range.start, Some(len), Advice::DontNeed);
+            let _ = fadvise(&self.file, range.start, Some(len), Advice::DontNeed);
         }
     }
 }

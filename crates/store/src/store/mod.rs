@@ -3,6 +3,7 @@
 mod damage;
 mod listing;
 mod read;
+mod recent_heads;
 mod recovery;
 mod scrub;
 mod write;
@@ -10,9 +11,10 @@ mod write;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use self::damage::DamageSet;
+use self::recent_heads::RecentHeads;
 use self::scrub::ScrubState;
 use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};
@@ -36,6 +38,8 @@ pub struct Store {
     index: Index,
     section_slots: u32,
     section_bytes: u32,
+    direct_record_bytes: usize,
+    recent_heads: RwLock<RecentHeads>,
     writer: Mutex<Writer>,
     damage: Mutex<DamageSet>,
     scrub_state: Mutex<ScrubState>,
@@ -73,6 +77,8 @@ impl Store {
             index,
             section_slots: config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1),
             section_bytes: tuning.section_bytes.min(Tuning::default().section_bytes),
+            direct_record_bytes: tuning.direct_record_bytes,
+            recent_heads: RwLock::default(),
             writer: Mutex::new(Writer::new(last_batch)),
             damage: Mutex::default(),
             scrub_state: Mutex::default(),

@@ -54,7 +54,7 @@ impl Store {
     fn read_matches(&self, key: Key, rows: Vec<KeyRow>) -> Result<Vec<StoredRecord>, Error> {
         let mut matches: Vec<StoredRecord> = Vec::new();
         for row in rows {
-            match self.read_head(row.location)? {
+            match self.get_head(row.location)? {
                 Some(record) if record.entry.get_keys().any(|other| other == key) => {
                     add_match(&mut matches, record);
                 }
@@ -99,19 +99,26 @@ impl Store {
         self.damage.lock().take_unreported()
     }
 
-    fn open_section(&self, location: Location) -> Result<Option<Arc<NamedFile>>, Error> {
+    pub(super) fn open_section(&self, location: Location) -> Result<Option<Arc<NamedFile>>, Error> {
         allow_absent(self.sections.get_file(location.get_section()))
+    }
+
+    /// As [`Self::read_head`], but from memory if the record is recent and has no known damage.
+    fn get_head(&self, location: Location) -> Result<Option<StoredRecord>, Error> {
+        let recent = self.recent_heads.read().get(location);
+        if recent.is_some()
+            && self.sections.is_retained(location)
+            && self.damage.lock().get(location).is_none()
+        {
+            return Ok(recent);
+        }
+        self.read_head(location)
     }
 
     /// Returns `None` if the head is unreadable, or its section is gone.
     pub(super) fn read_head(&self, location: Location) -> Result<Option<StoredRecord>, Error> {
         let Some(file) = self.open_section(location)? else { return Ok(None) };
         Ok(StoredRecord::read_head(&file, self.header.salt, location).ok().flatten())
-    }
-
-    pub(super) fn has_intact_shard(&self, record: &StoredRecord) -> Result<bool, Error> {
-        let Some(file) = self.open_section(record.location)? else { return Ok(false) };
-        Ok(BlockReader::new(&file, self.header.salt, record).read_shard().is_some())
     }
 
     /// Looks up the report of an unreadable record, and marks it unless it was superseded.

@@ -38,7 +38,9 @@ impl Store {
                 // Read first, so that an I/O error is retried rather than recorded as a loss.
                 let range = record.get_blocks_range();
                 let blocks = file.read(range.start, (range.end - range.start) as usize)?;
-                if record.shard_index().is_some() && !self.has_intact_shard(&record)? {
+                if record.shard_index().is_some()
+                    && !record.verify_blocks(self.header.salt, &blocks)
+                {
                     // Recording the loss in the head keeps the guarantee, and survives restarts.
                     record.layout.shard_index = None;
                     self.damage.lock().report(record.entry.report_hash);

@@ -11,7 +11,7 @@ use super::Store;
 use super::damage::Damage;
 use super::read::select_current;
 use crate::index::SlotRow;
-use crate::{Error, Position, ScrubReport};
+use crate::{Error, Position, ScrubReport, StoredRecord};
 
 /// What an unreadable head counts against the byte limit, because its length is unknown.
 const DAMAGED_HEAD_LEN: u64 = 4096;
@@ -101,6 +101,16 @@ impl Store {
         };
         let is_intact = row.shard_index.is_none() || self.has_intact_shard(&record)?;
         Ok((record.get_encoded_len(), (!is_intact).then_some(Damage::Shard)))
+    }
+
+    fn has_intact_shard(&self, record: &StoredRecord) -> Result<bool, Error> {
+        let Some(file) = self.open_section(record.location)? else { return Ok(false) };
+        let range = record.get_blocks_range();
+        let blocks = match (range.end - range.start) as usize {
+            len if len < self.direct_record_bytes => file.read(range.start, len),
+            len => file.read_direct(range.start, len),
+        };
+        Ok(blocks.is_ok_and(|blocks| record.verify_blocks(self.header.salt, &blocks)))
     }
 }
 

@@ -12,6 +12,9 @@ use crate::{Error, Record, identity};
 
 /// With the section size limit, this keeps every offset within 32 bits.
 const MAX_BATCH_LEN: usize = 1 << 30;
+/// A large record makes this many batches direct. A buffered append between two direct ones would
+/// read its first page back, and prefill blocks that the next one overwrites.
+const DIRECT_BATCH_COUNT: u32 = 32;
 
 /// The state of the end of the last section.
 pub struct Writer {
@@ -27,6 +30,7 @@ struct ActiveSection {
     file: AppendFile,
     /// A record with this anchor or a later one starts the next section.
     anchor_slot_end: u32,
+    remaining_direct_batches: u32,
 }
 
 impl Writer {
@@ -47,7 +51,8 @@ impl Store {
     ///
     /// After an error, none of the new records is visible and the call may be retried.
     pub fn append(&self, records: &[Record]) -> Result<(), Error> {
-        let batch_len = records.iter().map(Record::validate).sum::<Result<usize, _>>()?;
+        let record_lens = records.iter().map(Record::validate).collect::<Result<Vec<_>, _>>()?;
+        let batch_len = record_lens.iter().sum();
         check_max_len("a batch", batch_len, MAX_BATCH_LEN)?;
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
@@ -67,17 +72,31 @@ impl Store {
         self.index.flush_backlog()?;
 
         let section = self.select_section(&mut writer, max_anchor_slot)?;
-        let start = section.file.get_len();
-        let mut data = Vec::with_capacity(identity::HEADER_LEN + batch_len);
-        if start == 0 {
-            data.extend(self.header.encode());
+        if record_lens.iter().any(|&len| len >= self.direct_record_bytes) {
+            section.remaining_direct_batches = DIRECT_BATCH_COUNT;
         }
+        let (start, max_len) = (section.file.get_len(), identity::HEADER_LEN + batch_len);
         let mut stored = Vec::with_capacity(new_records.len());
-        for record in new_records {
-            let location = Location::new(section.number, start + data.len() as u64);
-            stored.push(record.encode(&mut data, self.header.salt, location, stored.is_empty()));
+        let mut encode_batch = |data: &mut Vec<u8>| {
+            let data_start = data.len();
+            if start == 0 {
+                data.extend(self.header.encode());
+            }
+            for record in &new_records {
+                let location =
+                    Location::new(section.number, start + (data.len() - data_start) as u64);
+                stored.push(record.encode(data, self.header.salt, location, stored.is_empty()));
+            }
+        };
+        if section.remaining_direct_batches > 0 {
+            section.remaining_direct_batches -= 1;
+            section.file.append_direct(max_len, encode_batch)?;
+            self.recent_heads.write().extend(&stored);
+        } else {
+            let mut data = Vec::with_capacity(max_len);
+            encode_batch(&mut data);
+            section.file.append(data)?;
         }
-        section.file.append(data)?;
         self.index.insert(&stored);
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
         Ok(())
@@ -128,7 +147,12 @@ impl Store {
                 self.sections.table.write().insert(number, SectionTotals::default());
                 writer.next_section += 1;
                 let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
-                ActiveSection { number, file: AppendFile::new(file, 0), anchor_slot_end }
+                ActiveSection {
+                    number,
+                    file: AppendFile::new(file, 0),
+                    anchor_slot_end,
+                    remaining_direct_batches: 0,
+                }
             }
         };
         Ok(writer.active.insert(active))

@@ -95,16 +95,25 @@ fn create_model() -> Model {
     Model { state_values: vec![None], ..Model::default() }
 }
 
-fn try_open(disk: &MemoryFileSystem) -> Option<Store> {
-    Store::open_tuned(Arc::new(disk.clone()), create_config(), TUNING).ok()
+fn try_open(disk: &MemoryFileSystem, tuning: Tuning) -> Option<Store> {
+    Store::open_tuned(Arc::new(disk.clone()), create_config(), tuning).ok()
 }
 
 #[test]
 fn a_fault_at_every_write_step_loses_nothing_acknowledged() {
+    inject_fault_at_every_step(TUNING);
+}
+
+#[test]
+fn a_fault_at_every_step_of_direct_writes_loses_nothing_acknowledged() {
+    inject_fault_at_every_step(DIRECT_TUNING);
+}
+
+fn inject_fault_at_every_step(tuning: Tuning) {
     const STEP_COUNT: u32 = 20;
     let run_workload = |disk: &MemoryFileSystem| {
         let mut model = create_model();
-        if let Some(store) = try_open(disk) {
+        if let Some(store) = try_open(disk, tuning) {
             (0..STEP_COUNT).for_each(|_| model.run_step(&store));
         }
         model
@@ -132,15 +141,16 @@ fn a_fault_at_every_write_step_loses_nothing_acknowledged() {
 
 #[test]
 fn random_sequences_of_faults_restarts_and_power_losses_lose_nothing() {
-    for seed in 0..150 {
+    for seed in 0..220 {
+        let tuning = if seed < 150 { TUNING } else { DIRECT_TUNING };
         println!("seed {seed}");
         let (disk, rng) = (MemoryFileSystem::new(seed), &mut ChaCha8Rng::seed_from_u64(seed));
-        let (mut model, mut store) = (create_model(), try_open(&disk));
+        let (mut model, mut store) = (create_model(), try_open(&disk, tuning));
         for _round in 0..25 {
             let kind = FAULT_KINDS[rng.random_range(0..3)];
             disk.set_fault(Some(Fault { kind, after_operations: rng.random_range(0..25) }));
             // The fault may strike recovery itself.
-            store = store.or_else(|| try_open(&disk));
+            store = store.or_else(|| try_open(&disk, tuning));
             store.iter().for_each(|store| (0..2).for_each(|_| model.run_step(store)));
             if rng.random_bool(0.5) {
                 disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations: 0 }));

@@ -13,8 +13,15 @@ use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const DIRECTORY: &str = "/data";
-pub const TUNING: Tuning =
-    Tuning { flush_records: 8, max_run_records: 4096, section_bytes: 1 << 20 };
+pub const TUNING: Tuning = Tuning {
+    flush_records: 8,
+    max_run_records: 4096,
+    section_bytes: 1 << 20,
+    direct_record_bytes: 32 << 10,
+};
+
+/// Makes about one in ten records of [`create_record`] large, so that both kinds of append occur.
+pub const DIRECT_TUNING: Tuning = Tuning { direct_record_bytes: 4500, ..TUNING };
 
 pub fn create_config() -> StoreConfig {
     let identity = Identity { network_id: [1; 32], validator_key: [2; 32] };
@@ -126,6 +133,8 @@ type Hook = Box<dyn Fn() + Send + Sync>;
 #[derive(Default)]
 pub struct Observer {
     pub read_bytes: AtomicU64,
+    pub buffered_write_count: AtomicU64,
+    pub direct_write_bytes: AtomicU64,
     pub evicted_ranges: RwLock<Vec<Range<u64>>>,
     /// Called before each sync and each removal.
     pub hook: RwLock<Option<Hook>>,
@@ -183,6 +192,12 @@ impl File for ObservedFile {
         self.0.read_at(buffer, offset)
     }
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.1.buffered_write_count.fetch_add(1, Ordering::Relaxed);
+        self.0.write_at(data, offset)
+    }
+    fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        assert_eq!([data.as_ptr().addr(), data.len(), offset as usize].map(|n| n % 4096), [0; 3]);
+        self.1.direct_write_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         self.0.write_at(data, offset)
     }
     fn get_len(&self) -> io::Result<u64> {

@@ -4,6 +4,7 @@
 
 mod crash;
 mod damage;
+mod direct;
 mod expiry;
 mod fixture;
 mod missing;

@@ -211,7 +211,8 @@ fn concurrent_writers_readers_and_maintenance_agree_on_a_real_disk() {
 #[test]
 fn only_the_end_of_a_large_section_stays_in_the_page_cache() {
     let disk = ObservedFileSystem(MemoryFileSystem::new(1), Arc::default());
-    let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    let tuning = Tuning { direct_record_bytes: usize::MAX, ..Tuning::default() };
+    let store = Store::open_tuned(Arc::new(disk.clone()), create_config(), tuning).unwrap();
     let mut records = create_records(23, 23);
     for record in &mut records {
         record.shard.as_mut().unwrap().bundle_shard = vec![7; 3 << 20].into();

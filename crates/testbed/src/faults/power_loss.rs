@@ -209,6 +209,14 @@ impl File for JournaledFile {
         self.apply(offset, offset + data.len() as u64, || self.file.write_at(data, offset))
     }
 
+    fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.file.read_direct(buffer, offset)
+    }
+
+    fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.apply(offset, offset + data.len() as u64, || self.file.write_direct(data, offset))
+    }
+
     fn get_len(&self) -> io::Result<u64> {
         self.file.get_len()
     }

@@ -151,6 +151,15 @@ impl File for FaultyDisk<Arc<dyn File>> {
         self.inner.write_at(data, offset)
     }
 
+    fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.inner.read_direct(buffer, offset)
+    }
+
+    fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.check_space()?;
+        self.inner.write_direct(data, offset)
+    }
+
     fn get_len(&self) -> io::Result<u64> {
         self.inner.get_len()
     }

@@ -1,0 +1,73 @@
+//! Large records, which bypass the page cache.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use coreguard_store::*;
+
+use crate::fixture::*;
+
+/// Returns 120 records, of which every `period`-th has a 77 KB bundle shard.
+fn create_mixed_records(period: usize) -> Vec<Record> {
+    let mut records = create_records(120, 120);
+    for record in records.iter_mut().step_by(period) {
+        record.shard.as_mut().unwrap().bundle_shard = record.entry.report_hash.repeat(2407).into();
+    }
+    records
+}
+
+#[test]
+fn mixed_appends_write_little_twice_and_lookups_read_nothing() {
+    let disk = ObservedFileSystem(MemoryFileSystem::new(1), Arc::default());
+    let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    let records = create_mixed_records(5);
+    disk.1.buffered_write_count.store(0, Relaxed);
+    records.chunks(1).for_each(|batch| store.append(batch).unwrap());
+    assert_eq!(disk.1.buffered_write_count.load(Relaxed), 0);
+    let excess_bytes = disk.1.direct_write_bytes.load(Relaxed) - store.get_stats().section_bytes;
+    assert!(excess_bytes <= 4096 * 121, "{excess_bytes} bytes");
+
+    let find_all = || assert!(records.iter().all(|record| find_report(&store, record).is_some()));
+    assert_eq!(disk.1.count_read_bytes(find_all), 0);
+    store.expire(1).unwrap();
+    assert!(find_report(&store, &records[0]).is_none());
+}
+
+#[test]
+fn the_scrub_finds_damage_in_records_whose_heads_are_cached() {
+    let disk = MemoryFileSystem::new(2);
+    let (store, records) = (open_store(&disk), &create_mixed_records(1)[..3]);
+    store.append(records).unwrap();
+    // The first head, and the bundle shard of the second record.
+    for offset in [200, 120_000] {
+        flip_byte(&disk, &list_files(&disk, "sections")[0], offset);
+    }
+    assert_eq!(store.scrub(usize::MAX).unwrap().damaged_count, 2);
+    assert!(find_report(&store, &records[0]).is_none());
+    assert_eq!(find_report(&store, &records[1]).unwrap().shard_index(), None);
+    store.append(records).unwrap();
+    assert_stored(&store, records);
+    assert_eq!(store.scrub(usize::MAX).unwrap().damaged_count, 0);
+}
+
+/// Each read caches the page that the next direct append rewrites.
+#[test]
+fn direct_and_buffered_access_agree_on_a_real_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = StoreConfig { directory: directory.path().into(), ..create_config() };
+    let open = || Store::open(Arc::new(OsFileSystem), config.clone()).unwrap();
+    let (store, records) = (open(), &create_mixed_records(40)[35..]);
+    for batch in records.chunks(1) {
+        store.append(batch).unwrap();
+        assert_stored(&store, batch);
+    }
+    assert_eq!(store.scrub(usize::MAX).unwrap().damaged_count, 0);
+    store.append(&create_mixed_records(1)[..1]).unwrap();
+    drop(store);
+
+    // Recovery truncates the padding, so the scrub's last direct read ends beyond the file.
+    let store = open();
+    assert_stored(&store, records);
+    let report = store.scrub(usize::MAX).unwrap();
+    assert_eq!((report.record_count, report.damaged_count), (86, 0));
+}
