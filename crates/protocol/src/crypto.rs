@@ -6,6 +6,7 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use coreguard_coding::{count_threads, run_workers};
 use ed25519_zebra::VerificationKey;
 use jam_std_common::{SecretKeyset, hash_raw_concat};
 
@@ -141,8 +142,24 @@ pub fn is_weak_key(key: Public) -> bool {
 
 /// Returns whether each claim is valid. A batch costs less than half as much per signature.
 pub fn verify_signatures(claims: &[SignedMessage]) -> Vec<bool> {
-    if claims.len() > 1 && is_valid_batch(claims) {
-        return vec![true; claims.len()];
-    }
-    claims.iter().map(SignedMessage::is_valid).collect()
+    /// One signature of a batch takes as long as hashing this many bytes.
+    const SIGNATURE_COST_BYTES: usize = 16 << 10;
+    let thread_count = count_threads(claims.len() * SIGNATURE_COST_BYTES);
+    let batch_len = claims.len().div_ceil(thread_count).max(1);
+    let mut validity = vec![true; claims.len()];
+    run_workers(
+        thread_count,
+        claims.chunks(batch_len).zip(validity.chunks_mut(batch_len)),
+        |batches| {
+            for (claims, validity) in batches {
+                if claims.len() == 1 || !is_valid_batch(claims) {
+                    validity
+                        .iter_mut()
+                        .zip(claims)
+                        .for_each(|(is_valid, claim)| *is_valid = claim.is_valid());
+                }
+            }
+        },
+    );
+    validity
 }

@@ -1,5 +1,6 @@
 //! The cases in which Ed25519 verifiers differ unless they follow ZIP 215.
 
+use coreguard_coding::run_with_threads;
 use coreguard_protocol::{
     Signature, SignedMessage, codec, hex::parse_hex, is_weak_key, verify_signatures,
 };
@@ -35,5 +36,19 @@ fn single_and_batch_verification_agree_on_small_order_points_and_unreduced_scala
                 assert_eq!(verify_signatures(&[ordinary.clone(), claim]), [true, expected]);
             }
         }
+    }
+}
+
+#[test]
+fn threads_find_exactly_the_invalid_signatures() {
+    let expected: Vec<bool> = (0..20).map(|index| index != 0 && index != 13).collect();
+    let claims: Vec<_> = ((0u32..).zip(&expected))
+        .map(|(index, &is_valid)| {
+            let (key, message) = (get_key(index), vec![is_valid.into()]);
+            SignedMessage { signer: key.public(), signature: key.sign(&[1]), message }
+        })
+        .collect();
+    for thread_count in [1, 3, 32] {
+        assert_eq!(run_with_threads(thread_count, || verify_signatures(&claims)), expected);
     }
 }
