@@ -1,19 +1,21 @@
 //! The one path by which guarantees and shards enter the store.
 //!
-//! Arrivals during one fsync share the next one, and one signature batch.
+//! Arrivals during one commit share the next one: its wake-up, signature batch, hashing pass, write
+//! and fsync. In a large network, pushed shards also wait for `Timing::commit_interval`.
 
 use std::sync::Arc;
 
-use coreguard_coding::Shard;
-use coreguard_protocol::{MAX_CLOCK_SKEW, Reason, ReportGuarantee, VerifiedGuarantee};
-use coreguard_runtime::{Pool, run_blocking};
-use coreguard_store::Record;
-use tokio::sync::{mpsc, oneshot};
+use coreguard_protocol::{Reason, VerifiedGuarantee};
+use coreguard_runtime::{Pool, RateLimiter, run_blocking};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout_at},
+};
 
 use super::{
     Catalog,
-    quota::GroupQuota,
-    record::{AssurableShard, VerifiedShard, build_record},
+    record::{AssurableShard, build_record},
+    verifier::{Arrival, Origin, Verdict, Verifier},
 };
 use crate::{
     Event, chain::Chain, events::EventSender, limits::LoadMonitor, request::RequestError,
@@ -22,39 +24,12 @@ use crate::{
 
 const QUEUE_CAPACITY: usize = 4_096;
 const MAX_REQUESTS_PER_COMMIT: usize = 256;
-
-/// Why a guarantee counts as signed by current guarantors. A signature itself carries no time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// It arrives in its distribution window, and within its group's quota. Ingest checks both.
-    Live,
-    /// An honest validator, possibly this one, has already stored it.
-    Confirmed,
-}
-
-/// A guarantee, with this validator's shard if that came too. Ingest verifies the shard.
-#[derive(Clone)]
-pub struct Arrival {
-    guarantee: ArrivedGuarantee,
-    shard: Option<Shard>,
-}
-
-#[derive(Clone)]
-enum ArrivedGuarantee {
-    Verified(VerifiedGuarantee),
-    Unverified(Box<ReportGuarantee>),
-}
-
-impl Arrival {
-    pub fn new(guarantee: VerifiedGuarantee, shard: Option<Shard>) -> Self {
-        Self { guarantee: ArrivedGuarantee::Verified(guarantee), shard }
-    }
-
-    /// Leaves the signatures of `guarantee` to the commit's batch.
-    pub fn from_unverified(guarantee: ReportGuarantee, shard: Option<Shard>) -> Self {
-        Self { guarantee: ArrivedGuarantee::Unverified(Box::new(guarantee)), shard }
-    }
-}
+/// After an idle period, this many commits can follow the first one without delay.
+const COMMIT_BURST: u32 = 2;
+/// Relays batch shards of up to this length.
+const MAX_UNDEFERRED_SHARD_LEN: usize = 4 << 10;
+/// A shard of this length is verified in a job of its own, which overlaps the commit in progress.
+const MIN_SEPARATE_SHARD_LEN: usize = 512 << 10;
 
 /// An arrival that is durable.
 pub struct Stored {
@@ -72,13 +47,20 @@ impl Stored {
 pub type Outcome = Result<Stored, RequestError>;
 
 struct CommitRequest {
-    origin: Origin,
-    arrivals: Vec<Arrival>,
+    arrivals: Arrivals,
+    /// Whether the request may wait for others to share its commit.
+    is_deferrable: bool,
     reply: oneshot::Sender<Vec<Outcome>>,
+}
+
+enum Arrivals {
+    Unverified(Vec<(Origin, Arrival)>),
+    Verified(Vec<Verdict>),
 }
 
 pub struct Ingest {
     requests: mpsc::Sender<CommitRequest>,
+    verifier: Arc<Verifier>,
 }
 
 impl Ingest {
@@ -90,9 +72,10 @@ impl Ingest {
         supervisor: &Supervisor,
     ) -> Self {
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let committer = Committer { catalog, chain, events, quota: GroupQuota::default() };
+        let verifier = Arc::new(Verifier::new(chain.clone()));
+        let committer = Committer { catalog, chain, events, verifier: verifier.clone() };
         supervisor.spawn_service("ingest", committer.run(receiver, load));
-        Self { requests }
+        Self { requests, verifier }
     }
 
     pub async fn store(&self, origin: Origin, arrival: Arrival) -> Outcome {
@@ -105,136 +88,155 @@ impl Ingest {
         origin: Origin,
         arrivals: Vec<Arrival>,
     ) -> Result<Vec<Outcome>, Reason> {
+        // Several arrivals have already waited for each other, and imports wait for bare guarantees.
+        let is_deferrable = origin == Origin::Live
+            && matches!(&arrivals[..], [arrival] if arrival.get_shard_len() > MAX_UNDEFERRED_SHARD_LEN);
+        let is_large =
+            arrivals.iter().any(|arrival| arrival.get_shard_len() >= MIN_SEPARATE_SHARD_LEN);
+        let arrivals = arrivals.into_iter().map(|arrival| (origin, arrival)).collect();
+        let arrivals = if is_large {
+            let verifier = self.verifier.clone();
+            Arrivals::Verified(
+                run_blocking(Pool::Short, move || verifier.verify_arrivals(arrivals)).await,
+            )
+        } else {
+            Arrivals::Unverified(arrivals)
+        };
         let (reply, outcomes) = oneshot::channel();
-        let request = CommitRequest { origin, arrivals, reply };
+        let request = CommitRequest { arrivals, is_deferrable, reply };
         // Both channels close only at shutdown.
         self.requests.send(request).await.map_err(|_| Reason::LocalFailure)?;
         outcomes.await.map_err(|_| Reason::LocalFailure)
     }
 }
 
+/// Returns the requests for the next commit, or none at shutdown. While all are deferrable, it
+/// collects more until `limiter` allows a commit.
+async fn collect_requests(
+    receiver: &mut mpsc::Receiver<CommitRequest>,
+    limiter: &RateLimiter,
+) -> Vec<CommitRequest> {
+    let mut requests = Vec::new();
+    receiver.recv_many(&mut requests, MAX_REQUESTS_PER_COMMIT).await;
+    let now = Instant::now();
+    let deadline = now + limiter.get_delay(now);
+    while now < deadline && requests.iter().all(|request| request.is_deferrable) {
+        let limit = MAX_REQUESTS_PER_COMMIT - requests.len();
+        if !matches!(timeout_at(deadline, receiver.recv_many(&mut requests, limit)).await, Ok(1..))
+        {
+            break;
+        }
+    }
+    requests
+}
+
 struct Committer {
     catalog: Catalog,
     chain: Arc<Chain>,
     events: EventSender,
-    quota: GroupQuota,
+    verifier: Arc<Verifier>,
 }
 
 impl Committer {
     async fn run(mut self, mut receiver: mpsc::Receiver<CommitRequest>, load: Arc<LoadMonitor>) {
-        let mut requests = Vec::new();
-        while receiver.recv_many(&mut requests, MAX_REQUESTS_PER_COMMIT).await > 0 {
-            let (mut all_arrivals, mut replies) = (Vec::new(), Vec::new());
-            for CommitRequest { origin, arrivals, reply } in requests.drain(..) {
-                replies.push((reply, arrivals.len()));
-                all_arrivals.extend(arrivals.into_iter().map(|arrival| (origin, arrival)));
+        let interval = self.chain.timing.commit_interval;
+        let mut limiter = RateLimiter::new(COMMIT_BURST * interval);
+        loop {
+            let requests = collect_requests(&mut receiver, &limiter).await;
+            if requests.is_empty() {
+                return;
             }
-            let job = run_blocking(Pool::Short, move || (self.commit(all_arrivals), self));
+            limiter.force_charge(Instant::now(), interval);
+            let (arrivals, replies): (Vec<_>, Vec<_>) =
+                requests.into_iter().map(|request| (request.arrivals, request.reply)).unzip();
+            let job = run_blocking(Pool::Short, move || (self.commit(arrivals), self));
             let outcomes;
             (outcomes, self) = load.monitor_commit(job).await;
-            let mut outcomes = outcomes.into_iter();
-            for (reply, arrival_count) in replies {
+            for (reply, outcomes) in replies.into_iter().zip(outcomes) {
                 // The records stay stored if their sender has gone.
-                let _ = reply.send(outcomes.by_ref().take(arrival_count).collect());
+                let _ = reply.send(outcomes);
             }
         }
     }
 
-    fn commit(&mut self, arrivals: Vec<(Origin, Arrival)>) -> Vec<Outcome> {
-        let (guarantees, others): (Vec<_>, Vec<_>) = (arrivals.into_iter())
-            .map(|(origin, Arrival { guarantee, shard })| (guarantee, (origin, shard)))
-            .unzip();
+    /// Returns the outcomes of each of `requests`.
+    fn commit(&self, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
         let mut records = Vec::new();
-        let accepted: Vec<Outcome> = (self.verify_guarantees(guarantees).zip(others))
-            .map(|(guarantee, (origin, shard))| {
-                self.accept(&mut records, origin, guarantee?, shard)
-            })
+        let mut add_record = |verdict: Verdict| {
+            let (guarantee, shard) = verdict?;
+            let shard_index = shard.as_ref().map(|shard| shard.index);
+            records.push(build_record(self.chain.parameters(), &guarantee, shard));
+            Ok(Stored { guarantee, shard_index })
+        };
+        let mut outcomes: Vec<Vec<Outcome>> = (self.verify_requests(requests))
+            .map(|verdicts| verdicts.into_iter().map(&mut add_record).collect())
             .collect();
         let durability = self.catalog.store.append(&records).map_err(RequestError::from);
-        let finish = |outcome: Outcome| {
-            let stored = outcome?;
-            durability?;
-            let (guarantee, has_shard) = (stored.guarantee.clone(), stored.shard_index.is_some());
-            self.events.emit(Event::Stored { guarantee, has_shard });
-            Ok(stored)
-        };
-        accepted.into_iter().map(finish).collect()
+        for outcome in outcomes.iter_mut().flatten() {
+            let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
+            match durability {
+                Ok(()) => self.events.emit(Event::Stored {
+                    guarantee: guarantee.clone(),
+                    has_shard: shard_index.is_some(),
+                }),
+                Err(error) => *outcome = Err(error),
+            }
+        }
+        outcomes
     }
 
-    fn verify_guarantees(
-        &self,
-        guarantees: Vec<ArrivedGuarantee>,
-    ) -> impl Iterator<Item = Result<VerifiedGuarantee, RequestError>> + use<> {
-        let mut unverified = Vec::new();
-        let already_verified: Vec<_> = (guarantees.into_iter())
-            .map(|guarantee| match guarantee {
-                ArrivedGuarantee::Verified(guarantee) => Some(guarantee),
-                ArrivedGuarantee::Unverified(guarantee) => {
-                    unverified.push(*guarantee);
-                    None
-                }
-            })
-            .collect();
-        let mut results = VerifiedGuarantee::verify_all(&*self.chain, unverified).into_iter();
-        already_verified.into_iter().map_while(move |guarantee| match guarantee {
-            Some(guarantee) => Some(Ok(guarantee)),
-            None => Some(results.next()?.map_err(RequestError::from)),
+    /// Verifies all unverified `requests` together.
+    fn verify_requests(&self, mut requests: Vec<Arrivals>) -> impl Iterator<Item = Vec<Verdict>> {
+        let (mut unverified, mut counts) = (Vec::new(), Vec::new());
+        for request in &mut requests {
+            let start = unverified.len();
+            if let Arrivals::Unverified(arrivals) = request {
+                unverified.append(arrivals);
+            }
+            counts.push(unverified.len() - start);
+        }
+        let mut verdicts = self.verifier.verify_arrivals(unverified).into_iter();
+        requests.into_iter().zip(counts).map(move |(request, count)| match request {
+            Arrivals::Unverified(_) => verdicts.by_ref().take(count).collect(),
+            Arrivals::Verified(verdicts) => verdicts,
         })
     }
+}
 
-    /// Adds a record to `records`. The quota is charged before `shard` is hashed.
-    fn accept(
-        &mut self,
-        records: &mut Vec<Record>,
-        origin: Origin,
-        guarantee: VerifiedGuarantee,
-        shard: Option<Shard>,
-    ) -> Outcome {
-        self.admit(origin, &guarantee)?;
-        let shard = shard.map(|shard| self.verify_shard(&guarantee, shard)).transpose()?;
-        let shard_index = shard.as_ref().map(|shard| shard.index);
-        records.push(build_record(self.chain.parameters(), &guarantee, shard));
-        Ok(Stored { guarantee, shard_index })
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep_until;
+
+    use super::*;
+
+    /// Sends a request at each `(time_ms, is_deferrable)`. Returns when the first commit starts,
+    /// and its request count, if the limiter's delay is `delay_ms`.
+    async fn run_collection(delay_ms: u64, arrivals: &[(u64, bool)]) -> (u128, usize) {
+        let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let (start, mut limiter) = (Instant::now(), RateLimiter::default());
+        limiter.force_charge(start, Duration::from_millis(delay_ms));
+        let send_requests = async {
+            for &(time_ms, is_deferrable) in arrivals {
+                sleep_until(start + Duration::from_millis(time_ms)).await;
+                let (arrivals, reply) = (Arrivals::Verified(Vec::new()), oneshot::channel().0);
+                sender.send(CommitRequest { arrivals, is_deferrable, reply }).await.unwrap();
+            }
+        };
+        let collect = async {
+            let request_count = collect_requests(&mut receiver, &limiter).await.len();
+            (start.elapsed().as_millis(), request_count)
+        };
+        tokio::join!(send_requests, collect).1
     }
 
-    fn admit(&mut self, origin: Origin, guarantee: &VerifiedGuarantee) -> Result<(), RequestError> {
-        let (parameters, time) = (self.chain.parameters(), self.chain.now());
-        if guarantee.is_expired(parameters, parameters.get_slot(time)) {
-            return Err(Reason::Expired.into());
-        }
-
-        // Its anchor is in the future if all clocks were ahead when it was signed.
-        if origin == Origin::Confirmed {
-            return Ok(());
-        }
-
-        // Retention counts from the anchor, so a future anchor would be stored for too long.
-        if guarantee.slot() > parameters.get_slot(time + 2 * MAX_CLOCK_SKEW) {
-            return Err(Reason::FutureAnchor.into());
-        }
-        // By a clock that is far behind, any old window is still open.
-        self.chain.agreement.get_agreed_time().ok_or(Reason::Syncing)?;
-        let earliest_slot = parameters.get_slot(time.saturating_sub(2 * MAX_CLOCK_SKEW));
-        if earliest_slot >= guarantee.get_distribution_end(parameters) {
-            return Err(Reason::StaleAnchor.into());
-        }
-        self.quota.expire(earliest_slot);
-        if !self.quota.try_charge(parameters, guarantee) {
-            return Err(Reason::RateLimited.into());
-        }
-        Ok(())
-    }
-
-    fn verify_shard(
-        &self,
-        guarantee: &VerifiedGuarantee,
-        shard: Shard,
-    ) -> Result<VerifiedShard, Reason> {
-        let parameters = self.chain.parameters();
-        let own_index = self.chain.get_own_index().ok_or(Reason::NotAssigned)?;
-        let index = parameters.get_shard_index(guarantee.core(), own_index);
-        let commitment = guarantee.get_commitment(parameters);
-        let digest = shard.verify(&commitment, index).map_err(|_| Reason::BadShard)?;
-        Ok(VerifiedShard { index, shard, digest })
+    #[tokio::test(start_paused = true)]
+    async fn only_deferrable_requests_after_recent_commits_wait() {
+        let arrivals = [(5, true), (10, true), (20, true), (40, true)];
+        assert_eq!(run_collection(0, &arrivals).await, (5, 1));
+        assert_eq!(run_collection(30, &arrivals).await, (30, 3));
+        assert_eq!(run_collection(30, &[(5, true), (10, false), (20, true)]).await, (10, 2));
+        assert_eq!(run_collection(30, &[(5, true); 300]).await, (5, MAX_REQUESTS_PER_COMMIT));
     }
 }

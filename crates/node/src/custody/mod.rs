@@ -2,7 +2,8 @@
 //!
 //! | Module | Duty |
 //! |---|---|
-//! | `ingest` | The one path into the store: verifies, applies the `quota`, appends and syncs |
+//! | `ingest` | The one path into the store: batches, appends and syncs |
+//! | `verifier` | Checks what ingest stores, and applies the `quota` |
 //! | `catalog` | Looks records up, and `record` defines what they hold |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
@@ -25,6 +26,7 @@ mod recoverability;
 mod repair;
 mod synchronizer;
 mod transfers;
+mod verifier;
 
 use std::sync::{Arc, Weak};
 
@@ -39,10 +41,10 @@ use tokio::time::sleep;
 use self::{cache::PackageCache, ingest::Ingest};
 pub use self::{
     catalog::Catalog,
-    ingest::{Arrival, Origin},
     progress::SyncProgress,
     record::AssurableShard,
     synchronizer::Synchronizer,
+    verifier::{Arrival, Origin},
 };
 use crate::{chain::Chain, events::EventSender, limits::LoadMonitor, supervisor::Supervisor};
 
