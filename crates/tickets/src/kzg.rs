@@ -24,6 +24,7 @@ use ark_vrf::{
     },
     suites::bandersnatch::{AffinePoint, BandersnatchSha512Ell2, BaseField as Fr, RingProofParams},
 };
+use blst::MultiPoint;
 use blstrs::{Bls12, G1Affine, G1Projective, G2Affine, G2Prepared, Scalar};
 use jam_std_common::bandersnatch::ring_vrf::RingContext;
 use pairing::{MillerLoopResult, MultiMillerLoop, group::Group};
@@ -36,6 +37,12 @@ use w3f_ring_proof::{ArkTranscript, RingProof, ring_verifier::RingVerifier};
 use crate::pedersen::Curve;
 
 type ReferenceKzg = ark_vrf::ring::Kzg<BandersnatchSha512Ell2>;
+
+/// A batch with a point outside the subgroup passes [`are_in_subgroup`] once in 2^64 attempts. The
+/// subsets are drawn after the points are known, so no attempt can be made offline.
+const SUBSET_COUNT: u32 = u64::BITS;
+/// Below this many points, checking each costs less than checking the subsets.
+const MIN_POINTS_FOR_SUBSETS: usize = 100;
 
 /// The generator of G2 and its multiple by the trapdoor, from JAM's reference string.
 static G2_POWERS: LazyLock<[G2Prepared; 2]> = LazyLock::new(|| {
@@ -57,11 +64,20 @@ fn transcode<T: CanonicalDeserialize>(value: &impl CanonicalSerialize) -> T {
     T::deserialize_compressed(encode_compressed(value).as_slice()).expect("the value is valid")
 }
 
-/// A point of G1's prime-order subgroup, as a sum of points with coefficients.
+/// A point of G1's curve, as a sum of points with coefficients.
 #[derive(Clone, Debug)]
 struct Combination(Vec<(G1Affine, Fr)>);
 
 impl Combination {
+    /// Returns each point once. The proofs of a batch share the generator and the ring's commitments.
+    fn merge_terms(&self) -> impl Iterator<Item = (G1Affine, Fr)> {
+        let mut terms = BTreeMap::new();
+        for &(point, scalar) in &self.0 {
+            terms.entry(point.to_compressed()).or_insert((point, Fr::from(0))).1 += scalar;
+        }
+        terms.into_values()
+    }
+
     fn evaluate(&self) -> G1Affine {
         let convert = |scalar: Fr| {
             Scalar::from_u64s_le(&scalar.into_bigint().0).expect("both types have the same modulus")
@@ -70,12 +86,8 @@ impl Combination {
             [] => G1Affine::default(),
             [(point, coefficient)] if coefficient == Fr::ONE => point,
             _ => {
-                // The proofs of a batch share the generator and the ring's commitments.
-                let mut terms = BTreeMap::new();
-                for &(point, scalar) in &self.0 {
-                    terms.entry(point.to_compressed()).or_insert((point, Fr::from(0))).1 += scalar;
-                }
-                let terms = (terms.into_values())
+                let terms = self
+                    .merge_terms()
                     .map(|(point, scalar)| (G1Projective::from(point), convert(scalar)));
                 let (points, scalars): (Vec<_>, Vec<_>) = terms.unzip();
                 G1Projective::multi_exp(&points, &scalars).into()
@@ -154,14 +166,14 @@ impl CanonicalSerialize for Combination {
 }
 
 impl CanonicalDeserialize for Combination {
-    /// Always checks the subgroup.
+    /// Checks that the point is on the curve. [`verify_openings`] checks its subgroup.
     fn deserialize_with_mode<R: Read>(
         mut reader: R,
         mode: Compress,
         _: Validate,
     ) -> Result<Self, SerializationError> {
         let point = match mode {
-            Compress::Yes => G1Affine::from_compressed(
+            Compress::Yes => G1Affine::from_compressed_unchecked(
                 &CanonicalDeserialize::deserialize_compressed(&mut reader)?,
             ),
             Compress::No => G1Affine::from_uncompressed(
@@ -193,8 +205,18 @@ impl PCS<Fr> for Kzg {
         RingContext::params().pcs.clone()
     }
 
-    fn commit(key: &Self::CK, polynomial: &Poly<Fr>) -> Result<Combination, ()> {
-        ReferenceKzg::commit(key, polynomial).map(|commitment| transcode(&commitment))
+    /// Every key is a prefix of the reference string, but keeps its points private.
+    fn commit(_: &Self::CK, polynomial: &Poly<Fr>) -> Result<Combination, ()> {
+        let powers = RingContext::params().pcs.powers_in_g1.get(..polynomial.len()).ok_or(())?;
+        let convert = |power| {
+            let mut bytes = [0; G1Affine::uncompressed_size()];
+            CanonicalSerialize::serialize_uncompressed(power, bytes.as_mut_slice())
+                .expect("both types have the same encoding");
+            G1Affine::from_uncompressed_unchecked(&bytes)
+                .expect("the reference string has valid points")
+        };
+        let sum = Combination(powers.iter().map(convert).zip(polynomial.iter().copied()).collect());
+        Ok(Combination(vec![(sum.evaluate(), Fr::ONE)]))
     }
 
     fn open(key: &Self::CK, polynomial: &Poly<Fr>, x: Fr) -> Result<Combination, ()> {
@@ -233,7 +255,7 @@ pub(crate) struct MembershipDecoder(RingVerifier<Fr, Kzg, Curve>);
 
 impl MembershipDecoder {
     pub fn new(parameters: RingProofParams, ring: &[AffinePoint]) -> Self {
-        let key = transcode(&parameters.verifier_key(ring));
+        let (_, key) = w3f_ring_proof::index(&parameters.pcs, &parameters.piop, ring);
         let transcript = ArkTranscript::new(BandersnatchSha512Ell2::SUITE_ID);
         Self(RingVerifier::init(key, parameters.piop, transcript))
     }
@@ -257,9 +279,33 @@ pub(crate) fn verify_openings<'a>(openings: impl Iterator<Item = &'a Opening>) -
         (opening.residue.clone() * weight, opening.proof.clone() * weight)
     };
     let (residues, proofs): (Vec<_>, Vec<_>) = openings.map(apply_weight).unzip();
-    let [residue, proof] =
-        [residues, proofs].map(|parts| Combination::sum(parts.into_iter()).evaluate());
+    let [residue, proof] = [residues, proofs].map(|parts| Combination::sum(parts.into_iter()));
     let [generator, trapdoor] = &*G2_POWERS;
-    let product = Bls12::multi_miller_loop(&[(&residue, generator), (&proof, trapdoor)]);
-    product.final_exponentiation().is_identity().into()
+    let terms = [(&residue.evaluate(), generator), (&proof.evaluate(), trapdoor)];
+    let product = Bls12::multi_miller_loop(&terms).final_exponentiation();
+    // `residue` has a term for every point of every proof.
+    let points: Vec<_> = residue.merge_terms().map(|(point, _)| point).collect();
+    product.is_identity().into() && are_in_subgroup(&points)
+}
+
+/// Returns whether all `points` are in the prime-order subgroup, which the pairing does not show.
+///
+/// One weighted sum would not do, because the cofactor has the factor 3. A sum over a random subset
+/// is outside the subgroup with a probability of at least 1/2 if any of `points` is.
+fn are_in_subgroup(points: &[G1Affine]) -> bool {
+    let is_in_subgroup = |point: G1Affine| point.is_torsion_free().into();
+    if points.len() < MIN_POINTS_FOR_SUBSETS {
+        return points.iter().copied().all(is_in_subgroup);
+    }
+    let masks: Vec<u64> = rand::random_iter().take(points.len()).collect();
+    let sum_subset = |bit: u32| {
+        let subset = points.iter().zip(&masks).filter(|&(_, mask)| mask >> bit & 1 == 1);
+        // The identity keeps the slice from being empty, on which `blst` panics.
+        let mut terms = vec![*G1Affine::default().as_ref()];
+        terms.extend(subset.map(|(point, _)| *point.as_ref()));
+        let mut sum = G1Projective::identity();
+        *sum.as_mut() = MultiPoint::add(terms.as_slice());
+        G1Affine::from(sum)
+    };
+    (0..SUBSET_COUNT).map(sum_subset).all(is_in_subgroup)
 }

@@ -9,11 +9,12 @@ use ark_vrf::{
     pedersen::PedersenSuite,
     reexports::{
         ark_ec::{AffineRepr, VariableBaseMSM, twisted_edwards::MontCurveConfig},
-        ark_ff::{Field, Zero},
+        ark_ff::{BigInteger, Field, PrimeField, Zero},
         ark_serialize::CanonicalDeserialize,
     },
     suites::bandersnatch::{AffinePoint, BandersnatchSha512Ell2, BaseField, ScalarField},
 };
+use crypto_bigint::{Odd, U256};
 
 pub(crate) type Curve = ark_vrf::CurveConfig<BandersnatchSha512Ell2>;
 
@@ -26,10 +27,8 @@ pub(crate) fn decode_equations(
     input: AffinePoint,
     bytes: &mut &[u8],
 ) -> Option<(AffinePoint, [Equation; 2])> {
-    let mut decode_point =
-        || AffinePoint::deserialize_compressed_unchecked(&mut *bytes).ok().filter(is_in_subgroup);
-    let (output, key) = (decode_point()?, decode_point()?);
-    let (key_nonce, output_nonce) = (decode_point()?, decode_point()?);
+    let (output, key) = (decode_point(bytes)?, decode_point(bytes)?);
+    let (key_nonce, output_nonce) = (decode_point(bytes)?, decode_point(bytes)?);
     let (secret_response, blinding_response) =
         <(ScalarField, ScalarField)>::deserialize_compressed(bytes).ok()?;
     let challenge =
@@ -58,6 +57,11 @@ pub(crate) fn verify_equations<'a>(equations: impl Iterator<Item = &'a Equation>
     <AffinePoint as AffineRepr>::Group::msm_unchecked(&points, &scalars).is_zero()
 }
 
+/// Consumes a compressed point of the prime-order subgroup from `bytes`.
+pub(crate) fn decode_point(bytes: &mut &[u8]) -> Option<AffinePoint> {
+    AffinePoint::deserialize_compressed_unchecked(bytes).ok().filter(is_in_subgroup)
+}
+
 /// Returns whether `point`, which is on the curve, is in the subgroup of prime order `r`.
 ///
 /// The curve's group is `Z2 x Z2 x Zr`, so that subgroup consists of the doubles. By 2-descent, a
@@ -70,10 +74,20 @@ fn is_in_subgroup(point: &AffinePoint) -> bool {
     });
     // `u` is their quotient, which is a square if their product is.
     let (numerator, denominator) = (BaseField::ONE + point.y, BaseField::ONE - point.y);
-    let is_square = |value: BaseField| {
-        (<Curve as MontCurveConfig>::COEFF_B * value * denominator).legendre().is_qr()
-    };
-    point.is_zero() || is_square(numerator) && is_square(numerator - *ROOT * denominator)
+    let factor = <Curve as MontCurveConfig>::COEFF_B * denominator;
+    point.is_zero()
+        || is_nonzero_square(factor * numerator)
+            && is_nonzero_square(factor * (numerator - *ROOT * denominator))
+}
+
+/// `Field::legendre` exponentiates, which is slower than this binary GCD.
+fn is_nonzero_square(value: BaseField) -> bool {
+    let [value, modulus] = [value.into_bigint(), BaseField::MODULUS]
+        .map(|integer| U256::from_le_slice(&integer.to_bytes_le()));
+    value
+        .jacobi_symbol_vartime(&Odd::new(modulus).expect("the modulus is an odd prime"))
+        .is_one()
+        .into()
 }
 
 #[cfg(test)]

@@ -9,10 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use ark_vrf::{
-    reexports::ark_serialize::CanonicalDeserialize,
-    suites::bandersnatch::{self as suite, AffinePoint, RingProofParams},
-};
+use ark_vrf::suites::bandersnatch::{self as suite, AffinePoint, RingProofParams};
 use coreguard_protocol::{
     Hash,
     messages::{TicketBody, TicketEnvelope},
@@ -60,7 +57,7 @@ struct Claim {
 }
 
 impl RingVerifier {
-    /// Commits to `ring`, which takes about as long as 100 single verifications.
+    /// Commits to `ring`, which takes as long as dozens of single verifications.
     pub fn new(ring: &[Public]) -> Self {
         Self(MembershipDecoder::new(build_parameters(ring.len()), &decode_ring(ring)))
     }
@@ -150,6 +147,6 @@ fn build_parameters(ring_len: usize) -> RingProofParams {
 
 /// The Gray Paper replaces a key that is not a valid point with the padding point.
 fn decode_ring(ring: &[Public]) -> Vec<AffinePoint> {
-    let decode = |key: &Public| AffinePoint::deserialize_compressed(key.0.as_slice());
+    let decode = |key: &Public| pedersen::decode_point(&mut key.0.as_slice());
     ring.iter().map(|key| decode(key).unwrap_or(RingProofParams::padding_point())).collect()
 }

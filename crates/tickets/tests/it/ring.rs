@@ -4,13 +4,14 @@ use std::{env, fs, path::Path};
 
 use ark_vrf::{
     reexports::{
-        ark_ec::{AffineRepr, CurveGroup},
-        ark_ff::{AdditiveGroup, Field},
+        ark_ec::{AffineRepr, CurveGroup, pairing::Pairing},
+        ark_ff::{AdditiveGroup, Field, Zero},
         ark_serialize::{CanonicalDeserialize, CanonicalSerialize},
     },
-    ring::Prover,
+    ring::{Prover, RingSuite},
     suites::bandersnatch::{
-        AffinePoint, BaseField, Input, Output, RingProof, RingProofParams, ScalarField, Secret,
+        AffinePoint, BandersnatchSha512Ell2, BaseField, Input, Output, RingProof, RingProofParams,
+        ScalarField, Secret,
     },
 };
 use coreguard_protocol::{codec, hex::parse_hex, messages::TicketEnvelope};
@@ -123,6 +124,26 @@ fn opposite_errors_of_two_proofs_do_not_cancel() {
         pairs.map(|pair| verifier.verify_batch(lottery.entropy(), &pair).iter().flatten().count())
     });
     assert_eq!(accepted_counts, [[0; 2]; 2]);
+}
+
+/// The pairing ignores a component of small order, and opposite ones cancel in a plain sum.
+#[test]
+fn opening_proofs_outside_the_subgroup_are_rejected_in_small_and_large_batches() {
+    type G1Affine = <<BandersnatchSha512Ell2 as RingSuite>::Pairing as Pairing>::G1Affine;
+    let lottery = build_lottery(6, 1);
+    let (verifier, prover) =
+        (RingVerifier::new(&lottery.get_ring()), RingProver::new(&lottery.get_ring()));
+    let prove = |attempt| prover.prove(0, &get_secret(0), lottery.entropy(), attempt);
+    let tickets: Vec<_> = (0..15).map(prove).collect();
+    let order_three_point = G1Affine::new_unchecked(0.into(), 2.into());
+    assert!(order_three_point.is_on_curve() && order_three_point.mul_bigint([3]).is_zero());
+    let shifted = shift_field(&tickets[0], 736, order_three_point.into_group());
+    for valid_count in [0, tickets.len()] {
+        let results =
+            verifier.verify_batch(lottery.entropy(), &[&shifted, &tickets[..valid_count]].concat());
+        assert_eq!(results[..2], [None, None]);
+        assert!(!results[2..].contains(&None));
+    }
 }
 
 #[test]
