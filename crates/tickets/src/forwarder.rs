@@ -1,7 +1,7 @@
 //! A proxy's schedule for one ticket.
 //!
 //! The *first pass* tries each recipient once, equally many in each slot, and each at its
-//! [`Timing::get_batch_time`]. A recipient that does not acknowledge, or whose time was missed in a
+//! [`Timing::get_batch_time`]. A recipient whose forward fails, or whose time was missed in a
 //! pause or a restart, is retried while it is reachable: slowly during the first pass, then as fast
 //! as the deadline requires, up to a cap, and only as fast as recipients answer.
 
@@ -214,11 +214,10 @@ impl Forwarder {
         Some(Forward { recipient, should_query_first: true })
     }
 
-    /// Returns the number of forwards in flight at which retries pause. If all of them time out, the
-    /// two proxies of the final phase together retry at the rate of one first pass.
+    /// Returns the number of forwards in flight at which retries pause: one slot of a first pass.
     fn get_in_flight_limit(&self) -> usize {
         let interval = self.timing.get_forward_interval(self.validator_count);
-        let limit = self.timing.forward_timeout().div_duration_f64(2 * interval);
+        let limit = self.timing.slot_duration.div_duration_f64(interval);
         (limit as usize).max(MIN_IN_FLIGHT_LIMIT)
     }
 

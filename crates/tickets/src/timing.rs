@@ -104,11 +104,6 @@ impl Timing {
         (self.window() / 25).clamp(Duration::from_secs(1), Duration::from_secs(12))
     }
 
-    /// Returns the limit on the time for one forward, which includes the recipient's backlog.
-    pub fn forward_timeout(&self) -> Duration {
-        (self.window() / 10).min(2 * self.slot_duration).max(self.request_timeout())
-    }
-
     /// Returns how long a recipient collects tickets after the first of a batch.
     pub fn batch_delay(&self) -> Duration {
         (self.slot_duration / 30).min(self.window() / 300)

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use coreguard_protocol::{
     ValIndex,
-    messages::{MAX_FETCHED_TICKETS, MAX_FETCHED_TICKETS_LEN, PoolRequest, TicketEnvelope, kind},
+    messages::{MAX_FETCHED_TICKETS, PoolRequest, TicketEnvelope},
 };
+use coreguard_request::methods::FetchTickets;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{TryStreamExt, stream};
 use rand::{Rng, seq::SliceRandom};
@@ -80,8 +81,8 @@ impl Session {
         loop {
             let held = self.pool.list_tickets().iter().map(|ticket| ticket.id).collect();
             let request = PoolRequest { epoch: self.lottery.epoch(), held };
-            let query = self.query(&peer, kind::FETCH_TICKETS, &request, MAX_FETCHED_TICKETS_LEN);
-            let tickets: Vec<TicketEnvelope> = timeout(MESSAGE_TIMEOUT, query).await??;
+            let tickets =
+                timeout(MESSAGE_TIMEOUT, self.call::<FetchTickets>(&peer, &request)).await??;
             let add = async |ticket| {
                 let id = self.lottery.identify(&ticket)?;
                 self.add_ticket(member, id, ticket).await

@@ -19,10 +19,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     EpochIndex, Reason, ValIndex,
-    messages::{
-        Delegation, LotteryStatus, MAX_DELEGATION_LEN, MAX_SMALL_MESSAGE_LEN, PoolRequest,
-        TicketId, TicketMessage, TicketQuery, kind,
-    },
+    messages::{LotteryStatus, MAX_SMALL_MESSAGE_LEN, TicketId, TicketMessage},
+};
+use coreguard_request::methods::{
+    DelegateTicket, FetchTickets, ForwardAcknowledgedTicket, ForwardTicket, GetLotteryStatus,
+    QueryTicket, SubmitTicket,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
@@ -33,7 +34,7 @@ use self::session::Session;
 use crate::{
     chain::Chain,
     events::EventSender,
-    request::{Request, RequestError},
+    request::{Call, Request, RequestError},
     signer::Signer,
     supervisor::Supervisor,
 };
@@ -85,59 +86,83 @@ impl Tickets {
     }
 
     /// Serves CE 131.
-    pub async fn handle_submission(&self, request: &mut Request) -> Result<(), RequestError> {
-        let message: TicketMessage = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let (session, peer) = self.admit(request, message.epoch).await?;
+    pub async fn handle_submission(
+        &self,
+        mut call: Call<'_, SubmitTicket>,
+    ) -> Result<(), RequestError> {
+        let message = call.receive().await?;
+        let (session, peer) = self.admit(call.request, message.epoch).await?;
         session.accept_submission(peer, message.ticket).await?;
-        request.reply_all([]).await
+        call.reply(&()).await
     }
 
     /// Serves CE 220.
-    pub async fn handle_delegation(&self, request: &mut Request) -> Result<(), RequestError> {
-        let delegation: Delegation = request.receive_last(MAX_DELEGATION_LEN).await?;
-        let (session, peer) = self.admit(request, delegation.message.epoch).await?;
-        request.reply(&session.accept_delegation(peer, delegation).await?).await
+    pub async fn handle_delegation(
+        &self,
+        mut call: Call<'_, DelegateTicket>,
+    ) -> Result<(), RequestError> {
+        let delegation = call.receive().await?;
+        let (session, peer) = self.admit(call.request, delegation.message.epoch).await?;
+        call.reply(&session.accept_delegation(peer, delegation).await?).await
     }
 
-    /// Serves CE 132 and CE 221.
-    pub async fn handle_forward(&self, request: &mut Request) -> Result<(), RequestError> {
-        let message: TicketMessage = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let (session, peer) = self.admit(request, message.epoch).await?;
-        if request.kind == kind::FORWARD_TICKET {
-            session.receive(peer, message.ticket).await?;
-            return request.reply_all([]).await;
-        }
-        request.reply(&session.receive_and_acknowledge(peer, message.ticket).await?).await
+    /// Serves CE 132.
+    pub async fn handle_forward(
+        &self,
+        mut call: Call<'_, ForwardTicket>,
+    ) -> Result<(), RequestError> {
+        let message = call.receive().await?;
+        let (session, peer) = self.admit(call.request, message.epoch).await?;
+        session.receive(peer, message.ticket).await?;
+        call.reply(&()).await
+    }
+
+    /// Serves CE 221.
+    pub async fn handle_acknowledged_forward(
+        &self,
+        mut call: Call<'_, ForwardAcknowledgedTicket>,
+    ) -> Result<(), RequestError> {
+        let message = call.receive().await?;
+        let (session, peer) = self.admit(call.request, message.epoch).await?;
+        call.reply(&session.receive_and_acknowledge(peer, message.ticket).await?).await
     }
 
     /// Serves CE 254.
-    pub async fn serve_acknowledgement(&self, request: &mut Request) -> Result<(), RequestError> {
-        let query: TicketQuery = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let (session, peer) = self.admit(request, query.epoch).await?;
-        request.reply(&session.wait_and_acknowledge(peer, query.id).await?).await
+    pub async fn serve_acknowledgement(
+        &self,
+        mut call: Call<'_, QueryTicket>,
+    ) -> Result<(), RequestError> {
+        let query = call.receive().await?;
+        let (session, peer) = self.admit(call.request, query.epoch).await?;
+        call.reply(&session.wait_and_acknowledge(peer, query.id).await?).await
     }
 
     /// Serves CE 222.
-    pub async fn serve_status(&self, request: &mut Request) -> Result<(), RequestError> {
-        request.sender.set_class(TrafficClass::Background);
-        let epoch = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let mut status = self.get_status(epoch).await?;
+    pub async fn serve_status(
+        &self,
+        mut call: Call<'_, GetLotteryStatus>,
+    ) -> Result<(), RequestError> {
+        call.request.sender.set_class(TrafficClass::Background);
+        let mut status = self.get_status(call.receive().await?).await?;
         // Tickets are anonymous, so only the holder of this validator's key learns which it made.
-        status.own_tickets.take_if(|_| request.peer != self.handles.endpoint.local_id());
-        request.reply(&status).await
+        status.own_tickets.take_if(|_| call.request.peer != self.handles.endpoint.local_id());
+        call.reply(&status).await
     }
 
     /// Serves CE 223.
-    pub async fn serve_tickets(&self, request: &mut Request) -> Result<(), RequestError> {
-        request.sender.set_class(TrafficClass::Background);
+    pub async fn serve_tickets(
+        &self,
+        mut call: Call<'_, FetchTickets>,
+    ) -> Result<(), RequestError> {
+        call.request.sender.set_class(TrafficClass::Background);
         let parameters = self.handles.chain.parameters();
         let ticket_count =
             usize::from(parameters.validator_count) * usize::from(parameters.tickets_per_validator);
         let max_len = MAX_SMALL_MESSAGE_LEN + ticket_count * size_of::<TicketId>();
-        let message: PoolRequest = request.receive_last(max_len).await?;
+        let message = call.receive_limited(max_len).await?;
         let session = self.get_retained_session(message.epoch).await?;
-        let peer = session.find_member(request)?;
-        request.reply(&session.read_missing_tickets(peer, message).await?).await
+        let peer = session.find_member(call.request)?;
+        call.reply(&session.read_missing_tickets(peer, message).await?).await
     }
 
     /// Returns the open lottery for `epoch`, and the peer's index among its members.
@@ -147,6 +172,8 @@ impl Tickets {
         epoch: EpochIndex,
     ) -> Result<(Arc<Session>, ValIndex), RequestError> {
         request.sender.set_class(TrafficClass::Background);
+        // The reply may wait behind a backlog of proofs. See `Session::call`.
+        request.sender.set_dormant(true);
         let session = self.get_open_session(epoch).await?;
         let peer = session.find_member(request)?;
         Ok((session, peer))

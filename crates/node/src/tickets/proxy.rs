@@ -8,14 +8,15 @@ use std::{
 use coreguard_protocol::{
     MAX_CLOCK_SKEW, Reason, Signature, ValIndex,
     messages::{
-        Acknowledgement, Delegation, MAX_SMALL_MESSAGE_LEN, ProxyReport, TicketEnvelope, TicketId,
-        TicketMessage, TicketQuery, kind,
+        Acknowledgement, Delegation, ProxyReport, TicketEnvelope, TicketId, TicketMessage,
+        TicketQuery,
     },
 };
+use coreguard_request::methods::{ForwardAcknowledgedTicket, QueryTicket};
 use coreguard_tickets::{Assignment, Entry, Forward, Forwarder};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::timeout};
+use tokio::sync::Notify;
 
 use super::session::Session;
 use crate::request::RequestError;
@@ -151,11 +152,11 @@ impl Session {
         self.duties.lock().remove(&duty.id);
     }
 
+    /// A forward has no timeout but the end of the window: while its stream is open, the recipient
+    /// has the ticket or the transport is delivering it.
     async fn send_forward(&self, duty: &Duty, forward: Forward) {
         let (validator, sent_at) = (forward.recipient, self.now());
-        let exchange = self.request_acknowledgement(duty, forward);
-        let reply = timeout(self.lottery.timing().forward_timeout(), exchange).await;
-        let reply = reply.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let reply = self.request_acknowledgement(duty, forward).await;
         // One signature costs less to verify than to hand to another thread. A forged one that
         // reached the sender would discredit this proxy.
         let signature = reply.ok().filter(|&signature| {
@@ -180,13 +181,13 @@ impl Session {
         }
         if forward.should_query_first {
             let query = TicketQuery { epoch: message.epoch, id: duty.id };
-            match self.query(&peer, kind::QUERY_TICKET, &query, MAX_SMALL_MESSAGE_LEN).await {
+            match self.call::<QueryTicket>(&peer, &query).await {
                 Err(error) if error == Reason::NotFound.into() => {
                     duty.refusers.lock().insert(forward.recipient);
                 }
                 result => return result,
             }
         }
-        self.query(&peer, kind::FORWARD_ACKNOWLEDGED_TICKET, message, MAX_SMALL_MESSAGE_LEN).await
+        self.call::<ForwardAcknowledgedTicket>(&peer, message).await
     }
 }

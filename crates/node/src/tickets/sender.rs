@@ -4,13 +4,16 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Reason, ValIndex, codec,
+    Reason, ValIndex,
     messages::{
-        Delegation, MAX_PROXY_REPORT_LEN, MAX_SMALL_MESSAGE_LEN, OwnTicket, ProxyReport,
-        TicketBody, TicketEnvelope, TicketFailure, TicketId, TicketMessage, TicketOutcome, kind,
+        Delegation, OwnTicket, ProxyReport, TicketBody, TicketEnvelope, TicketFailure, TicketId,
+        TicketMessage, TicketOutcome,
     },
 };
-use coreguard_recovery::{exchange, send_request};
+use coreguard_request::{
+    call,
+    methods::{DelegateTicket, GetNodeStatus, SubmitTicket},
+};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Request, RingProver, Sender};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
@@ -82,15 +85,9 @@ impl Session {
             return self.accept_submission(proxy, ticket).await;
         }
         let peer = self.lottery.members().get_validator(proxy).to_peer();
-        let message = Some(codec::encode(&TicketMessage { epoch: self.lottery.epoch(), ticket }));
-        let exchange = async {
-            let (endpoint, class) = (&self.handles.endpoint, TrafficClass::Background);
-            send_request(endpoint, &peer, kind::SUBMIT_TICKET, class, message)
-                .await?
-                .receive_end()
-                .await
-        };
-        Ok(timeout(self.lottery.timing().request_timeout(), exchange).await??)
+        let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
+        let submission = self.call::<SubmitTicket>(&peer, &message);
+        timeout(self.lottery.timing().request_timeout(), submission).await?
     }
 
     async fn supervise(self: Arc<Self>, body: TicketBody, ticket: TicketEnvelope) {
@@ -176,9 +173,7 @@ impl Session {
     async fn probe_recipients(self: Arc<Self>, recipients: BTreeSet<ValIndex>) {
         let (endpoint, class) = (&self.handles.endpoint, TrafficClass::Background);
         let peers: Vec<_> = recipients.into_iter().map(|index| self.get_recipient(index)).collect();
-        let probes = (peers.iter()).map(|peer| {
-            exchange(endpoint, peer, kind::GET_NODE_STATUS, class, None, MAX_SMALL_MESSAGE_LEN)
-        });
+        let probes = (peers.iter()).map(|peer| call::<GetNodeStatus>(endpoint, peer, class, &()));
         let _ = timeout(self.lottery.timing().request_timeout(), join_all(probes)).await;
     }
 
@@ -215,7 +210,7 @@ impl Session {
             return self.accept_delegation(proxy, delegation).await;
         }
         let peer = self.lottery.members().get_validator(proxy).to_peer();
-        self.query(&peer, kind::DELEGATE_TICKET, &delegation, MAX_PROXY_REPORT_LEN).await
+        self.call::<DelegateTicket>(&peer, &delegation).await
     }
 
     async fn verify_report(&self, id: TicketId, report: ProxyReport) -> Option<ProxyReport> {

@@ -5,10 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     PeerDetails, Reason, ValIndex,
-    codec::{self, Decode, Encode},
     messages::{LotteryStatus, OwnTicket, TicketEnvelope, TicketId},
 };
-use coreguard_recovery::exchange;
+use coreguard_request::{Method, ReplyOf, RequestOf, start_call};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Lottery, Penalties, RingVerifier, TicketPool, VerifiedTicket};
 use parking_lot::Mutex;
@@ -147,18 +146,17 @@ impl Session {
         self.lottery.recipients().get_validator(index).to_peer()
     }
 
-    /// Sends `message` and decodes the one reply.
-    pub async fn query<T: Decode + Encode>(
+    /// Sends `request` and returns the only reply. The stream is dormant, because pings for the
+    /// requests in a backlog would take the CPU time that the backlog needs.
+    pub async fn call<M: Method>(
         &self,
         peer: &PeerDetails,
-        kind: u8,
-        message: &impl Encode,
-        max_reply_len: usize,
-    ) -> Result<T, RequestError> {
-        let (endpoint, message) = (&self.handles.endpoint, Some(codec::encode(message)));
-        let reply =
-            exchange(endpoint, peer, kind, TrafficClass::Background, message, max_reply_len);
-        Ok(codec::decode(&reply.await?)?)
+        request: &RequestOf<M>,
+    ) -> Result<ReplyOf<M>, RequestError> {
+        let (endpoint, class) = (&self.handles.endpoint, TrafficClass::Background);
+        let mut replies = start_call::<M>(endpoint, peer, class, request).await?;
+        replies.set_dormant(true);
+        Ok(replies.receive_last(usize::MAX).await?)
     }
 
     pub async fn get_verifier(&self) -> Arc<RingVerifier> {

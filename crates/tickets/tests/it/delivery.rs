@@ -39,7 +39,7 @@ struct Faults {
     isolation: Range<u32>,
     /// When proxies obey the sender, but their replies time out.
     late_replies: Range<u32>,
-    /// When forwards time out, as behind a backlog of their recipients.
+    /// When forwards stay unanswered, as behind a backlog of their recipients.
     backlog: Range<u32>,
     /// Whether the primary proxy reports the forwards of its schedule as pending, sent or not.
     is_pending_count_false: bool,
@@ -103,7 +103,6 @@ fn simulate(faults: &Faults) -> Run {
     let mut sender = Sender::new(&LOTTERY, ID);
     let mut forwarders = BTreeMap::<_, Forwarder>::new();
     let mut forward_counts = [0; 100];
-    let mut timeouts = BTreeSet::<(Duration, Duration, ValIndex, ValIndex)>::new();
     loop {
         if let Some(outcome) = sender.get_outcome(now) {
             assert!(now < timing.window_end);
@@ -134,9 +133,6 @@ fn simulate(faults: &Faults) -> Run {
             let acknowledged = acknowledged.filter(|_| !faults.late_replies.contains(&percent));
             sender.handle_response(proxy, acknowledged.as_deref(), now);
         }
-        for (_, sent_at, proxy, index) in timeouts.extract_if(.., |&(time, ..)| time <= now) {
-            forwarders.entry(proxy).and_modify(|entry| entry.handle_result(index, None, sent_at));
-        }
         let mut next_time = sender.get_next_time(now);
         for (&proxy, forwarder) in forwarders.iter_mut().filter(|(p, _)| faults.is_up(**p, percent))
         {
@@ -147,7 +143,6 @@ fn simulate(faults: &Faults) -> Run {
             {
                 forward_counts[percent as usize] += 1;
                 if faults.backlog.contains(&percent) {
-                    timeouts.insert((now + timing.forward_timeout(), now, proxy, index));
                     continue;
                 }
                 let signature = (!faults.withholding.contains(&percent)).then_some(*SIGNATURE);
@@ -155,7 +150,6 @@ fn simulate(faults: &Faults) -> Run {
             }
             next_time = next_time.min(forwarder.get_next_time(now).unwrap_or(Duration::MAX));
         }
-        next_time = timeouts.first().map_or(next_time, |&(time, ..)| time.min(next_time));
         assert!(next_time > now, "a state machine requested a wake-up in the past");
         now = next_time;
     }
