@@ -5,8 +5,8 @@
 //! it with a [`RingVerifier`], stores it in its [`TicketPool`] and signs an acknowledgement, which
 //! the sender collects from the proxy.
 //!
-//! [`Sender`], [`Forwarder`] and [`Penalties`] are state machines: they take the time since the
-//! Unix epoch as an input and perform no I/O.
+//! [`Sender`], [`Forwarder`] and [`Penalties`] are state machines: they take the time as an
+//! input and perform no I/O.
 
 mod forwarder;
 mod kzg;

@@ -179,6 +179,7 @@ impl Session {
             let own_index = self.member_index.ok_or(Reason::WrongProxy)?;
             return self.receive_and_acknowledge(own_index, message.ticket.clone()).await;
         }
+        let _permit = self.forward_permits[usize::from(forward.recipient)].acquire().await;
         if forward.should_query_first {
             let query = TicketQuery { epoch: message.epoch, id: duty.id };
             match self.call::<QueryTicket>(&peer, &query).await {

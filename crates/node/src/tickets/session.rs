@@ -19,7 +19,7 @@ use tokio::{
 use super::{
     Handles,
     proxy::Duty,
-    recipient::{TicketQueue, process_batches},
+    recipient::{MAX_QUEUED_TICKETS_PER_PEER, TicketQueue, process_batches},
 };
 use crate::{
     limits::PeerTurns,
@@ -37,6 +37,8 @@ pub struct Session {
     pub pool: Arc<TicketPool>,
     pub queue: TicketQueue,
     pub duties: Mutex<BTreeMap<TicketId, Arc<Duty>>>,
+    /// By recipient. They keep unanswered forwards from taking the streams that packages need.
+    pub forward_permits: Vec<Semaphore>,
     pub own_tickets: Mutex<BTreeMap<TicketId, OwnTicket>>,
     /// When the last outcome was decided or loaded.
     pub decided_at: Mutex<Instant>,
@@ -64,11 +66,14 @@ impl Session {
         let same_ring =
             previous.filter(|previous| previous.lottery.get_ring() == lottery.get_ring());
         let decided = recovered.decided.into_iter().map(|ticket| (ticket.body.id, ticket));
-        let (queue, queued_tickets) = TicketQueue::new(lottery.parameters().validator_count);
+        let validator_count = lottery.parameters().validator_count;
+        let create_permits = |_| Semaphore::new(MAX_QUEUED_TICKETS_PER_PEER);
+        let (queue, queued_tickets) = TicketQueue::new(validator_count);
         let this = Arc::new(Self {
             member_index: lottery.members().find_validator(&handles.chain.own_key),
             queue,
             duties: Mutex::default(),
+            forward_permits: (0..validator_count).map(create_permits).collect(),
             own_tickets: Mutex::new(decided.collect()),
             decided_at: Mutex::new(Instant::now()),
             verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),
@@ -186,9 +191,9 @@ impl Session {
         let queue_check = async move || {
             let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
             let mut penalties = self.penalties.lock().await;
-            penalties.check(peer, self.now())?;
+            penalties.check(peer, Instant::now())?;
             run_blocking(Pool::Background, check).await.ok_or_else(|| {
-                penalties.charge(peer, self.now());
+                penalties.charge(peer, Instant::now());
                 Reason::BadTicket.into()
             })
         };
@@ -200,8 +205,8 @@ impl Session {
     /// Counts an expensive request of member `peer` like an invalid proof.
     pub async fn charge_penalty(&self, peer: ValIndex) -> Result<(), RequestError> {
         let mut penalties = self.penalties.lock().await;
-        penalties.check(peer, self.now())?;
-        penalties.charge(peer, self.now());
+        penalties.check(peer, Instant::now())?;
+        penalties.charge(peer, Instant::now());
         Ok(())
     }
 

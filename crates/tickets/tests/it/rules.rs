@@ -79,9 +79,9 @@ fn acknowledgement_is_bound_to_signer_ticket_and_epoch() {
 fn invalid_proofs_are_limited_per_peer() {
     let timing = *build_lottery(6, 1).timing();
     let mut penalties = Penalties::new(&timing);
-    let mut verified_count = 0;
+    let (mut verified_count, start) = (0, tokio::time::Instant::now());
     for second in 0..timing.window().as_secs() {
-        let now = timing.window_start + Duration::from_secs(second);
+        let now = start + Duration::from_secs(second);
         while penalties.check(1, now).is_ok() {
             penalties.charge(1, now);
             verified_count += 1;
