@@ -104,7 +104,7 @@ impl Server {
     /// Routes the streams whose handlers read one message at a time, and all others as calls.
     fn route<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         use Access::{Anyone, Validators};
-        let Self { guarantor, assurer, relay, tickets, .. } = self;
+        let Self { guarantor, assurer, relay, .. } = self;
         Some(match request.kind {
             kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => {
                 (Anyone, guarantor.handle_submission(request).boxed())
@@ -120,20 +120,12 @@ impl Server {
             kind::PUSH_SHARDS => (Validators, assurer.handle_batch(request).boxed()),
             kind::RELAY_SHARDS => (Validators, relay.handle_shards(request).boxed()),
 
-            kind::GET_LOTTERY_STATUS => (Anyone, tickets.serve_status(request).boxed()),
-            kind::SUBMIT_TICKET => (Validators, tickets.handle_submission(request).boxed()),
-            kind::FETCH_TICKETS => (Validators, tickets.serve_tickets(request).boxed()),
-            kind::QUERY_TICKET => (Validators, tickets.serve_acknowledgement(request).boxed()),
-            kind::DELEGATE_TICKET => (Validators, tickets.handle_delegation(request).boxed()),
-            kind::FORWARD_TICKET | kind::FORWARD_ACKNOWLEDGED_TICKET => {
-                (Validators, tickets.handle_forward(request).boxed())
-            }
             _ => return self.route_call(request),
         })
     }
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
-        let Self { guarantor, reads, schedule, synchronizer, .. } = self;
+        let Self { guarantor, reads, schedule, synchronizer, tickets, .. } = self;
         macro_rules! route {
             ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
                 match request.kind {
@@ -173,6 +165,14 @@ impl Server {
             GetSchedule: Anyone => schedule.serve_schedule,
             GetScheduleRange: Anyone => schedule.serve_schedule_range,
             OfferSchedule: Anyone => schedule.handle_schedule_offer,
+
+            GetLotteryStatus: Anyone => tickets.serve_status,
+            SubmitTicket: Validators => tickets.handle_submission,
+            DelegateTicket: Validators => tickets.handle_delegation,
+            ForwardTicket: Validators => tickets.handle_forward,
+            ForwardAcknowledgedTicket: Validators => tickets.handle_acknowledged_forward,
+            QueryTicket: Validators => tickets.serve_acknowledgement,
+            FetchTickets: Validators => tickets.serve_tickets,
         }
     }
 }

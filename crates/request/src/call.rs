@@ -52,6 +52,11 @@ pub async fn start_call<M: Method>(
 }
 
 impl<M: Method> Replies<M> {
+    /// See [`ReceiveHalf::set_dormant`].
+    pub fn set_dormant(&mut self, is_dormant: bool) {
+        self.receiver.set_dormant(is_dormant);
+    }
+
     /// Receives the next reply. `max_len` can lower the method's limit on each message.
     pub async fn receive(&mut self, max_len: usize) -> Result<ReplyOf<M>, CallError> {
         M::Reply::receive(&mut self.receiver, max_len).await

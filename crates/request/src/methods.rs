@@ -90,6 +90,7 @@ define_methods! {
     ForwardTicket = FORWARD_TICKET: Small<TicketMessage> => ();
     ForwardAcknowledgedTicket = FORWARD_ACKNOWLEDGED_TICKET:
         Small<TicketMessage> => Small<Signature>;
+    QueryTicket = QUERY_TICKET: Small<TicketQuery> => Small<Signature>;
     DelegateTicket = DELEGATE_TICKET:
         Encoded<Delegation, MAX_DELEGATION_LEN> => Encoded<ProxyReport, MAX_PROXY_REPORT_LEN>;
     FetchTickets = FETCH_TICKETS: Encoded<PoolRequest, MAX_POOL_REQUEST_LEN>
