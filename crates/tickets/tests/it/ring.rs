@@ -15,7 +15,7 @@ use ark_vrf::{
     },
 };
 use coreguard_protocol::{codec, hex::parse_hex, messages::TicketEnvelope};
-use coreguard_tickets::RingVerifier;
+use coreguard_tickets::{RingProver, RingVerifier};
 use jam_std_common::bandersnatch::{Message, Public, ring_vrf::RingContext};
 use serde_json::Value;
 

@@ -324,7 +324,7 @@ async fn withheld_acknowledgements_neither_raise_the_rate_nor_delay_packages() {
 async fn ticket_that_its_recipient_has_queued_is_not_sent_again() {
     const BACKLOG: Duration = Duration::from_secs(30);
     let cluster = Cluster::start().await;
-    assert!(BACKLOG > 2 * cluster.lottery.timing().forward_timeout());
+    assert!(BACKLOG > 2 * cluster.lottery.timing().request_timeout());
     let recipients = Arc::new(Mutex::new(Vec::new()));
     let recorder = recipients.clone();
     cluster.set_rule(move |_, context, message| {
