@@ -11,8 +11,10 @@ pub enum Pool {
     Short,
     /// Refine and erasure encoding: up to seconds each.
     Long,
-    /// Tickets, repair and scrubbing, at a low scheduling priority.
+    /// Single tickets, repair and scrubbing, at a low scheduling priority.
     Background,
+    /// Batches of tickets. A busy CPU starves its jobs, which therefore must hold no lock.
+    Idle,
 }
 
 /// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
@@ -27,6 +29,7 @@ static LONG: LazyLock<Runtime> =
     LazyLock::new(|| build_pool("long", LONG_THREADS_PER_CPU * get_cpu_count(), || ()));
 static BACKGROUND: LazyLock<Runtime> =
     LazyLock::new(|| build_pool("background", BACKGROUND_THREAD_COUNT, lower_thread_priority));
+static IDLE: LazyLock<Runtime> = LazyLock::new(|| build_pool("idle", 1, set_idle_policy));
 
 /// Returns the simulated duration of the job that has just run on a pool.
 pub type LatencyModel = fn(Pool) -> Duration;
@@ -55,6 +58,7 @@ pub async fn run_blocking<T: Send + 'static>(
         Pool::Short => &SHORT,
         Pool::Long => &LONG,
         Pool::Background => &BACKGROUND,
+        Pool::Idle => &IDLE,
     };
     runtime
         .spawn_blocking(job)
@@ -96,6 +100,18 @@ fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
         // A failure costs latency only.
         let _ = rustix::process::nice(BACKGROUND_NICENESS);
+    }
+}
+
+/// Every other thread preempts one under `SCHED_IDLE` at once, which no niceness ensures.
+fn set_idle_policy() {
+    // It remains in effect if the policy is refused.
+    lower_thread_priority();
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "rustix does not wrap sched_setscheduler")]
+    // SAFETY: `sched_param` consists of integers, and the call only reads it. ID 0 is this thread.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
     }
 }
 

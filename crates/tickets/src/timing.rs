@@ -109,6 +109,11 @@ impl Timing {
         (self.slot_duration / 30).min(self.window() / 300)
     }
 
+    /// Returns how long a batch waits for an idle CPU before it may compete for a busy one.
+    pub fn idle_timeout(&self) -> Duration {
+        self.slot_duration.min(self.window() / 20)
+    }
+
     /// Returns when, in the slot that contains `time`, all proxies forward to one recipient.
     /// `phase`, from 0 to 1, spreads the recipients.
     pub fn get_batch_time(&self, time: Duration, phase: f64) -> Duration {

@@ -7,8 +7,10 @@
 //! | `proxy` | Accepts tickets from senders and forwards them on schedule |
 //! | `recipient` | Verifies and pools forwarded tickets in batches, and acknowledges them |
 //! | `catch_up` | Fetches the tickets that the proxies could not deliver |
+//! | `idle` | Builds rings and verifies batches in spare CPU time |
 
 mod catch_up;
+mod idle;
 mod proxy;
 mod recipient;
 mod sender;

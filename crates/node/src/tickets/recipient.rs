@@ -20,7 +20,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::session::Session;
+use super::{idle::run_when_idle, session::Session};
 use crate::{Event, request::RequestError};
 
 /// A longer batch would save little per ticket, and delay the acknowledgements of a backlog.
@@ -166,7 +166,7 @@ impl Session {
         let (verifier, entropy) = (self.get_verifier().await, self.lottery.entropy());
         let tickets: Vec<_> = batch.iter().map(|queued| queued.ticket.clone()).collect();
         let verify = move || verifier.verify_batch(entropy, &tickets);
-        let results = run_blocking(Pool::Background, verify).await;
+        let results = run_when_idle(self.lottery.timing().idle_timeout(), verify).await;
         let durability = self.commit_tickets(results.iter().flatten().cloned().collect()).await;
         for (queued, verified) in batch.into_iter().zip(results) {
             if verified.is_none() {

@@ -18,6 +18,7 @@ use tokio::{
 
 use super::{
     Handles,
+    idle::run_when_idle,
     proxy::Duty,
     recipient::{MAX_QUEUED_TICKETS_PER_PEER, TicketQueue, process_batches},
 };
@@ -167,7 +168,9 @@ impl Session {
     pub async fn get_verifier(&self) -> Arc<RingVerifier> {
         let build = || {
             let ring = self.lottery.get_ring();
-            run_blocking(Pool::Background, move || Arc::new(RingVerifier::new(&ring)))
+            run_when_idle(self.lottery.timing().idle_timeout(), move || {
+                Arc::new(RingVerifier::new(&ring))
+            })
         };
         self.verifier.get_or_init(build).await.clone()
     }

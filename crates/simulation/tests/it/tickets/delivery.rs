@@ -335,7 +335,7 @@ async fn ticket_that_its_recipient_has_queued_is_not_sent_again() {
     });
     let Submitted { id, .. } = submit_ticket(&cluster).await;
     cluster.advance_to(10).await;
-    enable_inline_execution_with_latency(|pool| BACKLOG * u32::from(pool == Pool::Background));
+    enable_inline_execution_with_latency(|pool| BACKLOG * u32::from(pool != Pool::Short));
     cluster.advance_to(65).await;
     enable_inline_execution();
     assert_delivered(&cluster, id, &[]).await;
