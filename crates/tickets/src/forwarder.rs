@@ -1,6 +1,6 @@
 //! A proxy's schedule for one ticket.
 //!
-//! The *first pass* tries each recipient once, equally many in each slot, and each at its
+//! The *first pass* tries each recipient once, equally many in each slot, at its
 //! [`Timing::get_batch_time`]. A recipient whose forward fails, or whose time was missed in a
 //! pause or a restart, is retried while it is reachable: slowly during the first pass, then as fast
 //! as the deadline requires, up to a cap, and only as fast as recipients answer.
@@ -165,9 +165,8 @@ impl Forwarder {
         (self.first_pass, self.retries) = Default::default();
         for (position, recipient) in (0..).zip(order) {
             let even_time = first_time + interval * position;
-            let phase = f64::from(recipient) / f64::from(self.validator_count);
             // In a slot that the pass covers only partly, the batch time may lie outside it.
-            let times = [self.timing.get_batch_time(even_time, phase), even_time];
+            let times = [self.timing.get_batch_time(even_time), even_time];
             if let Some(time) = times.into_iter().find(|time| (start..end).contains(time)) {
                 self.first_pass.push_back((time, Forward { recipient, should_query_first }));
             } else {

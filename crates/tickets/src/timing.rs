@@ -3,13 +3,12 @@
 //! JAMNP-S fixes when tickets are submitted and the *window* in which they are forwarded. Everything
 //! else is a fraction of that window, so that it scales with the epoch.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use coreguard_protocol::{EpochIndex, MAX_CLOCK_SKEW, Parameters, Reason};
 
-/// The part of a slot in which first passes run. Packages that start with the slot are certified
-/// before it, and the last tenth is left for the last recipients' batches.
-const IDLE_SLOT_FRACTION: Range<f64> = 0.5..0.9;
+/// How far into a slot first passes send. Packages that start with the slot are certified by then.
+const BATCH_SLOT_PERCENT: u32 = 60;
 
 /// The times of the lottery for one epoch, since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,12 +113,13 @@ impl Timing {
         self.slot_duration.min(self.window() / 20)
     }
 
-    /// Returns when, in the slot that contains `time`, all proxies forward to one recipient.
-    /// `phase`, from 0 to 1, spreads the recipients.
-    pub fn get_batch_time(&self, time: Duration, phase: f64) -> Duration {
+    /// Returns when proxies send the forwards of the slot that contains `time`. One time for all
+    /// gives each recipient one batch, and lets the forwards and their replies share wake-ups.
+    pub fn get_batch_time(&self, time: Duration) -> Duration {
         let slot_index = time.saturating_sub(self.start).as_nanos() / self.slot_duration.as_nanos();
-        let Range { start, end } = IDLE_SLOT_FRACTION;
-        self.start + self.slot_duration.mul_f64(slot_index as f64 + start + (end - start) * phase)
+        self.start
+            + self.slot_duration * slot_index as u32
+            + self.slot_duration * BATCH_SLOT_PERCENT / 100
     }
 
     /// Returns when a validator that runs from `now` on builds its ring and proves its tickets.

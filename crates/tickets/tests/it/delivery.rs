@@ -301,9 +301,8 @@ fn false_pending_count_does_not_censor_validators() {
 }
 
 #[test]
-fn all_proxies_forward_to_a_recipient_at_one_offset_in_the_idle_half_of_the_slot() {
+fn all_proxies_forward_at_one_offset_in_the_idle_half_of_the_slot() {
     let timing = LOTTERY.timing();
-    let mut offsets_ms = BTreeMap::new();
     for &proxy in PROXIES.iter() {
         let (mut forwarder, mut now) = (create_forwarder(proxy), timing.submission);
         forwarder.set_recipients((0..VALIDATOR_COUNT).collect(), now);
@@ -312,9 +311,8 @@ fn all_proxies_forward_to_a_recipient_at_one_offset_in_the_idle_half_of_the_slot
             let forward = forwarder.poll_forward(now, |_| true).unwrap();
             assert_eq!(forward.should_query_first, proxy != PROXIES[0]);
             let offset_ms = (now - timing.start).as_millis() % 6_000;
-            assert!((3_000..5_400).contains(&offset_ms), "{offset_ms}");
-            assert_eq!(*offsets_ms.entry(forward.recipient).or_insert(offset_ms), offset_ms);
+            assert_eq!(offset_ms, 3_600);
         }
+        assert_eq!(forwarder.get_pending_count(|_| true), VALIDATOR_COUNT);
     }
-    assert_eq!(BTreeSet::from_iter(offsets_ms.values()).len(), usize::from(VALIDATOR_COUNT));
 }
