@@ -65,6 +65,8 @@ pub struct Status {
     pub is_syncing: bool,
     /// Whether it sheds load, because it is short of CPU time or its disk has stalled.
     pub is_overloaded: bool,
+    /// How much longer a ready task waits than on a healthy node.
+    pub queueing_delay: Duration,
     /// What it tells peers about itself.
     pub sync: NodeStatus,
     /// How complete its shards are.
@@ -122,7 +124,7 @@ impl Node {
         let endpoint = Endpoint::new(endpoint_config, socket)?;
 
         let (settings, supervisor) = (Arc::new(settings), Supervisor::default());
-        let (load, events) = (Arc::new(LoadMonitor::default()), EventSender::new());
+        let (load, events) = (Arc::new(LoadMonitor::new(chain.parameters())), EventSender::new());
         supervisor.spawn_service("load monitor", {
             let load = load.clone();
             async move { load.run().await }
@@ -265,7 +267,8 @@ impl Node {
             slot: chain.get_current_slot(),
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
-            is_overloaded: self.load.is_overloaded(),
+            is_overloaded: !self.load.has_capacity(1),
+            queueing_delay: self.load.get_queueing_delay(),
             sync,
             custody: custody_status,
             missing_shard_count: custody_status.missing_shard_count as usize,

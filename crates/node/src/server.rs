@@ -143,6 +143,7 @@ impl Server {
             FindGuarantees: Anyone => reads.serve_guarantees,
             SurveyKey: Anyone => reads.serve_survey,
             ListGuarantees: Anyone => reads.serve_list,
+            CompareListing: Anyone => reads.serve_comparison,
             ConfirmSpans: Anyone => reads.serve_span_check,
             GetAssurance: Anyone => reads.serve_assurance,
 

@@ -4,7 +4,7 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    Assurance, EpochIndex, ErasureRoot, MAX_PACKAGE_LEN, Public, ReportGuarantee, Signature,
+    Assurance, EpochIndex, ErasureRoot, Hash, MAX_PACKAGE_LEN, Public, ReportGuarantee, Signature,
     WorkReport, WorkReportHash, messages::*,
 };
 
@@ -57,6 +57,7 @@ define_methods! {
     SurveyKey = SURVEY_KEY: Small<SurveyRequest> => Encoded<Vec<ListPosition>, MAX_HOLDINGS_LEN>;
     ListGuarantees = LIST_GUARANTEES:
         Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
+    CompareListing = COMPARE_LISTING: Small<(ListRequest, Hash)> => Small<Option<bool>>;
     ConfirmSpans = CONFIRM_SPANS:
         Sequence<ListSpan, MAX_SPANS_LEN> => Encoded<Vec<bool>, MAX_SPANS_LEN>;
     GetAssurance = GET_ASSURANCE: Small<WorkReportHash> => Small<Assurance>;

@@ -243,6 +243,7 @@ impl Responder {
                     .collect();
                 vec![codec::encode(&holdings)]
             }
+            kind::COMPARE_LISTING => vec![codec::encode(&Some(true))],
             kind::CONFIRM_SPANS => {
                 let spans: Vec<ListSpan> = codec::decode_sequence(request).ok()?;
                 vec![codec::encode(&vec![true; spans.len()])]

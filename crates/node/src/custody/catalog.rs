@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
-    Reason, VerifiedGuarantee, WorkReportHash,
+    Reason, Slot, VerifiedGuarantee, WorkReportHash,
     messages::{
         GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, ListSpan, MAX_GUARANTEES_PER_KEY,
         MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, ShardRequest, SurveyRequest,
@@ -86,6 +86,12 @@ impl Catalog {
             .collect())
     }
 
+    /// Returns the whole listing of one anchor slot.
+    pub(super) fn list_slot(&self, slot: Slot) -> Result<Vec<ListPosition>, RequestError> {
+        let summaries = self.store.list(slot..slot.saturating_add(1), None, None, usize::MAX)?;
+        Ok(summaries.iter().map(|entry| to_list_position((slot, entry.report_hash))).collect())
+    }
+
     pub fn read_shard(&self, record: &StoredRecord) -> Result<VerifiedShard, RequestError> {
         let ShardData { index, bundle_shard, segment_shards, proof, .. } =
             self.store.read_shard(record)?;
@@ -116,14 +122,11 @@ impl Catalog {
         let mut matches = Vec::with_capacity(spans.len());
         for group in spans.chunk_by(|left, right| left.first.anchor_slot == right.first.anchor_slot)
         {
-            let slot = group[0].first.anchor_slot;
-            let summaries =
-                self.store.list(slot..slot.saturating_add(1), None, None, usize::MAX)?;
-            let listed = summaries.iter().map(|entry| to_list_position((slot, entry.report_hash)));
+            let listed = self.list_slot(group[0].first.anchor_slot)?;
             matches.extend(group.iter().map(|&span| {
-                let hashes = span.first.report_hash..=span.last;
-                let entries = listed.clone().filter(|entry| hashes.contains(&entry.report_hash));
-                ListSpan::new(&Vec::from_iter(entries)) == Some(span)
+                let entries = &listed[listed.partition_point(|entry| *entry < span.first)..];
+                let count = entries.partition_point(|entry| entry.report_hash <= span.last);
+                ListSpan::new(&entries[..count]) == Some(span)
             }));
         }
         Ok(matches)

@@ -3,6 +3,8 @@
 //! A listing is only a claim. It counts once its peer has supplied every guarantee that it lists
 //! and this validator lacks. A peer that fails to, or is slow, is replaced by another, so no
 //! listing decides how long a page takes or where it ends.
+//!
+//! A poll costs hundreds of requests, so the page's late guarantees are confirmed together.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,12 +13,11 @@ use std::{
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    MAX_CLOCK_SKEW, PeerDetails, Public, Reason,
-    messages::{
-        ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS, MAX_LISTED_GUARANTEES,
-    },
+    Hash, MAX_CLOCK_SKEW, PeerDetails, Public, Reason, VerifiedGuarantee,
+    codec::Encode,
+    messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES, hash_positions},
 };
-use coreguard_request::methods::ListGuarantees;
+use coreguard_request::methods::{CompareListing, ListGuarantees};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -25,16 +26,18 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::Synchronizer;
-use crate::request::RequestError;
+use super::{Origin, Synchronizer};
+use crate::{limits::Urgency, request::RequestError};
 
 /// A listing from a peer that has synced the range counts as this many from peers that have not.
 pub const SYNCED_WEIGHT: usize = 3;
 /// How long a page waits for a peer before it asks another for the same.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PEERS_PER_HEDGE: usize = 2;
-/// Each batch costs one poll of a third of the validators, so it is as large as a lookup allows.
-const COPY_BATCH_SIZE: usize = MAX_GUARANTEE_KEYS;
+/// Small enough that a busy peer answers within the request's timeout.
+pub const COPY_BATCH_SIZE: usize = 256;
+/// One peer's share of the unconfirmed guarantees in memory. An ordinary page has 2.5 MB.
+const MAX_LATE_BYTES: usize = 4 << 20;
 /// A peer's pages are followed until they have this many stored entries. Otherwise a page of
 /// expired or excess guarantees would advance a pass by almost nothing.
 const MIN_ADVANCE: usize = MAX_LISTED_GUARANTEES / 2;
@@ -42,16 +45,28 @@ const MIN_ADVANCE: usize = MAX_LISTED_GUARANTEES / 2;
 pub struct Comparison<'a> {
     synchronizer: &'a Synchronizer,
     request: ListRequest,
-    /// Whether guarantees past their distribution window are left to a later pass.
-    skips_late: bool,
+    /// This validator's own page, if peers are first asked whether theirs is the same.
+    own_page: Option<PageSummary>,
     tally: Mutex<Tally>,
     /// Lets the peers share the copying, and supply each guarantee once.
     copies: watch::Sender<BTreeMap<ListPosition, CopyState>>,
+    /// The supplied guarantees that await their confirmation.
+    late: Mutex<Vec<VerifiedGuarantee>>,
+    /// Held during a confirmation.
+    poll_turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct PageSummary {
+    digest: Hash,
+    /// The last entry of a full page.
+    last: Option<ListPosition>,
 }
 
 #[derive(PartialEq, Eq)]
 enum CopyState {
-    Requested,
+    /// No other peer is asked for it until this time.
+    Requested(Instant),
     Supplied,
 }
 
@@ -66,6 +81,13 @@ struct Tally {
 }
 
 impl Tally {
+    fn add_proven(&mut self, peer: &PeerDetails, is_synced: bool, last: Option<ListPosition>) {
+        self.unproven_weights.remove(&peer.id.0);
+        self.proven_count += 1;
+        self.proven_weight += get_weight(is_synced);
+        self.last = self.last.into_iter().chain(last).min();
+    }
+
     /// Unproven listings count against the others. If copying fails for a local reason, the peers
     /// that have nothing to supply are then not enough.
     fn has_weight(&self, required_weight: usize) -> bool {
@@ -74,14 +96,42 @@ impl Tally {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(synchronizer: &'a Synchronizer, request: ListRequest, skips_late: bool) -> Self {
+    pub fn new(synchronizer: &'a Synchronizer, request: ListRequest) -> Self {
         Self {
             synchronizer,
             request,
-            skips_late,
+            own_page: None,
             tally: Mutex::default(),
             copies: watch::Sender::default(),
+            late: Mutex::default(),
+            poll_turn: tokio::sync::Mutex::default(),
         }
+    }
+
+    /// Lets a peer whose page equals this validator's say so, instead of sending it (CE 252).
+    pub async fn enable_digests(&mut self) -> Result<(), RequestError> {
+        let (catalog, request) = (self.synchronizer.custody.catalog.clone(), self.request);
+        let summarize = move || {
+            catalog.list(request).map(|entries| PageSummary {
+                digest: hash_positions(&entries),
+                last: entries.get(MAX_LISTED_GUARANTEES - 1).copied(),
+            })
+        };
+        self.own_page = Some(run_blocking(Pool::Short, summarize).await?);
+        Ok(())
+    }
+
+    /// Stores those of the late guarantees so far that enough validators hold. It must follow `run`.
+    pub async fn confirm_late(&self) -> Result<(), RequestError> {
+        let _turn = self.poll_turn.lock().await;
+        // They stay in `late` meanwhile, because `run` may drop this future.
+        let late = self.late.lock().clone();
+        let late_count = late.len();
+        if late_count > 0 {
+            self.synchronizer.store_confirmed(late).await?;
+            self.late.lock().drain(..late_count);
+        }
+        Ok(())
     }
 
     /// Asks `peers` in order until listings of `required_weight` are proven. Returns the last
@@ -93,7 +143,8 @@ impl<'a> Comparison<'a> {
         required_weight: usize,
         slow_peers: &mut BTreeSet<Public>,
     ) -> Result<Option<ListPosition>, RequestError> {
-        let mut hedge_delay = self.synchronizer.load.scale_duration(HEDGE_DELAY);
+        let load = &self.synchronizer.load;
+        let mut hedge_delay = load.scale_duration(HEDGE_DELAY);
         let (mut hedge_time, mut is_overdue) = (Instant::now() + hedge_delay, false);
         let (mut running, mut is_exhausted) = (FuturesUnordered::new(), false);
         while !self.tally.lock().has_weight(required_weight) {
@@ -112,7 +163,8 @@ impl<'a> Comparison<'a> {
                 break;
             }
             let next = timeout_at(hedge_time, running.next()).await;
-            is_overdue = next.is_err();
+            is_overdue =
+                next.is_err() && load.retries.try_withdraw(PEERS_PER_HEDGE, Urgency::Critical);
             match next {
                 Ok(Some((key, Ok(true)))) => _ = slow_peers.remove(&key),
                 Ok(Some((_, result))) => _ = result?,
@@ -130,19 +182,31 @@ impl<'a> Comparison<'a> {
     fn has_holder_of_everything(&self, running_count: usize) -> bool {
         let (parameters, tally) = (self.synchronizer.chain.parameters(), self.tally.lock());
         let doubtful_count = tally.unproven_weights.len().max(running_count);
-        tally.proven_count >= parameters.recovery_threshold()
+        // R can be a third or less, and so suffices only while few validators are up.
+        let required_count = match self.synchronizer.peers.is_connected_to_two_thirds() {
+            true => parameters.confirmation_threshold(),
+            false => parameters.recovery_threshold(),
+        };
+        tally.proven_count >= required_count
             && doubtful_count <= usize::from(parameters.validator_count) / 3
     }
 
     /// Returns whether the listing of `peer` was proven. Only a local failure is an error.
     async fn compare_with(&self, peer: &PeerDetails) -> Result<bool, RequestError> {
-        let (mut request, mut stored_count) = (self.request, 0);
+        if let Some(PageSummary { digest, last }) = self.own_page
+            && let Ok(Some(is_synced)) =
+                self.synchronizer.peers.call::<CompareListing>(peer, &(self.request, digest)).await
+        {
+            self.tally.lock().add_proven(peer, is_synced, last);
+            return Ok(true);
+        }
+        let (mut request, mut stored_count, mut late_bytes) = (self.request, 0, 0);
         loop {
             let Some(ListResponse { is_synced, mut entries }) = self.list(peer, request).await
             else {
                 return Ok(false);
             };
-            let weight = if is_synced { SYNCED_WEIGHT } else { 1 };
+
             let last = entries.get(MAX_LISTED_GUARANTEES - 1).copied();
             let chain = &self.synchronizer.chain;
             let latest_slot = chain.parameters().get_slot(chain.now() + 2 * MAX_CLOCK_SKEW);
@@ -152,21 +216,20 @@ impl<'a> Comparison<'a> {
 
             let absent = self.select_absent(entries).await?;
             if !absent.is_empty() {
-                self.tally.lock().unproven_weights.insert(peer.id.0, weight);
-                if !self.copy_guarantees(peer, absent.clone()).await? {
+                self.tally.lock().unproven_weights.insert(peer.id.0, get_weight(is_synced));
+                if !self.copy_guarantees(peer, absent.clone(), &mut late_bytes).await? {
                     return Ok(false);
                 }
-                stored_count -= self.select_absent(absent).await?.len();
+                if last.is_some() && stored_count - absent.len() < MIN_ADVANCE {
+                    self.confirm_late().await?;
+                    stored_count -= self.select_absent(absent).await?.len();
+                }
             }
             if let Some(last) = last.filter(|_| stored_count < MIN_ADVANCE) {
                 request = continue_after(request, last);
                 continue;
             }
-            let mut tally = self.tally.lock();
-            tally.unproven_weights.remove(&peer.id.0);
-            tally.proven_count += 1;
-            tally.proven_weight += weight;
-            tally.last = tally.last.into_iter().chain(last).min();
+            self.tally.lock().add_proven(peer, is_synced, last);
             return Ok(true);
         }
     }
@@ -206,45 +269,26 @@ impl<'a> Comparison<'a> {
         &self,
         peer: &PeerDetails,
         mut absent: Vec<ListPosition>,
+        late_bytes: &mut usize,
     ) -> Result<bool, RequestError> {
-        let Synchronizer { chain, recovery, load, .. } = self.synchronizer;
-        let (mut changes, mut hedge_time) = (self.copies.subscribe(), None);
+        let recovery = &self.synchronizer.recovery;
+        // A node that falls behind by a few guarantees would have to ask peers for every import.
+        let is_backfill = absent.len() > COPY_BATCH_SIZE;
         loop {
-            let is_overdue = hedge_time.is_some_and(|time| Instant::now() >= time);
-            let batch: Vec<_> = {
-                let copies = changes.borrow_and_update();
-                absent.retain(|position| copies.get(position) != Some(&CopyState::Supplied));
-                let due =
-                    absent.iter().filter(|position| is_overdue || !copies.contains_key(position));
-                due.copied().take(COPY_BATCH_SIZE).collect()
-            };
-            if absent.is_empty() {
+            if *late_bytes > MAX_LATE_BYTES {
+                self.confirm_late().await?;
+                *late_bytes = 0;
+            }
+            let Some(batch) = self.claim_batch(&mut absent, is_backfill).await else {
                 return Ok(true);
-            }
-            if batch.is_empty() {
-                let time =
-                    hedge_time.get_or_insert(Instant::now() + load.scale_duration(HEDGE_DELAY));
-                let _ = timeout_at(*time, changes.changed()).await;
-                continue;
-            }
-
-            let requested = batch.iter().map(|&position| (position, CopyState::Requested));
-            self.copies.send_modify(|copies| copies.extend(requested));
+            };
             let hashes: Vec<_> = batch.iter().map(|position| position.report_hash).collect();
             let reply = recovery.copy_guarantees(peer, &hashes, TrafficClass::Background).await;
-            let mut guarantees = reply.unwrap_or_default();
-            let mut supplied: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
-            if self.skips_late {
-                let slot = chain.get_current_slot();
-                guarantees.retain(|found| slot < found.get_distribution_end(chain.parameters()));
-            }
-            match self.synchronizer.store_history(guarantees).await {
-                // Other listings may need no confirmation.
-                Err(RequestError(refusal)) if refusal.reason == Reason::NotSynced => {
-                    supplied.clear()
-                }
-                result => _ = result?,
-            }
+            let guarantees = reply.unwrap_or_default();
+            let supplied: Vec<_> = guarantees.iter().map(ListPosition::from).collect();
+            let (_, late) = self.synchronizer.store_guarantees(Origin::Live, guarantees).await?;
+            *late_bytes += late.iter().map(|late| late.guarantee().encoded_size()).sum::<usize>();
+            self.late.lock().extend(late);
             self.copies.send_modify(|copies| {
                 copies.retain(|position, state| {
                     *state == CopyState::Supplied || batch.binary_search(position).is_err()
@@ -257,6 +301,51 @@ impl<'a> Comparison<'a> {
             }
         }
     }
+
+    /// Waits for entries of `absent` that no other peer is about to supply. Returns `None` once all
+    /// are supplied.
+    async fn claim_batch(
+        &self,
+        absent: &mut Vec<ListPosition>,
+        is_backfill: bool,
+    ) -> Option<Vec<ListPosition>> {
+        let (load, mut changes) = (&self.synchronizer.load, self.copies.subscribe());
+        let mut needs_turn = is_backfill;
+        loop {
+            let (now, mut batch) = (Instant::now(), Vec::new());
+            let hedge_time = now + load.scale_duration(HEDGE_DELAY);
+            let mut wake_time = hedge_time;
+            {
+                let copies = changes.borrow_and_update();
+                absent.retain(|position| copies.get(position) != Some(&CopyState::Supplied));
+                for &position in absent.iter() {
+                    match copies.get(&position) {
+                        Some(&CopyState::Requested(end)) if end > now => {
+                            wake_time = wake_time.min(end)
+                        }
+                        _ if batch.len() < COPY_BATCH_SIZE => batch.push(position),
+                        _ => break,
+                    }
+                }
+            }
+            if absent.is_empty() {
+                return None;
+            } else if batch.is_empty() {
+                let _ = timeout_at(wake_time, changes.changed()).await;
+            } else if std::mem::take(&mut needs_turn) {
+                load.wait_for_background_turn().await;
+            } else {
+                let claims =
+                    batch.iter().map(|&position| (position, CopyState::Requested(hedge_time)));
+                self.copies.send_modify(|copies| copies.extend(claims));
+                return Some(batch);
+            }
+        }
+    }
+}
+
+fn get_weight(is_synced: bool) -> usize {
+    if is_synced { SYNCED_WEIGHT } else { 1 }
 }
 
 /// Returns the request for what follows `last` in `request`.

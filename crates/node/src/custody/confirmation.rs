@@ -17,26 +17,30 @@ use coreguard_protocol::{
     messages::{ListPosition, ListSpan, MAX_SPANS},
 };
 use coreguard_request::{Fanout, methods::ConfirmSpans};
+use coreguard_runtime::{Pool, run_blocking};
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
-use super::{Arrival, Origin, Synchronizer};
+use super::{Arrival, Origin, Synchronizer, comparison::COPY_BATCH_SIZE};
 use crate::request::RequestError;
 
 /// The queries in flight. It doubles at each `WIDENING_INTERVAL`.
 const INITIAL_QUERY_COUNT: usize = 64;
-const WIDENING_INTERVAL: Duration = Duration::from_millis(300);
+const WIDENING_INTERVAL: Duration = Duration::from_secs(2);
+/// A third of the validators may poll at once, so the time between a validator's queries grows
+/// with V squared: 21 ms at 1,023.
+const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
+/// Once this many have answered, a span is split unless `MIN_SAMPLED_HOLDER_COUNT` hold it.
+const SAMPLE_SIZE: usize = 48;
+const MIN_SAMPLED_HOLDER_COUNT: usize = SAMPLE_SIZE / 4;
 /// A slot's 341 entries are single after two splits.
 const PARTS_PER_SPAN: usize = 32;
-/// Many validators may poll at once, so the interval grows with V squared: 3 s at 1,023.
-const POLL_INTERVAL_PER_PAIR: Duration = Duration::from_micros(3);
 
-/// The result of asking the validators for some spans.
-struct Poll {
-    /// For each span, the indices that hold it.
-    holders: Vec<BTreeSet<ValIndex>>,
-    responders: BTreeSet<ValIndex>,
+/// Consecutive entries of one anchor slot's listing, and the indices known to hold all of them.
+struct Span<'a> {
+    entries: &'a [ListPosition],
+    holders: BTreeSet<ValIndex>,
 }
 
 impl Synchronizer {
@@ -46,27 +50,53 @@ impl Synchronizer {
         &self,
         guarantees: Vec<VerifiedGuarantee>,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
-        let (mut stored, unconfirmed) = self.store_guarantees(Origin::Live, guarantees).await?;
-        let mut unconfirmed: BTreeMap<ListPosition, _> =
-            unconfirmed.into_iter().map(|guarantee| ((&guarantee).into(), guarantee)).collect();
-        for positions in Vec::from_iter(unconfirmed.keys().copied()).chunks(MAX_SPANS) {
-            let mut spans = Vec::from_iter(
-                positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot),
-            );
-            while !spans.is_empty() {
-                let confirmed = self.confirm_spans(&mut spans).await?;
-                let guarantees =
-                    confirmed.iter().filter_map(|position| unconfirmed.remove(position));
-                stored.extend(
-                    self.store_guarantees(Origin::Confirmed, guarantees.collect()).await?.0,
-                );
-            }
-        }
+        let (mut stored, late) = self.store_guarantees(Origin::Live, guarantees).await?;
+        stored.extend(self.store_confirmed(late).await?);
         Ok(stored)
     }
 
+    /// Polls the validators, and stores and returns those of `late` that enough of them hold.
+    pub(super) async fn store_confirmed(
+        &self,
+        late: Vec<VerifiedGuarantee>,
+    ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
+        let parameters = self.chain.parameters();
+        let mut pending: BTreeMap<ListPosition, _> =
+            late.into_iter().map(|guarantee| ((&guarantee).into(), guarantee)).collect();
+        let listing = self.merge_with_own_listing(pending.keys().copied().collect()).await?;
+        let mut queue: Vec<_> = (listing
+            .chunk_by(|left, right| left.anchor_slot == right.anchor_slot))
+        .filter_map(|entries| Span::trim(entries, &pending, &BTreeSet::new()))
+        .collect();
+        let (mut stored, mut is_decided) = (Vec::new(), true);
+        while !queue.is_empty() {
+            let mut spans = queue.split_off(queue.len().saturating_sub(MAX_SPANS));
+            let responder_count = self.poll_spans(&mut spans).await;
+            let mut confirmed = Vec::new();
+            for span in spans {
+                if span.holders.len() >= parameters.confirmation_threshold() {
+                    confirmed.extend(span.entries.iter().filter_map(|entry| pending.remove(entry)));
+                } else if responder_count.is_none() && !span.is_mismatched() {
+                    queue.push(span);
+                } else if span.entries.len() > 1 {
+                    let parts = span.entries.chunks(span.entries.len().div_ceil(PARTS_PER_SPAN));
+                    queue
+                        .extend(parts.filter_map(|part| Span::trim(part, &pending, &span.holders)));
+                } else {
+                    // Without a quorum, this validator included, the silent ones may hold it.
+                    is_decided &= responder_count >= Some(parameters.quorum() - 1);
+                }
+            }
+            // Live shards wait behind a commit, so each is short.
+            for batch in confirmed.chunks(COPY_BATCH_SIZE) {
+                stored.extend(self.store_guarantees(Origin::Confirmed, batch.to_vec()).await?.0);
+            }
+        }
+        if is_decided { Ok(stored) } else { Err(Reason::NotSynced.into()) }
+    }
+
     /// Returns the guarantees stored, and those that need a confirmation.
-    async fn store_guarantees(
+    pub(super) async fn store_guarantees(
         &self,
         origin: Origin,
         guarantees: Vec<VerifiedGuarantee>,
@@ -87,59 +117,58 @@ impl Synchronizer {
         Ok((stored, unconfirmed))
     }
 
-    /// Returns the entries of those `spans` that enough validators hold, and replaces each other
-    /// span by its parts.
-    async fn confirm_spans(
+    /// Adds the stored entries of the same anchor slots, because a span must omit none that peers list.
+    async fn merge_with_own_listing(
         &self,
-        spans: &mut Vec<&[ListPosition]>,
-    ) -> Result<Vec<ListPosition>, Reason> {
-        let (parameters, mut confirmed) = (self.chain.parameters(), Vec::new());
-        self.wait_for_poll_turn().await;
-        let Poll { holders, responders } = self.poll_spans(spans).await;
-        for (span, holders) in std::mem::take(spans).into_iter().zip(holders) {
-            if holders.len() >= parameters.confirmation_threshold() {
-                confirmed.extend(span);
-            } else if span.len() > 1 {
-                spans.extend(span.chunks(span.len().div_ceil(PARTS_PER_SPAN)));
-            } else if responders.len() + 1 < parameters.quorum() {
-                // Without a quorum, this validator included, the silent ones may hold it.
-                return Err(Reason::NotSynced);
+        mut positions: BTreeSet<ListPosition>,
+    ) -> Result<Vec<ListPosition>, RequestError> {
+        let catalog = self.custody.catalog.clone();
+        run_blocking(Pool::Short, move || {
+            for slot in BTreeSet::from_iter(positions.iter().map(|entry| entry.anchor_slot)) {
+                positions.extend(catalog.list_slot(slot)?);
             }
-        }
-        Ok(confirmed)
+            Ok(Vec::from_iter(positions))
+        })
+        .await
     }
 
-    /// Unlike with a `Pacer`, a wait that is cancelled delays no later poll.
-    async fn wait_for_poll_turn(&self) {
-        let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
-        let mut polls = self.transfers.polls.lock().await;
-        while let Err(delay) = polls.try_charge(Instant::now(), POLL_INTERVAL_PER_PAIR * pair_count)
-        {
-            sleep(delay).await;
-        }
-    }
-
-    /// Asks until every span is confirmed, or nobody is left.
-    async fn poll_spans(&self, spans: &[&[ListPosition]]) -> Poll {
-        let request = &Vec::from_iter(spans.iter().filter_map(|span| ListSpan::new(span)));
+    /// Asks until every span is confirmed or nobody is left, and returns the number of indices that
+    /// answered. It returns `None` early if a sample shows that a span has to be split.
+    async fn poll_spans(&self, spans: &mut [Span<'_>]) -> Option<usize> {
+        let entries = &Vec::from_iter(spans.iter().map(|span| span.entries));
+        let request = &Vec::from_iter(entries.iter().filter_map(|span| ListSpan::new(span)));
         let queries = self.list_holders().map(|(validator, peer)| async move {
-            (validator, self.check_spans(&peer, spans, request).await)
+            self.wait_for_query_turn().await;
+            (validator, self.check_spans(&peer, entries, request).await)
         });
-        let threshold = self.chain.parameters().confirmation_threshold();
-        let mut poll =
-            Poll { holders: vec![BTreeSet::new(); spans.len()], responders: BTreeSet::new() };
-        let mut replies = Fanout::new(queries, INITIAL_QUERY_COUNT)
-            .widen_every(self.load.scale_duration(WIDENING_INTERVAL));
-        while poll.holders.iter().any(|holders| holders.len() < threshold)
+        let mut replies = Fanout::new(queries, INITIAL_QUERY_COUNT).widen_every(WIDENING_INTERVAL);
+        let (threshold, mut responders) =
+            (self.chain.parameters().confirmation_threshold(), BTreeSet::new());
+        while spans.iter().any(|span| span.holders.len() < threshold)
             && let Some((validator, reply)) = replies.next().await
         {
             let Ok(matches) = reply else { continue };
-            poll.responders.insert(validator);
-            for (holders, is_held) in poll.holders.iter_mut().zip(matches) {
-                holders.extend(is_held.then_some(validator));
+            responders.insert(validator);
+            for (span, is_held) in spans.iter_mut().zip(matches) {
+                span.holders.extend(is_held.then_some(validator));
+            }
+            if responders.len() == SAMPLE_SIZE && spans.iter().any(Span::is_mismatched) {
+                return None;
             }
         }
-        poll
+        Some(responders.len())
+    }
+
+    /// Unlike with a `Pacer`, a wait that is cancelled delays no later query.
+    async fn wait_for_query_turn(&self) {
+        let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
+        let mut limiter = self.transfers.queries.lock().await;
+        self.load.wait_for_background_turn().await;
+        while let Err(delay) =
+            limiter.try_charge(Instant::now(), QUERY_INTERVAL_PER_PAIR * pair_count)
+        {
+            sleep(delay).await;
+        }
     }
 
     /// Returns whether `peer` holds each of `spans`, which `request` encodes.
@@ -171,5 +200,23 @@ impl Synchronizer {
         tenures.shuffle(&mut chain.create_rng("confirmation"));
         tenures.sort_by_key(|(_, tenure)| Reverse(tenure.end_slot));
         tenures.into_iter().map(|(validator, tenure)| (validator, tenure.holder.to_peer()))
+    }
+}
+
+impl<'a> Span<'a> {
+    /// Returns the span from the first to the last of `entries` that is `pending`, if any is.
+    fn trim(
+        entries: &'a [ListPosition],
+        pending: &BTreeMap<ListPosition, VerifiedGuarantee>,
+        holders: &BTreeSet<ValIndex>,
+    ) -> Option<Self> {
+        let is_pending = |entry| pending.contains_key(entry);
+        let range = entries.iter().position(is_pending)?..=entries.iter().rposition(is_pending)?;
+        Some(Self { entries: &entries[range], holders: holders.clone() })
+    }
+
+    /// Returns whether a sample suggests that the validators' listings differ inside this span.
+    fn is_mismatched(&self) -> bool {
+        self.entries.len() > 1 && self.holders.len() < MIN_SAMPLED_HOLDER_COUNT
     }
 }

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    PeerDetails, Public, Reason, SCATTER_SLOTS, Slot,
+    Parameters, PeerDetails, Public, Reason, SCATTER_SLOTS, Slot,
     codec::{self, Encode},
     messages::{ListPosition, ListRequest, MAX_LISTED_GUARANTEES},
 };
@@ -31,7 +31,9 @@ use crate::request::RequestError;
 
 /// The shards of younger anchor slots are normally still being pushed.
 const RECENT_AGE_SLOTS: Slot = 1;
-const SETTLE_INTERVAL_SLOTS: Slot = 4;
+const MIN_SETTLE_INTERVAL_SLOTS: Slot = 4;
+/// It takes 14 synced peers. If a third are faulty, all 14 are in one of five million samples.
+const MAX_SETTLED_WEIGHT: usize = 40;
 const SAVE_INTERVAL_SLOTS: Slot = 32;
 /// A restart repeats at most a few of these chunks of a backfill.
 const MAX_CHUNK_COUNT: usize = 1_024;
@@ -40,7 +42,7 @@ const MAX_CHUNK_COUNT: usize = 1_024;
 const CONCURRENT_CHUNK_COUNT: usize = 2;
 /// One page per interval sweeps a full 28-day window in about 19 days.
 const SWEEP_INTERVAL_SLOTS: Slot = 8;
-const MAX_DEFERRAL_SLOTS: Slot = 3;
+
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A page that takes longer starts again with a new sample of peers. What it copied stays stored.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,19 +55,24 @@ struct PageRequirements {
     /// Peers on one side of a partition miss the same guarantees. So a pass whose result lets this
     /// node call a guarantee unknown repeats its page until two thirds of the validators are connected.
     needs_two_thirds: bool,
-    /// A late guarantee needs a poll of the network, for which signing must not wait.
-    skips_late: bool,
+    /// Whether so many peers are asked that equal pages are compared by their digests.
+    uses_digests: bool,
 }
 
 impl PageRequirements {
     const STARTUP: Self =
-        Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false, skips_late: true };
+        Self { weight: 2 * SYNCED_WEIGHT, needs_two_thirds: false, uses_digests: false };
     const RECENT: Self =
-        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true, skips_late: false };
-    const SETTLED: Self =
-        Self { weight: 3 * SYNCED_WEIGHT, needs_two_thirds: true, skips_late: false };
-    const SWEEP: Self =
-        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: false, skips_late: false };
+        Self { weight: SYNCED_WEIGHT + 1, needs_two_thirds: true, uses_digests: false };
+    const RESUMED: Self = Self { weight: 3 * SYNCED_WEIGHT, ..Self::RECENT };
+    const SWEEP: Self = Self { needs_two_thirds: false, ..Self::RECENT };
+
+    /// Outweighs a faulty third that claims to be synced, together with the unsynced validators
+    /// outside a quorum, up to `MAX_SETTLED_WEIGHT`.
+    fn for_settled_pass(parameters: &Parameters) -> Self {
+        let weight = usize::from(parameters.validator_count) / 3 * (SYNCED_WEIGHT + 1);
+        Self { weight: weight.min(MAX_SETTLED_WEIGHT), needs_two_thirds: true, uses_digests: true }
+    }
 }
 
 /// The order in which a pass asks peers.
@@ -96,9 +103,9 @@ impl Synchronizer {
     /// Catches up, runs the recent pass, and returns once the time is before what it caught up on.
     async fn follow_recent_until_time_reverts(&self, order: &mut PeerOrder) {
         let slot = self.wait_for_agreed_slot().await;
-        // Packages before the signing window cannot be signed, and can wait for spare time. Future
-        // anchors exist if the network's time was ahead.
-        let first_slot = slot.saturating_sub(self.chain.parameters().window_slots());
+        // `Signer` signs no anchor before `first_slot`, so older history can wait for spare time.
+        // Future anchors exist if the network's time was ahead.
+        let first_slot = slot.saturating_sub(RECENT_AGE_SLOTS);
         self.reconcile(first_slot..Slot::MAX, PageRequirements::STARTUP, order).await;
         self.custody.progress.set_caught_up_from(first_slot);
         tracing::info!(slot, "synced with peers");
@@ -111,7 +118,7 @@ impl Synchronizer {
             // After an interruption, two peers may have been on the same side of a partition.
             let is_resumed = new_end > end.saturating_add(2);
             let requirements =
-                if is_resumed { PageRequirements::SETTLED } else { PageRequirements::RECENT };
+                if is_resumed { PageRequirements::RESUMED } else { PageRequirements::RECENT };
             self.reconcile(end..new_end, requirements, order).await;
             // If the network's time went back, `end` follows it.
             end = new_end;
@@ -122,9 +129,13 @@ impl Synchronizer {
     }
 
     async fn follow_settled(&self) {
-        let mut rng = self.chain.create_rng("settled");
+        let mut order = PeerOrder::new(self.chain.create_rng("settled"));
+        let requirements = PageRequirements::for_settled_pass(self.chain.parameters());
+        // More peers are asked less often, which keeps the number of requests per slot.
+        let interval_slots = (requirements.weight / (SYNCED_WEIGHT + 1)) as Slot;
         let mut saved_end = self.custody.progress.get_settled_end(Slot::MAX);
         let mut pass_start: Option<Instant> = None;
+        self.custody.progress.wait_until_caught_up().await;
         loop {
             let slot = self.wait_for_agreed_slot().await;
             let (oldest, limit) = (
@@ -138,7 +149,12 @@ impl Synchronizer {
             });
             let cursor = self.custody.progress.find_settled_end(slot).unwrap_or(previous_limit);
             let start = cursor.min(limit).max(oldest);
-            let mut ends = self.reconcile_chunks(start..limit.max(start), &mut rng);
+            let end = limit.max(start);
+            // A sparse history fits one page, however many slots it has.
+            let rest =
+                self.reconcile_page(build_request(start..end), requirements, &mut order).await;
+            let rest = rest.map_or(end, |request| request.first_slot)..end;
+            let mut ends = self.reconcile_chunks(rest, requirements, &mut order.rng);
             while let Some(end) = ends.next().await {
                 self.wait_for_inventory().await;
                 self.custody.progress.set_settled_end(end);
@@ -147,7 +163,7 @@ impl Synchronizer {
                     saved_end = end;
                 }
             }
-            sleep(self.chain.parameters().slot_duration() * SETTLE_INTERVAL_SLOTS).await;
+            sleep(self.chain.timing.slot * interval_slots.max(MIN_SETTLE_INTERVAL_SLOTS)).await;
         }
     }
 
@@ -155,6 +171,7 @@ impl Synchronizer {
     fn reconcile_chunks<'a>(
         &'a self,
         anchors: Range<Slot>,
+        requirements: PageRequirements,
         rng: &'a mut ChaCha8Rng,
     ) -> BoxStream<'a, Slot> {
         let page_slots = MAX_LISTED_GUARANTEES / usize::from(self.chain.parameters().core_count());
@@ -164,7 +181,7 @@ impl Synchronizer {
             let end = anchors.end.min(start.saturating_add(chunk_slots as Slot));
             let mut order = PeerOrder::new(ChaCha8Rng::from_rng(rng));
             async move {
-                self.reconcile(start..end, PageRequirements::SETTLED, &mut order).await;
+                self.reconcile(start..end, requirements, &mut order).await;
                 end
             }
         });
@@ -175,6 +192,7 @@ impl Synchronizer {
         let (parameters, progress) = (self.chain.parameters(), &self.custody.progress);
         let (mut order, mut cursor) =
             (PeerOrder::new(self.chain.create_rng("sweep")), progress.saved_sweep_cursor);
+        progress.wait_until_caught_up().await;
         loop {
             let slot = self.wait_for_agreed_slot().await;
             let oldest = parameters.get_oldest_retained_anchor(slot);
@@ -239,13 +257,6 @@ impl Synchronizer {
         if request.after.is_none() {
             order.slow_peers.clear();
         }
-        // A node signs nothing until its first pass has ended, so that one goes before the others.
-        if !requirements.skips_late {
-            while self.custody.progress.get_caught_up_from().is_none() {
-                sleep(RETRY_DELAY).await;
-            }
-            self.load.defer(self.chain.parameters().slot_duration() * MAX_DEFERRAL_SLOTS).await;
-        }
         let backoff = Backoff::new(RETRY_DELAY, self.chain.parameters().slot_duration());
         let mut retry_index = 0;
         loop {
@@ -267,9 +278,15 @@ impl Synchronizer {
     ) -> Result<Option<ListPosition>, RequestError> {
         let was_connected = self.peers.is_connected_to_two_thirds();
         let peers = self.rank_peers(request, order.slow_peers.clone(), &mut order.rng);
-        let comparison = Comparison::new(self, request, requirements.skips_late);
+        let mut comparison = Comparison::new(self, request);
+        if requirements.uses_digests {
+            comparison.enable_digests().await?;
+        }
         let run = comparison.run(peers, requirements.weight, &mut order.slow_peers);
-        let last = timeout(PAGE_TIMEOUT, run).await??;
+        let result = timeout(self.load.scale_duration(PAGE_TIMEOUT), run).await;
+        let last = result.ok().transpose()?;
+        comparison.confirm_late().await?;
+        let last = last.ok_or(Reason::Timeout)?;
         if requirements.needs_two_thirds
             && !(was_connected && self.peers.is_connected_to_two_thirds())
         {

@@ -46,6 +46,12 @@ impl SyncProgress {
         self.progress.borrow().caught_up_from
     }
 
+    pub(super) async fn wait_until_caught_up(&self) {
+        // The sender is in `self`, so the channel cannot close.
+        let _ =
+            self.progress.subscribe().wait_for(|progress| progress.caught_up_from.is_some()).await;
+    }
+
     /// Returns the anchor slot from which all guarantees that peers hold are stored.
     pub fn get_first_synced_anchor(&self, current_slot: Slot) -> Slot {
         let settled_end = self.get_settled_end(current_slot);

@@ -24,8 +24,8 @@ pub struct Transfers {
     pub(super) requests: Pacer,
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PeerTurns,
-    /// Spaces the confirmation polls.
-    pub(super) polls: tokio::sync::Mutex<RateLimiter>,
+    /// Spaces the queries of confirmation polls.
+    pub(super) queries: tokio::sync::Mutex<RateLimiter>,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
     restored_bytes: AtomicU64,

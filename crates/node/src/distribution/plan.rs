@@ -5,19 +5,20 @@
 //! enough of the others' to reach it. After the quorum, it takes over whatever stays unassured.
 //!
 //! A slow network must not cause more traffic, or overload would sustain itself. So a takeover is
-//! timed by how long the own third took, retries back off, and a relayed shard is never retried
-//! directly.
+//! timed by how long the own third took, retries back off and draw on the node's `RetryBudget`, and a
+//! relayed shard is never retried directly.
 
 use std::time::Duration;
 
 use coreguard_protocol::ValIndex;
+use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
 use super::{
     GroupView, Presence,
     targets::{Duty, Target},
 };
-use crate::timing::Timing;
+use crate::{limits::Urgency, timing::Timing};
 
 /// Doubling the takeover this often covers every validator.
 const MAX_TAKEOVER_ROUND: u32 = 10;
@@ -42,6 +43,8 @@ struct TargetState {
     is_in_flight: bool,
     attempt_count: u32,
     last_completion: Instant,
+    /// When to ask the retry budget again after it has refused.
+    budget_instant: Instant,
 }
 
 /// Shards to send in one stream.
@@ -68,7 +71,8 @@ pub struct Actions {
 pub trait ScatterView: GroupView {
     fn get_assured_count(&self) -> usize;
     fn is_assured(&self, validator: ValIndex) -> bool;
-    fn is_overloaded(&self) -> bool;
+    /// Charges the repetition of `shard_count` shards to the retry budget, unless it is too low.
+    fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool;
 }
 
 impl ScatterPlan {
@@ -85,6 +89,7 @@ impl ScatterPlan {
             is_in_flight: false,
             attempt_count: 0,
             last_completion: start,
+            budget_instant: start,
         };
         Self {
             quorum,
@@ -110,7 +115,7 @@ impl ScatterPlan {
                 (true, _) | (false, 0) => {}
                 (false, _) => {
                     let presence = view.get_presence(state.target.owner);
-                    match self.get_ready_instant(state, presence, view.is_overloaded()) {
+                    match self.get_ready_instant(state, presence) {
                         Some(instant) if instant <= now => {
                             let is_takeover = !state.target.is_assigned(presence);
                             ready.push((is_takeover, state.attempt_count, presence, index));
@@ -126,13 +131,21 @@ impl ScatterPlan {
             actions.limit_timeout(next_round);
         }
         ready.sort_unstable();
+        let backoff = self.get_backoff();
+        let urgency = self.quorum_instant.map_or(Urgency::Critical, |_| Urgency::Deferrable);
         for (is_takeover, attempt_count, presence, target_index) in ready {
             let state = &mut self.targets[target_index];
+            if is_takeover && takeover_count == 0 {
+                actions.limit_timeout(next_round);
+                break;
+            }
+            let is_repetition = attempt_count > 0 || is_takeover && presence == Presence::Signed;
+            if is_repetition && !view.try_retry(state.count_unassured(), urgency) {
+                state.budget_instant = now + backoff.get_delay(0, state.get_seed());
+                actions.limit_timeout(Some(state.budget_instant));
+                continue;
+            }
             if is_takeover {
-                if takeover_count == 0 {
-                    actions.limit_timeout(next_round);
-                    break;
-                }
                 takeover_count = takeover_count.saturating_sub(state.count_unassured());
             }
             state.is_in_flight = true;
@@ -172,12 +185,7 @@ impl ScatterPlan {
     }
 
     /// Returns when the next push to an idle target may start, or `None` if none will.
-    fn get_ready_instant(
-        &self,
-        state: &TargetState,
-        owner_presence: Presence,
-        is_overloaded: bool,
-    ) -> Option<Instant> {
+    fn get_ready_instant(&self, state: &TargetState, owner_presence: Presence) -> Option<Instant> {
         let (timing, duty) = (&self.timing, state.target.duty);
         // The rest of a row that its relay has served is probably down.
         let is_served = state.assured_count > 0;
@@ -189,16 +197,19 @@ impl ScatterPlan {
             None => self.start,
         };
         let is_responsible = duty == Duty::Own || owner_presence != Presence::Signed;
-        let mut backoff = match (state.attempt_count.checked_sub(1), self.relay_interval) {
-            (None, _) => Duration::ZERO,
-            (Some(retry_count), Some(_)) => timing.relay_retry_delay * (1 << retry_count.min(3)),
-            (Some(retry_count), None) => timing.push_retry_delay * (1 << retry_count.min(4)),
-        } * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
-        // Under overload, a late push is far likelier to be queued than to be lost.
-        if is_overloaded && (state.attempt_count > 0 || !is_responsible) {
-            backoff = backoff.max(2 * timing.slot);
+        let retry_index = state.attempt_count.checked_sub(1);
+        let delay = retry_index.map(|index| self.get_backoff().get_delay(index, state.get_seed()));
+        let delay =
+            delay.unwrap_or_default() * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
+        Some(not_before.max(state.last_completion + delay).max(state.budget_instant))
+    }
+
+    fn get_backoff(&self) -> Backoff {
+        let Timing { relay_retry_delay, push_retry_delay, .. } = self.timing;
+        match self.relay_interval {
+            Some(_) => Backoff::new(relay_retry_delay, 8 * relay_retry_delay),
+            None => Backoff::new(push_retry_delay, 16 * push_retry_delay),
         }
-        Some(not_before.max(state.last_completion + backoff))
     }
 
     /// Returns how many more shards of other thirds may be in flight, and when that number grows.
@@ -227,6 +238,10 @@ impl ScatterPlan {
 }
 
 impl TargetState {
+    fn get_seed(&self) -> (ValIndex, ValIndex, u8) {
+        (self.target.validators.start, self.target.owner, self.target.duty as u8)
+    }
+
     fn count_unassured(&self) -> usize {
         self.target.validators.len() - self.assured_count
     }
@@ -255,7 +270,7 @@ mod tests {
     struct Model {
         assured: BTreeSet<ValIndex>,
         signers: Vec<ValIndex>,
-        is_overloaded: bool,
+        is_budget_empty: bool,
     }
 
     impl GroupView for Model {
@@ -273,8 +288,8 @@ mod tests {
             self.assured.contains(&validator)
         }
 
-        fn is_overloaded(&self) -> bool {
-            self.is_overloaded
+        fn try_retry(&self, _: usize, _: Urgency) -> bool {
+            !self.is_budget_empty
         }
     }
 
@@ -337,17 +352,18 @@ mod tests {
     }
 
     #[test]
-    fn overload_postpones_retries_and_takeovers() {
+    fn empty_retry_budget_postpones_retries_and_takeovers() {
         let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
         let mut plan = build_plan(GROUP[0], false, start);
-        let mut model = Model { signers: GROUP.to_vec(), is_overloaded: true, ..Model::default() };
+        let mut model =
+            Model { signers: GROUP.to_vec(), is_budget_empty: true, ..Model::default() };
         plan.poll(start, &model)
             .pushes
             .iter()
             .for_each(|push| plan.handle_completion(start, push.target_index));
         assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.is_empty());
-        model.is_overloaded = false;
-        assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.len() >= 341);
+        model.is_budget_empty = false;
+        assert!(plan.poll(start + 2 * parameters.slot_duration(), &model).pushes.len() >= 341);
     }
 
     #[test]

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     custody::Arrival,
+    limits::Urgency,
     relay::Rows,
     request::{MESSAGE_TIMEOUT, RequestError},
 };
@@ -119,8 +120,10 @@ impl<'a> Pusher<'a> {
             let position = rank.checked_rem(relays.len()).ok_or(Reason::Timeout)?;
             let relay_is_lost = async {
                 // Under overload, live peers look unreachable too.
-                while !is_unreachable(&relays[position]) || load.is_overloaded() {
-                    sleep(load.scale_duration(LIVENESS_POLL_INTERVAL)).await;
+                while !(is_unreachable(&relays[position])
+                    && load.retries.try_withdraw(validators.len(), Urgency::Critical))
+                {
+                    sleep(LIVENESS_POLL_INTERVAL).await;
                 }
             };
             tokio::select! {
@@ -185,6 +188,7 @@ impl<'a> Pusher<'a> {
         if !assurances.iter().all(|assurance| validators.contains(&assurance.validator)) {
             return Err(Reason::Malformed.into());
         }
+        self.distributor.load.retries.deposit(assurances.len());
         self.collector.insert(assurances, Provenance::Collected);
         Ok(())
     }

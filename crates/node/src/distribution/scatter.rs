@@ -18,12 +18,15 @@ use super::{
     push::Pusher,
     targets::list_targets,
 };
-use crate::relay::{Rows, get_relay_interval};
+use crate::{
+    limits::{RetryBudget, Urgency},
+    relay::{Rows, get_relay_interval},
+};
 
 struct View<'a, G> {
     assurances: &'a AssuranceSet,
     group: &'a G,
-    is_overloaded: bool,
+    retries: &'a RetryBudget,
 }
 
 impl<G: GroupView> GroupView for View<'_, G> {
@@ -41,8 +44,8 @@ impl<G: GroupView> ScatterView for View<'_, G> {
         self.assurances.contains(validator)
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.is_overloaded
+    fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool {
+        self.retries.try_withdraw(shard_count, urgency)
     }
 }
 
@@ -73,7 +76,7 @@ impl Distributor {
                 &View {
                     assurances: &assurances.borrow_and_update(),
                     group: &*group_view.borrow_and_update(),
-                    is_overloaded: self.load.is_overloaded(),
+                    retries: &self.load.retries,
                 },
             );
             let (class, deadline) = match plan.quorum_instant() {

@@ -143,19 +143,19 @@ impl Guarantor {
         Ok(job)
     }
 
-    /// Under overload, a lead works on one package at a time and prefers recent ones. Serving its
-    /// backlog first would make every new package late too.
+    /// The queueing delay limits the packages in progress, and old ones the most. Serving a backlog
+    /// first would make every new package late too.
     fn check_load<'a>(
         &self,
         arrival: Arrival,
-        mut jobs: impl Iterator<Item = &'a Arc<Job>>,
+        jobs: impl Iterator<Item = &'a Arc<Job>>,
     ) -> Result<(), Refusal> {
         let timing = &self.chain.timing;
         let required_idle_time =
             timing.slot * if arrival.is_recent() { 0 } else { BACKLOG_IDLE_SLOTS };
-        if self.load.is_overloaded()
-            && jobs.any(|job| job.is_in_progress() || job.get_age() < required_idle_time)
-        {
+        let competitors =
+            jobs.filter(|job| job.is_in_progress() || job.get_age() < required_idle_time);
+        if !self.load.has_capacity(competitors.count()) {
             return Err(Reason::Overloaded.retry_after(timing.overload_retry_delay));
         }
         Ok(())

@@ -1,41 +1,45 @@
-//! Detects a shortage of CPU time from late timers, and a stalled disk from long commits.
+//! Measures the node's queueing delay, from late timers and long commits, and derives limits from it.
 //!
-//! Without it overload sustains itself: late replies look like failures, and failures cause
-//! retries. An overloaded node leads one package at a time, lengthens its timeouts and defers
-//! repair. `journal/overload.md` has the run that showed the need.
+//! As the delay grows, background work slows down first. Timeouts then lengthen, and a lead admits
+//! fewer packages at a time. No limit has a threshold at which all validators would change their
+//! behavior together. `journal/overload.md` has the measurements.
 
-use std::{
-    sync::atomic::{AtomicU32, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 
+use coreguard_protocol::Parameters;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::RetryBudget;
+
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
-/// A healthy executor is late by a millisecond or two, even beside a refine on the same CPU.
-const OVERLOAD_LAG: Duration = Duration::from_millis(30);
-/// One long pause, such as a stopped process, must not count as lasting overload.
-const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
-/// A sample during a commit older than this counts as the longest lag.
-const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 /// The moving average forgets a sample after about this many.
 const SMOOTHING: u32 = 4;
-const OVERLOAD_SLOWDOWN: u32 = 4;
-/// Background work stays deferred for this many samples after an overload, so that the backlog of
-/// packages gets the first spare time.
-const RECOVERY_SAMPLE_COUNT: u32 = 25;
+/// One long pause, such as a stopped process, must not count as lasting overload.
+const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
+/// A sample during a commit older than this counts as `MAX_SAMPLED_LAG`.
+const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
+/// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
+const HEALTHY_LAG: Duration = Duration::from_millis(3);
+/// At this queueing delay, timeouts double and a lead admits one package at a time.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
+/// Background requests start this many queueing delays apart: 12 in 6 s at `OVERLOAD_DELAY`.
+const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
 
-#[derive(Default)]
 pub struct LoadMonitor {
-    /// Above [`RECOVERY_SAMPLE_COUNT`] while overloaded; afterwards it counts down to zero.
-    remaining_sample_count: AtomicU32,
+    pub retries: RetryBudget,
+    mean_lag: Mutex<Duration>,
     commit_start: Mutex<Option<Instant>>,
+    background_queue: tokio::sync::Mutex<()>,
 }
 
 impl LoadMonitor {
+    pub fn new(parameters: &Parameters) -> Self {
+        let (mean_lag, commit_start, background_queue) = Default::default();
+        Self { retries: RetryBudget::new(parameters), mean_lag, commit_start, background_queue }
+    }
+
     pub async fn run(&self) {
-        let mut mean_lag = Duration::ZERO;
         loop {
             let deadline = Instant::now() + SAMPLE_INTERVAL;
             sleep_until(deadline).await;
@@ -43,14 +47,8 @@ impl LoadMonitor {
                 self.commit_start.lock().is_some_and(|start| start.elapsed() > STALLED_COMMIT_AGE);
             let lag =
                 if is_stalled { MAX_SAMPLED_LAG } else { deadline.elapsed().min(MAX_SAMPLED_LAG) };
-            mean_lag = (mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
-            // The lower threshold keeps the state from flapping.
-            let threshold = if self.is_overloaded() { OVERLOAD_LAG / 2 } else { OVERLOAD_LAG };
-            let count = match mean_lag > threshold {
-                true => RECOVERY_SAMPLE_COUNT + 1,
-                false => self.get_remaining_sample_count().saturating_sub(1),
-            };
-            self.remaining_sample_count.store(count, Ordering::Relaxed);
+            let mut mean_lag = self.mean_lag.lock();
+            *mean_lag = (*mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
         }
     }
 
@@ -62,24 +60,27 @@ impl LoadMonitor {
         output
     }
 
-    pub fn is_overloaded(&self) -> bool {
-        self.get_remaining_sample_count() > RECOVERY_SAMPLE_COUNT
+    /// Returns how much longer a ready task waits than on a healthy node.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.mean_lag.lock().saturating_sub(HEALTHY_LAG)
     }
 
-    fn get_remaining_sample_count(&self) -> u32 {
-        self.remaining_sample_count.load(Ordering::Relaxed)
+    /// Returns whether a lead may start a package beside `package_count` others.
+    pub fn has_capacity(&self, package_count: usize) -> bool {
+        self.get_queueing_delay() * (package_count as u32) < OVERLOAD_DELAY
     }
 
-    /// Returns `duration`, or a multiple of it under overload.
+    /// Lengthens a timeout or a batching interval in proportion to the queueing delay.
     pub fn scale_duration(&self, duration: Duration) -> Duration {
-        if self.is_overloaded() { duration * OVERLOAD_SLOWDOWN } else { duration }
+        duration + duration.mul_f64(self.get_queueing_delay().div_duration_f64(OVERLOAD_DELAY))
     }
 
-    /// Delays background work until well after an overload, but for no longer than `limit`.
-    pub async fn defer(&self, limit: Duration) {
-        let deadline = Instant::now() + limit;
-        while self.get_remaining_sample_count() > 0 && Instant::now() < deadline {
-            sleep(SAMPLE_INTERVAL).await;
+    /// Precedes each request of backfill and repair. They take turns, so none starves.
+    pub async fn wait_for_background_turn(&self) {
+        let _turn = self.background_queue.lock().await;
+        let interval = self.get_queueing_delay() * BACKGROUND_INTERVAL_FACTOR;
+        if !interval.is_zero() {
+            sleep(interval).await;
         }
     }
 }
@@ -88,45 +89,55 @@ impl LoadMonitor {
 mod tests {
     use std::sync::Arc;
 
+    use futures::future::join_all;
     use tokio::{task::yield_now, time::advance};
 
     use super::*;
 
+    fn start_monitor() -> Arc<LoadMonitor> {
+        let monitor = Arc::new(LoadMonitor::new(&Parameters::new(6, Duration::ZERO)));
+        let task_monitor = monitor.clone();
+        tokio::spawn(async move { task_monitor.run().await });
+        monitor
+    }
+
     #[tokio::test(start_paused = true)]
     async fn repeated_lag_is_overload_and_one_pause_is_not() {
-        let monitor = Arc::new(LoadMonitor::default());
-        tokio::spawn({
-            let monitor = monitor.clone();
-            async move { monitor.run().await }
-        });
+        let monitor = start_monitor();
         let sample = async |lag: Duration| {
             yield_now().await;
             advance(SAMPLE_INTERVAL + lag).await;
             yield_now().await;
-            monitor.is_overloaded()
+            monitor.has_capacity(1)
         };
-        assert!(!sample(Duration::from_secs(60)).await);
-        assert!(sample(MAX_SAMPLED_LAG).await);
-        let start = Instant::now();
-        monitor.defer(Duration::from_secs(60)).await;
-        assert!(!monitor.is_overloaded());
-        assert!(
-            (SAMPLE_INTERVAL * RECOVERY_SAMPLE_COUNT..Duration::from_secs(60))
-                .contains(&start.elapsed())
-        );
+        assert!(sample(Duration::from_secs(60)).await);
+        assert!(!sample(MAX_SAMPLED_LAG).await);
+        assert!(monitor.has_capacity(0));
+        sleep(12 * SAMPLE_INTERVAL).await;
+        assert_eq!(monitor.get_queueing_delay(), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]
     async fn stalled_commit_is_overload_and_a_series_of_slow_ones_is_not() {
-        let monitor = LoadMonitor::default();
-        let commits = async {
-            for _ in 0..10 {
-                monitor.monitor_commit(sleep(STALLED_COMMIT_AGE)).await;
-                assert!(!monitor.is_overloaded());
-            }
-            monitor.monitor_commit(sleep(3 * STALLED_COMMIT_AGE)).await;
-            assert!(monitor.is_overloaded());
-        };
-        tokio::select! { biased; () = commits => {}, () = monitor.run() => {} }
+        let monitor = start_monitor();
+        for _ in 0..10 {
+            monitor.monitor_commit(sleep(STALLED_COMMIT_AGE)).await;
+            assert!(monitor.has_capacity(1));
+        }
+        monitor.monitor_commit(sleep(3 * STALLED_COMMIT_AGE)).await;
+        assert!(!monitor.has_capacity(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn background_work_slows_down_before_a_package_is_refused() {
+        let monitor = LoadMonitor::new(&Parameters::new(6, Duration::ZERO));
+        for (delay_ms, expected_ms) in [(0, 0), (1, 200), (5, 1_000)] {
+            *monitor.mean_lag.lock() = HEALTHY_LAG + Duration::from_millis(delay_ms);
+            let start = Instant::now();
+            join_all((0..10).map(|_| monitor.wait_for_background_turn())).await;
+            assert_eq!(start.elapsed().as_millis(), expected_ms);
+            // A core's burst is four packages.
+            assert!(monitor.has_capacity(4));
+        }
     }
 }

@@ -1,14 +1,16 @@
-//! Budgets of which each peer has a share, and the detection of overload.
+//! Budgets of which each peer has a share, and the limits that depend on the load.
 
 mod cpu;
 mod load;
 mod memory;
 mod per_peer;
+mod retry;
 mod turns;
 
 pub use self::{
     cpu::{CpuClaim, CpuQueue},
     load::LoadMonitor,
     memory::{MemoryBudget, MemoryPermit},
+    retry::{RetryBudget, Urgency},
     turns::PeerTurns,
 };

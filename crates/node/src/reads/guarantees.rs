@@ -5,11 +5,11 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        PackageRequest, ShardRequest,
+        PackageRequest, ShardRequest, hash_positions,
     },
 };
 use coreguard_request::methods::{
-    ConfirmSpans, FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
+    CompareListing, ConfirmSpans, FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
@@ -96,20 +96,34 @@ impl Reads {
     /// Serves CE 208.
     pub async fn serve_list(&self, mut call: Call<'_, ListGuarantees>) -> Result<(), RequestError> {
         let list_request = call.receive().await?;
-        let slot_count = list_request.end_slot.saturating_sub(list_request.first_slot);
-        if list_request.core.is_some()
-            && slot_count > ListRequest::get_max_core_slots(self.chain.parameters())
-        {
-            return Err(Reason::Oversize.into());
-        }
-        // Read first: a range that becomes synced during the listing must not be reported as synced.
-        let is_synced = self.custody.progress.is_synced(
-            list_request.first_slot..list_request.end_slot,
-            self.chain.get_current_slot(),
-        );
+        let is_synced = self.check_list_request(list_request)?;
         let read = self.start_read(call);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         read.reply(&ListResponse { is_synced, entries }).await
+    }
+
+    /// Serves CE 252.
+    pub async fn serve_comparison(
+        &self,
+        mut call: Call<'_, CompareListing>,
+    ) -> Result<(), RequestError> {
+        let (list_request, digest) = call.receive().await?;
+        let is_synced = self.check_list_request(list_request)?;
+        let read = self.start_read(call);
+        let own_digest =
+            read.run_job(move |catalog| Ok(hash_positions(&catalog.list(list_request)?))).await?;
+        read.reply(&(own_digest == digest).then_some(is_synced)).await
+    }
+
+    /// Returns whether the range of `request` is synced. Call it first: a range that becomes synced
+    /// during the listing must not be reported as synced.
+    fn check_list_request(&self, request: ListRequest) -> Result<bool, Reason> {
+        let anchors = request.first_slot..request.end_slot;
+        let max_slot_count = ListRequest::get_max_core_slots(self.chain.parameters());
+        if request.core.is_some() && anchors.len() > max_slot_count as usize {
+            return Err(Reason::Oversize);
+        }
+        Ok(self.custody.progress.is_synced(anchors, self.chain.get_current_slot()))
     }
 }
 

@@ -73,6 +73,7 @@ impl HoldingsRequest {
     }
 }
 
-pub(super) fn hash_positions(positions: &[ListPosition]) -> Hash {
+/// Returns the hash of the report hashes of `positions`.
+pub fn hash_positions(positions: &[ListPosition]) -> Hash {
     hash_raw_concat(positions.iter().map(|position| &position.report_hash.0[..]))
 }

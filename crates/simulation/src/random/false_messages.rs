@@ -50,6 +50,7 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
             codec::encode(&Status::Refused(reason.into()))
         }
         kind::FIND_GUARANTEES => codec::encode(&GuaranteeLookup::Unknown),
+        kind::COMPARE_LISTING => codec::encode(&Some(true)),
         kind::LIST_GUARANTEES => {
             let ListResponse { mut entries, .. } = codec::decode(message).ok()?;
             let report_hash = rng.random::<[u8; 32]>().into();

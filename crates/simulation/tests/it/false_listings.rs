@@ -70,3 +70,24 @@ fn one_empty_listing_does_not_hide_a_recent_guarantee() {
         }
     });
 }
+
+#[test]
+fn empty_listings_of_a_third_do_not_make_a_backfill_skip_a_page() {
+    run(async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        let _peers = [6, 7, 8].map(|host| FaultyPeer::start(cluster, host));
+        // The honest listings time out, so the hedges reach all three faulty peers.
+        for host in 1..6 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (context.kind != kind::LIST_GUARANTEES).then_some(message)
+            }));
+        }
+        cluster.wipe_disk(0);
+        cluster.restart([0]).await;
+        assert!(!cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
+        cluster.get_host(1).behavior.lock().rewrite = None;
+        assert!(cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
+        assert!(cluster.get_host(0).get_status().unwrap().store.record_count > 0);
+    });
+}

@@ -4,11 +4,13 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
+        mpsc,
     },
     time::Duration,
 };
 
 use coreguard_client::{Error, PackageBuilder};
+
 use coreguard_protocol::{
     ChainView, Reason, Receipt, Slot, VerifiedReceipt, codec,
     messages::{GuaranteeKey, GuaranteeLookup, kind},
@@ -84,6 +86,36 @@ fn backfill_requests_each_guarantee_once() {
         cluster.restart([0]).await;
         wait_for_shards(cluster, 0, &packages, 4).await;
         assert_eq!(key_count.load(Ordering::Relaxed), packages.len());
+    });
+}
+
+/// Each slot also has entries that the disk holds already, between those that it lacks.
+#[test]
+fn backfill_copies_and_confirms_a_page_once() {
+    run(async |cluster| {
+        let mut packages = Vec::new();
+        for core in [0, 1, 2, 0, 1, 2] {
+            packages.push(certify_small(cluster, core).await);
+        }
+        let old_disk = cluster.get_host(0).disk.snapshot();
+        for core in [0, 1, 2, 0, 1, 2] {
+            packages.push(certify_small(cluster, core).await);
+        }
+        cluster.wait_slots(30).await;
+        cluster.replace_disk(0, old_disk);
+
+        let (sender, requests) = mpsc::channel();
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let _ = context.is_initiator.then(|| sender.send(context.kind));
+            Some(message)
+        }));
+        cluster.restart([0]).await;
+        wait_for_shards(cluster, 0, &packages, 6).await;
+        let kinds = Vec::from_iter(requests.try_iter());
+        let count_requests = |kind| kinds.iter().filter(|&&other| other == kind).count();
+        assert_eq!(count_requests(kind::FIND_GUARANTEES), 1);
+// One poll asks each peer at most once.
+assert!((1..=8).contains(&count_requests(kind::CONFIRM_SPANS)), "{kinds:?}");
     });
 }
 

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, justify_bundle_shard};
 use coreguard_network::{Incoming, PeerId, TrafficClass};
 use coreguard_protocol::{
-    Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee, WorkReportHash,
+    Assurance, ChainView, Hash, Reason, Refusal, ValIndex, VerifiedGuarantee, WorkReportHash,
     codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NodeStatus,
-        SegmentShardsRequest, SegmentsRequest, ShardRequest, kind,
+        SegmentShardsRequest, SegmentsRequest, ShardRequest, hash_positions, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -150,6 +150,11 @@ impl StandIns {
                 first_signable_anchor: Some(0),
                 first_synced_anchor: 0,
             })],
+            kind::COMPARE_LISTING => {
+                let (request, digest): (_, Hash) = decode(message)?;
+                let entries = self.ledger.read().list_positions(request);
+                vec![encode(&(hash_positions(&entries) == digest).then_some(true))]
+            }
             kind::LIST_GUARANTEES => {
                 let entries = self.ledger.read().list_positions(decode(message)?);
                 vec![encode(&ListResponse { is_synced: true, entries })]
