@@ -96,9 +96,10 @@ impl Server {
         let handle = runtime.handle().clone();
         let server =
             Self { local_address, runtime: Some(runtime), supervisor: Supervisor::default() };
-        let _context = handle.enter();
+
         let (supervisor, Backend { monitor, node, .. }) = (&server.supervisor, &*backend);
-        supervisor.spawn_service("monitor", monitor.clone().record_events(node.subscribe()));
+        supervisor.spawn_service("monitor", monitor.clone().queue_events(node.subscribe()));
+        let _context = handle.enter();
         supervisor.spawn_service("heartbeat", monitor.clone().run_heartbeat(node.clone()));
         let router = Router { backend, allowed_hosts: settings.allowed_hosts };
         let listener = TcpListener::from_std(listener)?;
@@ -121,6 +122,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
+        self.supervisor.cancel();
         // Dropping a runtime blocks, which panics inside another runtime.
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();

@@ -146,7 +146,7 @@ impl Backend {
         let timelines =
             self.list_timelines(|timeline| (timeline.core, timeline.anchor_slot) == (core, slot));
         let is_recent = self.node.get_status().slot.saturating_sub(slot) < SLOT_COUNT;
-        let history = self.monitor.history.lock();
+        let history = self.monitor.update_history();
         let arrivals =
             if is_recent { history.get_arrivals(core, slot).to_vec() } else { Vec::new() };
         let is_observed = is_recent && history.is_observed(slot);
@@ -164,7 +164,7 @@ impl Backend {
     pub fn list_timelines(&self, is_match: impl Fn(&Timeline) -> bool) -> Vec<TimelineView> {
         let get_key = |timeline: &Timeline| (timeline.package_hash, timeline.admission_time);
         let mut running = self.node.list_timelines();
-        let history = self.monitor.history.lock();
+        let history = self.monitor.update_history();
         let finished = history.timelines();
         running.retain(|timeline| finished.iter().all(|other| get_key(other) != get_key(timeline)));
         (finished.iter().map(|timeline| (timeline, true)))
@@ -188,7 +188,7 @@ impl Backend {
 
     fn build_slot_rows(&self, current_slot: Slot) -> Vec<SlotRow> {
         let running = self.node.list_timelines();
-        let mut history = self.monitor.history.lock();
+        let mut history = self.monitor.update_history();
         // A timeline finishes long after its quorum if a validator is down.
         running.iter().for_each(|timeline| history.record_quorum(timeline));
         let (cells, cores) = (history.build_cells(), 0..self.parameters().core_count());
@@ -202,7 +202,7 @@ impl Backend {
 
     fn build_stage_latencies(&self, current_slot: Slot) -> Vec<StageLatency> {
         let mut samples: BTreeMap<Milestone, Vec<Duration>> = BTreeMap::new();
-        let history = self.monitor.history.lock();
+        let history = self.monitor.update_history();
         let recent = (history.timelines().iter())
             .filter(|timeline| current_slot.saturating_sub(timeline.anchor_slot) < SLOT_COUNT);
         for (milestone, duration) in recent.flat_map(iterate_stages) {

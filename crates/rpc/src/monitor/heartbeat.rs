@@ -16,19 +16,24 @@ const PINGS_PER_LOST_VALIDATOR: usize = 32;
 
 impl Monitor {
     pub async fn run_heartbeat(self, node: Arc<Node>) {
-        let mut previous_count = 0_usize;
+        let (mut previous_count, mut previous_record_count) = (0_usize, 0);
         let mut previous_stall_inputs = None;
         loop {
             let status = node.get_status();
             let connected_count = status.network.connected_validators;
             let lost_count = previous_count.saturating_sub(connected_count);
             previous_count = connected_count;
-            // Under overload, late acknowledgements look like failures, and pings would add to it.
-            if !status.is_overloaded {
-                node.ping_silent_validators(
-                    PINGS_PER_INTERVAL + lost_count * PINGS_PER_LOST_VALIDATOR,
-                );
-            }
+            // While packages arrive, the node's own traffic finds the first dead validator.
+            let record_count = status.store.record_count;
+            let is_idle =
+                std::mem::replace(&mut previous_record_count, record_count) == record_count;
+            let ping_count =
+                usize::from(is_idle) * PINGS_PER_INTERVAL + lost_count * PINGS_PER_LOST_VALIDATOR;
+            // Late acknowledgements look like failures, and each would cause more pings.
+            node.ping_silent_validators(
+                ping_count / (1 + status.queueing_delay.as_millis() as usize),
+            );
+            drop(self.update_history());
             let stall_inputs = Some((status.slot, status.network.unreachable_validators));
             if status.is_syncing {
                 self.history.lock().mark_unobserved(status.slot);

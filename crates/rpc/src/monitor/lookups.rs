@@ -26,7 +26,7 @@ impl Backend {
         };
         let result = self.get_client().await?.collect_receipt(&guarantee).await;
         if result.is_ok() {
-            let mut history = self.monitor.history.lock();
+            let mut history = self.monitor.update_history();
             history.mark_certified(guarantee.core(), guarantee.anchor_slot(), hash);
         }
         let error = result.err().map(|error| error.to_string());

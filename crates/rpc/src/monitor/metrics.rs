@@ -143,6 +143,7 @@ impl Backend {
         for (name, help, value) in self.list_counters(&status) {
             registry.register(name, help, ConstCounter::new(value));
         }
+        drop(self.monitor.update_history());
         self.monitor.metrics.register(&mut registry);
         let mut text = String::new();
         encode(&mut text, &registry).map(|()| text)

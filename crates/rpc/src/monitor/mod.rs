@@ -1,5 +1,5 @@
-//! Turns the node's events and state into metrics and the dashboard's data. Apart from the
-//! heartbeat, work happens per event and per request.
+//! Turns the node's events and state into metrics and the dashboard's data. Work happens
+//! at each heartbeat and per request.
 
 mod dashboard;
 mod heartbeat;
@@ -9,12 +9,12 @@ mod metrics;
 mod readiness;
 mod stalls;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_node::{Event, Node};
 use coreguard_protocol::ChainView;
 use coreguard_runtime::{Clock, SystemClock};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{
     Semaphore,
     broadcast::{Receiver, error::RecvError},
@@ -27,8 +27,13 @@ pub use self::{
 };
 use self::{history::History, lookups::MAX_RUNNING_LOOKUPS, metrics::EventMetrics};
 
+/// More than a handover stores between two heartbeats.
+const MAX_QUEUED_EVENTS: usize = 16_384;
+
 #[derive(Clone)]
 pub struct Monitor {
+    /// The events that `history` and `metrics` do not include yet, each with its time.
+    queued_events: Arc<Mutex<Vec<(Duration, Event)>>>,
     history: Arc<Mutex<History>>,
     metrics: Arc<EventMetrics>,
     lookup_permits: Arc<Semaphore>,
@@ -40,6 +45,7 @@ impl Monitor {
         let status = node.get_status();
         let history = History::new(node.schedule().parameters().clone(), status.slot);
         Self {
+            queued_events: Arc::default(),
             history: Arc::new(Mutex::new(history)),
             metrics: Arc::default(),
             lookup_permits: Arc::new(Semaphore::new(MAX_RUNNING_LOOKUPS)),
@@ -47,21 +53,33 @@ impl Monitor {
         }
     }
 
-    pub async fn record_events(self, mut events: Receiver<Event>) {
+    /// Runs on the node's executor. Waking the server's thread for each commit would cost a
+    /// validator with small packages 5% of its CPU time.
+    pub async fn queue_events(self, mut events: Receiver<Event>) {
         loop {
-            match events.recv().await {
-                Ok(event) => self.record_event(event),
-                Err(RecvError::Lagged(count)) => _ = self.metrics.lost_events.inc_by(count),
-                Err(RecvError::Closed) => return,
+            match (events.recv().await, self.queued_events.lock()) {
+                (Ok(event), mut queue) if queue.len() < MAX_QUEUED_EVENTS => {
+                    queue.push((SystemClock.now(), event))
+                }
+                (Ok(_), _) => _ = self.metrics.lost_events.inc(),
+                (Err(RecvError::Lagged(count)), _) => _ = self.metrics.lost_events.inc_by(count),
+                (Err(RecvError::Closed), _) => return,
             }
         }
     }
 
-    fn record_event(&self, event: Event) {
+    /// Records the queued events, and returns the history with them.
+    fn update_history(&self) -> MutexGuard<'_, History> {
+        let mut history = self.history.lock();
+        let events = std::mem::take(&mut *self.queued_events.lock());
+        events.into_iter().for_each(|(time, event)| self.record_event(&mut history, time, event));
+        history
+    }
+
+    fn record_event(&self, history: &mut History, time: Duration, event: Event) {
         match event {
             Event::Stored { guarantee, has_shard } => {
-                let mut history = self.history.lock();
-                if let Some(arrival) = history.add_arrival(SystemClock.now(), &guarantee, has_shard)
+                if let Some(arrival) = history.add_arrival(time, &guarantee, has_shard)
                     && !arrival.is_backfilled
                 {
                     self.metrics.record_arrival(arrival);
@@ -69,7 +87,7 @@ impl Monitor {
             }
             Event::PackageFinished(timeline) => {
                 self.metrics.record_timeline(&timeline);
-                self.history.lock().add_timeline(*timeline);
+                history.add_timeline(*timeline);
             }
             Event::TicketDecided { ticket, .. } => self.metrics.record_ticket(&ticket),
             _ => {}
