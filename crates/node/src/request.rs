@@ -78,7 +78,7 @@ impl Request {
         Ok(message)
     }
 
-    async fn send_all(
+    pub async fn send_all(
         &mut self,
         messages: impl IntoIterator<Item = Bytes>,
     ) -> Result<(), RequestError> {

@@ -1,13 +1,13 @@
 //! Delivers one shard directly (CE 204 and 241), or the shards of a row through its relay (CE 212).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Shard};
 use coreguard_network::{Stream, TrafficClass};
 use coreguard_protocol::{
     Assurance, Epoch, PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShardParts, kind},
+    messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, RelayReply, ShardParts, kind},
 };
 use coreguard_recovery::exchange;
 use futures::FutureExt;
@@ -29,6 +29,8 @@ use crate::{
 const LIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// With a third of the validators down, all of these are dead in one of 729 cases.
 const PROBED_RELAY_COUNT: usize = 6;
+/// Under overload, live relays look unreachable too, so one must stay so for this many queueing delays.
+const UNREACHABLE_DELAY_FACTOR: u32 = 60;
 
 /// What every push of one package needs.
 pub struct Pusher<'a> {
@@ -38,6 +40,8 @@ pub struct Pusher<'a> {
     encoded_guarantee: Bytes,
     shards: Arc<EncodedPackage>,
     early_pushes: Mutex<EarlyPushes>,
+    /// The validators that refused with `DiskFull`.
+    full_disks: Mutex<BTreeSet<ValIndex>>,
 }
 
 impl<'a> Pusher<'a> {
@@ -55,17 +59,25 @@ impl<'a> Pusher<'a> {
             guarantee,
             shards,
             early_pushes: Mutex::new(early_pushes),
+            full_disks: Mutex::default(),
         }
     }
 
+    pub fn count_full_disks(&self) -> usize {
+        self.full_disks.lock().len()
+    }
+
     /// Performs `push`, and adds its assurances to the collector.
-    pub async fn deliver(&self, push: Push, class: TrafficClass) -> Result<(), RequestError> {
+    pub async fn deliver(&self, push: Push, class: TrafficClass) {
         let Distributor { chain, load, .. } = self.distributor;
         let delivery = match push.relay_rank {
             Some(rank) => self.push_through_relay(&push.validators, rank, class).left_future(),
             None => self.push_directly(push.validators[0], class).right_future(),
         };
-        timeout(load.scale_duration(chain.timing.push_timeout), delivery).await?
+        let result = timeout(load.scale_duration(chain.timing.push_timeout), delivery).await;
+        if matches!(result, Ok(Err(error)) if error.0.reason == Reason::DiskFull) {
+            self.full_disks.lock().extend(&push.validators);
+        }
     }
 
     async fn push_directly(
@@ -106,7 +118,7 @@ impl<'a> Pusher<'a> {
         rank: usize,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let Distributor { chain, endpoint, load, supervisor, .. } = self.distributor;
+        let Distributor { chain, endpoint, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
         let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
         let list_relays = || -> Vec<PeerDetails> {
@@ -118,18 +130,10 @@ impl<'a> Pusher<'a> {
         loop {
             let relays = list_relays();
             let position = rank.checked_rem(relays.len()).ok_or(Reason::Timeout)?;
-            let relay_is_lost = async {
-                // Under overload, live peers look unreachable too.
-                while !(is_unreachable(&relays[position])
-                    && load.retries.try_withdraw(validators.len(), Urgency::Critical))
-                {
-                    sleep(LIVENESS_POLL_INTERVAL).await;
-                }
-            };
             tokio::select! {
                 biased;
                 result = self.send_to_relay(&relays[position], validators, class) => return result,
-                () = relay_is_lost => {}
+                () = self.wait_until_lost(&relays[position], validators.len()) => {}
             }
             // A dead peer is noticed only by sending to it. Its successors may be dead too, and
             // finding that out one after another would take the slot.
@@ -150,6 +154,22 @@ impl<'a> Pusher<'a> {
         }
     }
 
+    /// Returns once `relay` is unreachable, and the retry budget allows resending `shard_count` shards.
+    async fn wait_until_lost(&self, relay: &PeerDetails, shard_count: usize) {
+        let Distributor { endpoint, load, .. } = self.distributor;
+        let mut unreachable_duration = Duration::ZERO;
+        loop {
+            sleep(LIVENESS_POLL_INTERVAL).await;
+            if !endpoint.get_peer_state(&relay.id).is_unreachable {
+                unreachable_duration = Duration::ZERO;
+            } else if unreachable_duration < load.get_queueing_delay() * UNREACHABLE_DELAY_FACTOR {
+                unreachable_duration += LIVENESS_POLL_INTERVAL;
+            } else if load.retries.try_withdraw(shard_count, Urgency::Critical) {
+                return;
+            }
+        }
+    }
+
     async fn send_to_relay(
         &self,
         relay: &PeerDetails,
@@ -164,7 +184,11 @@ impl<'a> Pusher<'a> {
         stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {
-            self.collect(validators, codec::decode(&message)?)?;
+            let RelayReply { assurances, full_disks } = RelayReply::decode(&message)?;
+            self.full_disks
+                .lock()
+                .extend(full_disks.iter().filter(|index| validators.contains(index)));
+            self.collect(validators, assurances)?;
         }
         Ok(())
     }

@@ -147,6 +147,13 @@ impl Assurer {
         let arrivals = (batch.into_iter())
             .map(|(guarantee, shard)| Arrival::from_unverified(guarantee, Some(shard.into())));
         let outcomes = self.custody.ingest.store_all(Origin::Live, arrivals.collect()).await?;
+        // A failed commit stores none of them.
+        let is_disk_full = |outcome: &Result<_, RequestError>| {
+            outcome.as_ref().is_err_and(|error| error.0.reason == Reason::DiskFull)
+        };
+        if outcomes.iter().any(is_disk_full) {
+            return Err(Reason::DiskFull.into());
+        }
         let assurances = outcomes.into_iter().filter_map(|outcome| {
             let shard = outcome.ok()?.into_assurable()?;
             Some((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).ok()?))

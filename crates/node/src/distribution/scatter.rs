@@ -1,9 +1,6 @@
 //! Runs one package's pushes, as its `ScatterPlan` directs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_network::TrafficClass;
@@ -68,7 +65,7 @@ impl Distributor {
             ScatterPlan::new(parameters.quorum(), timing, targets, relay_interval, start);
         let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
-        let (mut assurances, mut full_disks) = (collector.subscribe(), BTreeSet::new());
+        let mut assurances = collector.subscribe();
         loop {
             let now = Instant::now();
             let actions = plan.poll(
@@ -87,10 +84,10 @@ impl Distributor {
                 break;
             }
             for push in actions.pushes {
-                let (target_index, validator) = (push.target_index, push.validators[0]);
+                let target_index = push.target_index;
                 let (delivery, abort_handle) = abortable(pusher.deliver(push, class));
                 abort_handles.insert(target_index, abort_handle);
-                pushes.push(delivery.map(move |result| (target_index, validator, result)));
+                pushes.push(delivery.map(move |_| target_index));
             }
             actions.obsolete_targets.iter().for_each(|index| abort_handles[index].abort());
 
@@ -99,10 +96,7 @@ impl Distributor {
             tokio::select! {
                 biased;
                 Some(completions) = completions.next() => {
-                    for (target_index, validator, result) in completions {
-                        if matches!(result, Ok(Err(error)) if error.0.reason == Reason::DiskFull) {
-                            full_disks.insert(validator);
-                        }
+                    for target_index in completions {
                         plan.handle_completion(Instant::now(), target_index);
                     }
                 }
@@ -113,7 +107,7 @@ impl Distributor {
         }
         match parameters.quorum().saturating_sub(collector.borrow().len()) {
             0 => Ok(()),
-            deficit if deficit <= full_disks.len() => Err(Reason::DiskFull),
+            deficit if deficit <= pusher.count_full_disks() => Err(Reason::DiskFull),
             _ => Err(Reason::NoQuorum),
         }
     }

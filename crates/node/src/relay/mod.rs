@@ -15,9 +15,9 @@ use coreguard_protocol::{
     Assurance, Parameters, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee,
     WorkReportHash,
     codec::{self, Encode},
-    messages::{MAX_BATCH_LEN, MAX_BATCH_REPLY_LEN, MAX_BATCHED_SHARDS, ShardParts, kind},
+    messages::{MAX_BATCH_LEN, MAX_BATCHED_SHARDS, RelayReply, ShardParts},
 };
-use coreguard_recovery::exchange;
+use coreguard_request::{call, methods::PushShards};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc},
@@ -30,7 +30,7 @@ use crate::{
     chain::Chain,
     distribution::Assurer,
     limits::{LoadMonitor, MemoryBudget, MemoryPermit},
-    request::{MESSAGE_TIMEOUT, Request, RequestError},
+    request::{Request, RequestError},
     supervisor::Supervisor,
 };
 
@@ -81,11 +81,16 @@ struct QueuedShard {
     row: Arc<RowRequest>,
 }
 
+enum Answer {
+    Assured(Assurance),
+    DiskFull(ValIndex),
+}
+
 /// What the shards of one CE 212 request share.
 struct RowRequest {
     report_hash: WorkReportHash,
     encoded_guarantee: Bytes,
-    assurances: mpsc::Sender<Assurance>,
+    answers: mpsc::Sender<Answer>,
     /// Held until the last shard is forwarded, even if the request fails sooner.
     _memory: MemoryPermit,
 }
@@ -130,11 +135,11 @@ impl Relay {
         {
             return Err(Reason::Forbidden.into());
         }
-        let (sender, assurances) = mpsc::channel(shards.len().max(1));
+        let (sender, answers) = mpsc::channel(shards.len().max(1));
         let row = Arc::new(RowRequest {
             report_hash: guarantee.report_hash(),
             encoded_guarantee,
-            assurances: sender,
+            answers: sender,
             _memory: memory,
         });
         for (validator, encoded_shard) in shards {
@@ -144,22 +149,26 @@ impl Relay {
         }
         drop(row);
         self.shard_queued.notify_one();
-        self.send_assurances(request, assurances).await
+        self.send_answers(request, answers).await
     }
 
-    /// Sends the assurances in few messages, without letting a slow member hold back the others.
-    async fn send_assurances(
+    /// Sends the answers in few messages, without letting a slow member hold back the others.
+    async fn send_answers(
         &self,
         request: &mut Request,
-        mut assurances: mpsc::Receiver<Assurance>,
+        mut answers: mpsc::Receiver<Answer>,
     ) -> Result<(), RequestError> {
         let linger = self.get_scaled_round_interval() / 2;
-        while let Some(first) = assurances.recv().await {
-            let (mut batch, deadline) = (vec![first], Instant::now() + linger);
-            while let Ok(Some(assurance)) = timeout_at(deadline, assurances.recv()).await {
-                batch.push(assurance);
+        while let mut next @ Some(_) = answers.recv().await {
+            let (mut reply, deadline) = (RelayReply::default(), Instant::now() + linger);
+            while let Some(answer) = next {
+                match answer {
+                    Answer::Assured(assurance) => reply.assurances.push(assurance),
+                    Answer::DiskFull(validator) => reply.full_disks.push(validator),
+                }
+                next = timeout_at(deadline, answers.recv()).await.unwrap_or(None);
             }
-            timeout(MESSAGE_TIMEOUT, request.sender.send(codec::encode(&batch))).await??;
+            request.send_all([reply.encode()]).await?;
         }
         request.sender.finish();
         Ok(())
@@ -190,42 +199,35 @@ impl Relay {
         }
     }
 
-    async fn forward(
-        &self,
-        holder: &PeerDetails,
-        batch: Vec<QueuedShard>,
-    ) -> Result<(), RequestError> {
+    async fn forward(&self, holder: &PeerDetails, batch: Vec<QueuedShard>) {
         let endpoint = &self.endpoint;
         let parts: Vec<&[u8]> = batch
             .iter()
             .flat_map(|shard| [&shard.row.encoded_guarantee[..], &shard.encoded_shard])
             .collect();
         let message = Bytes::from(parts.concat());
-        let replies: Vec<(WorkReportHash, Assurance)> = if holder.id == endpoint.local_id() {
-            self.assurer.assure_batch(&message).await?
-        } else {
-            codec::decode(
-                &exchange(
-                    endpoint,
-                    holder,
-                    kind::PUSH_SHARDS,
-                    TrafficClass::Shards,
-                    message,
-                    MAX_BATCH_REPLY_LEN,
-                )
-                .await?,
-            )?
+        let replies = match holder.id == endpoint.local_id() {
+            true => self.assurer.assure_batch(&message).await,
+            false => call::<PushShards>(endpoint, holder, TrafficClass::Shards, &message)
+                .await
+                .map_err(RequestError::from),
         };
-        for shard in batch {
-            let reply = replies.iter().find(|(report_hash, assurance)| {
-                (*report_hash, assurance.validator) == (shard.row.report_hash, shard.validator)
-            });
-            if let Some(&(_, assurance)) = reply {
+        for QueuedShard { validator, row, .. } in batch {
+            let answer = match &replies {
+                Ok(replies) => (replies.iter())
+                    .find(|(hash, assurance)| {
+                        (*hash, assurance.validator) == (row.report_hash, validator)
+                    })
+                    .map(|&(_, assurance)| Answer::Assured(assurance)),
+                Err(error) => {
+                    (error.0.reason == Reason::DiskFull).then_some(Answer::DiskFull(validator))
+                }
+            };
+            if let Some(answer) = answer {
                 // The channel has room for every shard; an error means that the guarantor has gone.
-                let _ = shard.row.assurances.try_send(assurance);
+                let _ = row.answers.try_send(answer);
             }
         }
-        Ok(())
     }
 }
 

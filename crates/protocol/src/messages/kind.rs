@@ -59,7 +59,7 @@ pub const GET_SCHEDULE: u8 = 210;
 /// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
 pub const OFFER_SCHEDULE: u8 = 211;
 /// `-> ReportGuarantee`, `-> len++[Validator Index ++ ShardParts]` for the acceptor's row, then any
-/// number of `<- len++[Assurance]`.
+/// number of `<- RelayReply`.
 pub const RELAY_SHARDS: u8 = 212;
 /// `-> [ReportGuarantee ++ ShardParts]`, `<- len++[Work-Report Hash ++ Assurance]` for those stored.
 pub const PUSH_SHARDS: u8 = 213;

@@ -6,7 +6,7 @@ use coreguard_coding::{Commitment, Shard};
 use crate::{
     Assurance, Certificate, CoreIndex, Mappings, Parameters, Refusal, ReportGuarantee, Signature,
     ValIndex, WorkPackageHash, WorkReportHash,
-    codec::{Decode, Encode},
+    codec::{self, Decode, Encode},
 };
 
 /// A bound on an encoded [`Status`] or [`GroupUpdate`]: 1,023 assurances, or a guarantee.
@@ -141,4 +141,26 @@ pub struct GuarantorLoad {
     pub pending_job_count: u32,
     /// The CPU time per slot of refine and encoding, for the recent packages of other builders.
     pub recent_compute_ms: u32,
+}
+
+/// What some members of a row answered their relay.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RelayReply {
+    /// The relay has not verified them.
+    pub assurances: Vec<Assurance>,
+    /// The members that refused because their disk is full. It has no length prefix.
+    pub full_disks: Vec<ValIndex>,
+}
+
+impl RelayReply {
+    /// Returns one message of CE 212.
+    pub fn encode(&self) -> Bytes {
+        [codec::encode(&self.assurances), codec::encode_sequence(&self.full_disks)].concat().into()
+    }
+
+    /// Decodes one message of CE 212.
+    pub fn decode(mut message: &[u8]) -> Result<Self, codec::DecodeError> {
+        let assurances = codec::decode_prefix(&mut message)?;
+        Ok(Self { assurances, full_disks: codec::decode_sequence(message)? })
+    }
 }

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 use coreguard_client::{
     Client, ClientConfig, PackageBuilder, SignedPackage, SubmitError, SubmitOptions,
 };
+use coreguard_node::ShardRelay;
 use coreguard_protocol::{
     SigningKey, VerifiedReceipt,
     messages::{GuaranteeKey, kind},
@@ -183,14 +184,17 @@ fn full_disks_are_named_as_the_cause() {
 
 #[test]
 fn full_disks_of_assurers_are_named_as_the_cause() {
-    let mut config = ClusterConfig::new(1, 9);
-    config.parameters.rotation_slots = 12;
-    run_with(config, async |cluster| {
-        fill_disks(cluster, list_non_guarantors(cluster, 0));
-        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
-        let options = SubmitOptions { timeout: Duration::from_secs(60), ..Default::default() };
-        assert_failure(client.submit(&package.signed, options).await, UNKNOWN, "disk is full");
-    });
+    for shard_relay in [ShardRelay::Never, ShardRelay::Always] {
+        let mut config = ClusterConfig::new(1, 9);
+        config.parameters.rotation_slots = 12;
+        config.settings.shard_relay = shard_relay;
+        run_with(config, async |cluster| {
+            fill_disks(cluster, list_non_guarantors(cluster, 0));
+            let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+            let options = SubmitOptions { timeout: Duration::from_secs(60), ..Default::default() };
+            assert_failure(client.submit(&package.signed, options).await, UNKNOWN, "disk is full");
+        });
+    }
 }
 
 #[test]

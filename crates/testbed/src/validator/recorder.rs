@@ -16,7 +16,9 @@ use coreguard_network::MessageContext;
 use coreguard_protocol::{
     Assurance, Hash, ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode, decode_sequence, encode_sequence},
-    messages::{GroupUpdate, GuaranteeLookup, ReportSignature, ShardParts, Status, kind},
+    messages::{
+        GroupUpdate, GuaranteeLookup, RelayReply, ReportSignature, ShardParts, Status, kind,
+    },
 };
 use jam_std_common::hash_encoded;
 use parking_lot::Mutex;
@@ -138,7 +140,7 @@ impl Recorder {
                 }
             }
             (kind::RELAY_SHARDS, false, _) => {
-                let assurances: Vec<Assurance> = decode(message).unwrap_or_default();
+                let RelayReply { assurances, .. } = RelayReply::decode(message).unwrap_or_default();
                 if self.has_own_assurance(&assurances, subject) {
                     self.record_assurances([subject.unwrap_or_default()]);
                 }
