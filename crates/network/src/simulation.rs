@@ -64,6 +64,14 @@ impl Link {
     }
 }
 
+/// A link between the network and the links of several hosts.
+#[derive(Debug)]
+struct SharedLink {
+    link: Link,
+    egress_free_at: Mutex<Instant>,
+    ingress_free_at: Mutex<Instant>,
+}
+
 type Datagram = (SocketAddr, Vec<u8>);
 
 #[derive(Debug)]
@@ -71,6 +79,7 @@ struct Host {
     link: Link,
     egress_free_at: Instant,
     ingress_free_at: Instant,
+    shared_link: Option<Arc<SharedLink>>,
     /// Datagrams by arrival time and sequence number.
     in_transit: BTreeMap<(Instant, u64), Datagram>,
     ingress_queue: VecDeque<(Instant, Datagram)>,
@@ -78,6 +87,24 @@ struct Host {
     waker: Option<Waker>,
     /// The socket that owns the address. An earlier one is cut off, like a killed process.
     generation: u64,
+}
+
+impl Host {
+    /// Returns when a datagram that is sent at `now` enters the network, unless it is dropped.
+    fn pass_egress(&mut self, now: Instant, len: usize) -> Option<Instant> {
+        let departure = self.link.pass(&mut self.egress_free_at, now, len)?;
+        let Some(shared) = &self.shared_link else { return Some(departure) };
+        // At `now`, because reserving the shared queue from `departure` would idle it until then.
+        Some(shared.link.pass(&mut shared.egress_free_at.lock(), now, len)?.max(departure))
+    }
+
+    /// Returns when a datagram that leaves the network at `arrival` is received, unless it is dropped.
+    fn pass_ingress(&mut self, mut arrival: Instant, len: usize) -> Option<Instant> {
+        if let Some(shared) = &self.shared_link {
+            arrival = shared.link.pass(&mut shared.ingress_free_at.lock(), arrival, len)?;
+        }
+        self.link.pass(&mut self.ingress_free_at, arrival, len)
+    }
 }
 
 #[derive(Debug)]
@@ -135,6 +162,7 @@ impl Network {
             link,
             egress_free_at: now,
             ingress_free_at: now,
+            shared_link: None,
             in_transit: BTreeMap::new(),
             ingress_queue: VecDeque::new(),
             timer: Box::pin(sleep_until(now)),
@@ -164,6 +192,16 @@ impl Network {
         flows.for_each(|(_, port)| *port += 1);
     }
 
+    /// Puts the hosts `indices` behind one further link, with the rate and the queue of `link`.
+    pub fn share_link(&self, indices: impl IntoIterator<Item = u16>, link: Link) {
+        let [egress_free_at, ingress_free_at] = [Instant::now(); 2].map(Mutex::new);
+        let shared_link = Arc::new(SharedLink { link, egress_free_at, ingress_free_at });
+        let hosts = &mut self.0.lock().hosts;
+        for address in indices.into_iter().map(get_address) {
+            hosts.entry(address).and_modify(|host| host.shared_link = Some(shared_link.clone()));
+        }
+    }
+
     /// Changes the link of host `index`.
     pub fn set_link(&self, index: u16, link: Link) {
         self.0.lock().hosts.entry(get_address(index)).and_modify(|host| host.link = link);
@@ -185,7 +223,7 @@ impl Socket {
     fn send_datagram(&self, state: &mut State, destination: SocketAddr, data: &[u8]) -> Option<()> {
         let sender = self.get_host(state)?;
         let link = sender.link;
-        let departure = link.pass(&mut sender.egress_free_at, Instant::now(), data.len())?;
+        let departure = sender.pass_egress(Instant::now(), data.len())?;
         let (from, to) = (self.address, SocketAddr::new(destination.ip(), PUBLISHED_PORT));
         let source_port = *state.source_ports.entry((from, to)).or_insert(PUBLISHED_PORT);
         let is_port_open =
@@ -232,7 +270,7 @@ impl AsyncUdpSocket for Socket {
         let Some(host) = self.get_host(state) else { return Poll::Pending };
         while let Some(entry) = host.in_transit.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((arrival, _), datagram) = entry.remove_entry();
-            let departure = host.link.pass(&mut host.ingress_free_at, arrival, datagram.1.len());
+            let departure = host.pass_ingress(arrival, datagram.1.len());
             host.ingress_queue.extend(departure.map(|departure| (departure, datagram)));
         }
         if let Some((_, (addr, data))) = host.ingress_queue.pop_front_if(|(due, _)| *due <= now) {
