@@ -13,7 +13,6 @@ mod engine;
 mod error;
 mod interceptor;
 mod mtu;
-mod pacer;
 mod quic;
 mod reordering;
 mod scheduler;

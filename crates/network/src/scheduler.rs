@@ -18,6 +18,9 @@ pub enum TrafficClass {
 const CLASS_COUNT: usize = 4;
 /// A waiting class earns one byte for this many that higher classes send, so none starves.
 const FLOOR_DIVISOR: i64 = 19;
+/// With each multiple of this queued on its path, a connection's shards yield to those of other connections.
+/// Guarantors that each sent a large shard at their full rate would overflow its receiver's link.
+const SHARD_TURN_BYTES: u64 = 256 << 10;
 
 /// A position in the queue. A stream keeps it while it is blocked, and so resumes ahead of later ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +58,19 @@ impl<T> Scheduler<T> {
         self.next_sequence += 1;
         let turn = if class == TrafficClass::Reads { self.current_turn } else { 0 };
         Position { turn, sequence: self.next_sequence }
+    }
+
+    /// Removes a stream of [`TrafficClass::Shards`] and ranks it by its connection's `queued_bytes`.
+    pub fn update_position(
+        &mut self,
+        class: TrafficClass,
+        position: &mut Position,
+        queued_bytes: u64,
+    ) {
+        if class == TrafficClass::Shards {
+            self.remove(class, *position);
+            position.turn = queued_bytes / SHARD_TURN_BYTES;
+        }
     }
 
     pub fn insert(&mut self, class: TrafficClass, position: Position, stream: T) {

@@ -42,7 +42,7 @@ pub(super) struct Connection {
     /// Set once the connection has ended. It stays until its streams are released.
     pub error: Option<Error>,
     pub streams: Vec<(StreamId, StreamKey)>,
-    /// Streams that left the scheduler until the backlog is transmitted.
+    /// Streams that left the scheduler until the backlog is transmitted and `path` has room.
     pub parked_streams: Vec<StreamKey>,
     /// An estimate of the bytes that quinn has accepted but not transmitted.
     pub backlog_bytes: usize,
@@ -71,6 +71,12 @@ impl Connection {
                 self.quic.set_max_concurrent_streams(Dir::Bi, encode_varint(count));
             }
         }
+    }
+
+    /// Returns when `parked_streams` can send again, unless that depends on the peer.
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        let is_waiting = self.backlog_bytes == 0 && !self.parked_streams.is_empty();
+        is_waiting.then(|| self.path.get_resume_time()).flatten()
     }
 
     pub fn is_dialed(&self) -> bool {

@@ -93,7 +93,7 @@ impl Engine {
         let Some(peer) = self.peers.get_mut(&id.0) else { return };
         peer.dialed_at = Some(now);
         let address = peer.get_destination(self.is_ipv6);
-        let path = Path::new(self.settings.get_config().get_link_rate(), now);
+        let path = Path::new(self.uplink.get_link_rate(), now);
         let filter = PacketFilter::default();
         let config = self.settings.build_client(address, &path, &filter);
         match self.quic.connect(now, config, address, id.to_text().as_str()) {

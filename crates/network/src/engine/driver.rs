@@ -182,10 +182,10 @@ impl Driver {
                 ready!(self.drive_connection(context, engine, key, get_now()))?;
             } else if engine.scheduler.is_empty() {
                 return Poll::Ready(Ok(None));
-            } else if let Some(resume_at) = engine.pacer.poll_delay(get_now()) {
+            } else if let Some(resume_at) = engine.uplink.poll_delay(get_now()) {
                 return Poll::Ready(Ok(Some(resume_at)));
             } else {
-                engine.feed_next_batch(|mtu| self.get_batch_packets(mtu), now);
+                engine.feed_next_batch(|mtu| self.get_batch_packets(mtu), get_now());
             }
         }
         Poll::Ready(Ok(Some(now)))
@@ -201,8 +201,9 @@ impl Driver {
     ) -> Poll<io::Result<()>> {
         engine.handle_events(key, now);
         loop {
+            let max_packets = engine.connections[key].path.prepare_transmission(now);
             let quic = &mut engine.connections[key].quic;
-            let batch_packets = self.get_batch_packets(quic.current_mtu());
+            let batch_packets = self.get_batch_packets(quic.current_mtu()).min(max_packets);
             self.send_buffer.clear();
             let Some(transmit) = quic.poll_transmit(now, batch_packets, &mut self.send_buffer)
             else {
@@ -226,6 +227,7 @@ impl Driver {
         }
         engine.dirty_connections.pop_front();
         engine.connections[key].is_dirty = false;
+        engine.resume_parked_streams(key, now);
         engine.update_deadline(key);
         Poll::Ready(Ok(()))
     }

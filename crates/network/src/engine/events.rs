@@ -75,11 +75,7 @@ impl Engine {
         if !connection.reorder_buffer.filter_datagram(process_datagram, copy_datagram, now) {
             return;
         }
-        let feedback = connection.path.take_feedback();
-        if let Some(feedback) = &feedback {
-            self.stats.lost_bytes += feedback.lost_bytes;
-            self.pacer.record_feedback(key, feedback, now);
-        }
+        let feedback = self.process_feedback(key, now).filter(|feedback| feedback.acked_bytes > 0);
         self.record_reception(key, feedback.as_ref(), now);
         self.check_migration(key, previous_address, now);
         self.charge_unread(key, original.len(), now);
@@ -109,7 +105,7 @@ impl Engine {
         if self.incoming_handshake_count >= RETRY_THRESHOLD && incoming.may_retry() {
             return self.quic.retry(incoming, buffer).ok();
         }
-        let path = Path::new(self.settings.get_config().get_link_rate(), now);
+        let path = Path::new(self.uplink.get_link_rate(), now);
         let filter = PacketFilter::default();
         let config = self.settings.build_server(incoming.remote_address(), &path, &filter);
         match self.quic.accept(incoming, now, buffer, Some(config)) {
@@ -133,6 +129,7 @@ impl Engine {
             connection.deadline = None;
             let previous_address = connection.quic.remote_address();
             connection.quic.handle_timeout(now);
+            self.process_feedback(key, now);
             self.check_migration(key, previous_address, now);
             self.deliver_buffered_datagrams(key, now);
             self.check_liveness(key, now);

@@ -72,7 +72,7 @@ pub(super) struct Liveness {
     received_at: Instant,
     pinged_at: Instant,
     /// When data or a ping was last sent.
-    sent_at: Instant,
+    pub sent_at: Instant,
     /// Whether the next datagram carries a ping that follows unanswered traffic.
     pub has_unsent_probe: bool,
     /// When a stream was last opened or released.
@@ -139,10 +139,16 @@ impl Connection {
         let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
         let adjust = |at| if is_quiet { postpone_deadline(at, epoch) } else { at };
         let quic_deadline = self.quic.poll_timeout().map(adjust);
-        [quic_deadline, action_deadline, self.reorder_buffer.get_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            quic_deadline,
+            action_deadline,
+            self.reorder_buffer.get_deadline(),
+            self.get_resume_time(),
+            self.path.get_pacing_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn get_next_action(&self, usage: Usage) -> Option<(Instant, Action)> {

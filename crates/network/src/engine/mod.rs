@@ -39,7 +39,7 @@ use self::{
     peers::Peer,
     streams::{Accepted, StreamState},
 };
-use crate::{EndpointStats, pacer::Pacer, quic::QuicSettings, scheduler::Scheduler, socket};
+use crate::{EndpointStats, congestion::Uplink, quic::QuicSettings, scheduler::Scheduler, socket};
 
 slotmap::new_key_type! {
     pub(crate) struct ConnectionKey;
@@ -73,7 +73,7 @@ pub(crate) struct Engine {
     /// Bounded by the stream limits: the peer regains a stream's credit only after it is handled.
     accepted_streams: VecDeque<Accepted>,
     scheduler: Scheduler<StreamKey>,
-    pacer: Pacer,
+    uplink: Uplink,
     stats: EndpointStats,
     driver_waker: Option<Waker>,
     accept_wakers: Wakers,
@@ -103,7 +103,7 @@ impl Engine {
             written_streams: Vec::new(),
             accepted_streams: VecDeque::new(),
             scheduler: Scheduler::new(),
-            pacer: Pacer::new(settings.get_config().get_link_rate(), now),
+            uplink: Uplink::new(settings.get_config().get_link_rate(), now),
             stats: EndpointStats::default(),
             driver_waker: None,
             accept_wakers: Wakers::default(),
@@ -144,7 +144,7 @@ impl Engine {
     }
 
     pub fn get_send_rate_mbit(&self) -> u32 {
-        (self.pacer.get_rate() / 125_000.0).ceil() as u32
+        (self.uplink.get_link_rate() / 125_000.0).ceil() as u32
     }
 
     fn mark_dirty(&mut self, key: ConnectionKey) {

@@ -15,7 +15,11 @@ use bytes::{Buf, Bytes};
 use quinn_proto::{Transmit, WriteError};
 
 use super::{ConnectionKey, Engine, StreamKey, streams::encode_varint, wake};
-use crate::{CANCELLED, Error, Result, TrafficClass, scheduler::Position};
+use crate::{
+    CANCELLED, Error, Result, TrafficClass,
+    congestion::{Feedback, MIN_DATA_BYTES},
+    scheduler::Position,
+};
 
 /// A queue of at most this many bytes bypasses the scheduler and the pacer.
 const MAX_BYPASS_BYTES: usize = 4 << 10;
@@ -172,7 +176,7 @@ impl Engine {
         if quic.send_stream(stream.id).reset(encode_varint(code)).is_ok() {
             // The backlog may have been this stream's, and then it will never be transmitted.
             self.connections[connection_key].backlog_bytes = 0;
-            self.resume_parked_streams(connection_key);
+
             self.mark_dirty(connection_key);
         }
         self.complete_sending(key, error);
@@ -195,9 +199,14 @@ impl Engine {
 
     /// Returns a blocked stream to its position in the scheduler.
     pub(super) fn resume_sending(&mut self, key: StreamKey) {
-        let state = &self.streams[key].send;
-        if let Some(position) = state.position {
-            self.scheduler.insert(state.class, position, key);
+        let stream = &mut self.streams[key];
+        if let Some(position) = &mut stream.send.position {
+            let connection = &mut self.connections[stream.connection];
+            connection.parked_streams.retain(|parked| *parked != key);
+            let queued_bytes =
+                connection.path.estimate_queued_bytes(self.uplink.has_been_congested());
+            self.scheduler.update_position(stream.send.class, position, queued_bytes);
+            self.scheduler.insert(stream.send.class, *position, key);
             self.wake_driver();
         }
     }
@@ -235,24 +244,39 @@ impl Engine {
                 continue;
             };
             if connection.backlog_bytes > 0 {
-                connection.parked_streams.push(key);
-            } else if !self.scheduler.take_turn(class, position, &mut connection.next_turn) {
-                self.scheduler.insert(class, *position, key);
-            } else {
-                let has_started = std::mem::replace(&mut stream.send.has_started, true);
-                match stream.send.fan_in {
-                    Some(sender_count) if !has_started => {
-                        connection.path.enter_slow_start(sender_count)
-                    }
-                    Some(_) => {}
-                    None => connection.path.leave_slow_start(),
-                }
-                let mtu = connection.quic.current_mtu();
-                let max_len = get_batch_packets(mtu) * (usize::from(mtu) - PACKET_OVERHEAD);
-                let len = self.feed_connection(key, max_len, now);
-                return self.scheduler.record_sent(class, len);
+                self.park_stream(key);
+                continue;
             }
+            if !self.scheduler.take_turn(class, position, &mut connection.next_turn) {
+                self.scheduler.insert(class, *position, key);
+                continue;
+            }
+            let has_started = std::mem::replace(&mut stream.send.has_started, true);
+            match stream.send.fan_in {
+                Some(sender_count) if !has_started => {
+                    connection.path.enter_slow_start(sender_count)
+                }
+                Some(_) => {}
+                None => connection.path.leave_slow_start(),
+            }
+            let mtu = connection.quic.current_mtu();
+            let max_packets = connection.path.prepare_batch(self.uplink.get_link_rate(), now);
+            if max_packets == 0 {
+                self.park_stream(key);
+                continue;
+            }
+            let packet_count = get_batch_packets(mtu).min(max_packets);
+            let max_len = packet_count * (usize::from(mtu) - PACKET_OVERHEAD);
+            let len = self.feed_connection(key, max_len, now);
+            return self.scheduler.record_sent(class, len);
         }
+    }
+
+    /// Keeps a popped stream out of the scheduler until its connection can send again.
+    fn park_stream(&mut self, key: StreamKey) {
+        let connection_key = self.streams[key].connection;
+        self.connections[connection_key].parked_streams.push(key);
+        self.update_deadline(connection_key);
     }
 
     /// Moves up to `max_len` bytes from the stream's queue to quinn and returns their count.
@@ -306,14 +330,36 @@ impl Engine {
         let datagram_count = batch.size.div_ceil(batch.segment_size.unwrap_or(batch.size));
         self.stats.sent_datagrams += datagram_count as u64;
         self.stats.sent_bytes += batch.size as u64;
-        self.pacer.record_sent(batch.size + datagram_count * UDP_OVERHEAD, now);
         let connection = &mut self.connections[key];
+        if batch.size as u64 >= MIN_DATA_BYTES {
+            connection.liveness.sent_at = now;
+        }
+        let wire_bytes = batch.size + datagram_count * UDP_OVERHEAD;
+        self.uplink.record_sent(key, connection.path.get_min_rtt(), wire_bytes, now);
         connection.backlog_bytes = connection.backlog_bytes.saturating_sub(batch.size);
-        self.resume_parked_streams(key);
     }
 
-    fn resume_parked_streams(&mut self, key: ConnectionKey) {
-        if self.connections[key].backlog_bytes == 0 {
+    /// Accounts for acknowledged and lost packets of the connection.
+    pub(super) fn process_feedback(
+        &mut self,
+        key: ConnectionKey,
+        now: Instant,
+    ) -> Option<Feedback> {
+        let feedback = self.connections[key].path.take_feedback(now)?;
+        self.stats.lost_bytes += feedback.lost_bytes;
+        self.uplink.record_feedback(key, self.outsiders.contains(&key), &feedback, now);
+        // The position of a shard depends on its connection's bytes in flight.
+        for index in 0..self.connections[key].streams.len() {
+            let (_, stream_key) = self.connections[key].streams[index];
+            if self.streams[stream_key].send.class == TrafficClass::Shards {
+                self.resume_sending(stream_key);
+            }
+        }
+        Some(feedback)
+    }
+
+    pub(super) fn resume_parked_streams(&mut self, key: ConnectionKey, now: Instant) {
+        if self.connections[key].get_resume_time().is_some_and(|resume_at| resume_at <= now) {
             for stream_key in std::mem::take(&mut self.connections[key].parked_streams) {
                 self.resume_sending(stream_key);
             }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use coreguard_network::{Endpoint, Result, Role, TrafficClass};
-use tokio::time::{Instant, sleep};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     echo::{Request, create_config, get_details, spawn_server},
@@ -58,5 +59,24 @@ pub fn wait_until(timeout: Duration, condition: impl Fn() -> bool) -> impl Futur
             assert!(Instant::now() < deadline, "{caller}: still false after {timeout:?}");
             sleep(millis(10)).await;
         }
+    }
+}
+
+/// Host 0 and the `peer_count` servers that it is connected to.
+pub async fn start_star(network: &Network, peer_count: u16) -> (Endpoint, Vec<Endpoint>) {
+    let sender = start_server(network, 0);
+    let peers: Vec<_> = (1..=peer_count).map(|index| start_server(network, index)).collect();
+    let connect = async |peer| sender.connect(&get_details(peer)).await;
+    try_join_all(peers.iter().map(connect)).await.expect("all peers are reachable");
+    sleep(millis(2_000)).await;
+    (sender, peers)
+}
+
+/// Returns the time until the reply, or `Duration::MAX` if there is none within 5 s.
+pub async fn measure_request(from: &Endpoint, to: &Endpoint, request: Request) -> Duration {
+    let start = Instant::now();
+    match timeout(millis(5_000), request.send(from, &get_details(to))).await {
+        Ok(Ok(())) => start.elapsed(),
+        _ => Duration::MAX,
     }
 }

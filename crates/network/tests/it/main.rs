@@ -1,6 +1,7 @@
 //! Integration tests of the transport. All but `sockets` run on a simulated network in virtual time.
 
 mod buffers;
+mod congestion;
 mod echo;
 mod failures;
 mod fixtures;
@@ -10,6 +11,7 @@ mod rebinding;
 mod reordering;
 mod scheduling;
 mod sockets;
+mod stalls;
 mod streams;
 
 use coreguard_network::simulation;

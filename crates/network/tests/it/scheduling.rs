@@ -2,34 +2,15 @@
 
 use std::time::Duration;
 
-use coreguard_network::{Endpoint, Role, TrafficClass};
-use futures::future::{join_all, try_join_all};
-use tokio::time::{Instant, sleep, timeout};
+use coreguard_network::{Role, TrafficClass};
+use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::{
     echo::{Request, get_details},
     fixtures::*,
     simulation::{Link, Network},
 };
-
-/// Host 0 and the `peer_count` servers that it is connected to.
-async fn start_star(network: &Network, peer_count: u16) -> (Endpoint, Vec<Endpoint>) {
-    let sender = start_server(network, 0);
-    let peers: Vec<_> = (1..=peer_count).map(|index| start_server(network, index)).collect();
-    let connect = async |peer| sender.connect(&get_details(peer)).await;
-    try_join_all(peers.iter().map(connect)).await.expect("all peers are reachable");
-    sleep(millis(2_000)).await;
-    (sender, peers)
-}
-
-/// Returns the time until the reply, or `Duration::MAX` if there is none within 5 s.
-async fn measure_request(from: &Endpoint, to: &Endpoint, request: Request) -> Duration {
-    let start = Instant::now();
-    match timeout(millis(5_000), request.send(from, &get_details(to))).await {
-        Ok(Ok(())) => start.elapsed(),
-        _ => Duration::MAX,
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn shards_finish_in_order_at_the_link_rate_despite_dead_and_slow_peers() {

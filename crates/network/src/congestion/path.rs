@@ -1,0 +1,339 @@
+//! The window and the pacing of one connection.
+//!
+//! The engine applies both before it hands data to quinn. Data that waited inside quinn would hold
+//! back the connection's acknowledgements and small messages, and quinn's pacer splits batches.
+
+use std::{
+    any::Any,
+    num::NonZero,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use quinn_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory},
+};
+
+use super::{
+    Feedback,
+    burst::Burst,
+    pacer::TokenBucket,
+    round::Round,
+    window::{Adjustment, Window, get_window_seconds},
+};
+
+/// Peers acknowledge two packets at once, and a single one late.
+const MIN_BATCH_PACKETS: u64 = 2;
+const MIN_WINDOW_PACKETS: u64 = 2 * MIN_BATCH_PACKETS;
+/// quinn closes a connection whose stream has over 1,024 gaps, which a larger window would risk.
+const MAX_WINDOW_PACKETS: u64 = 8_192;
+/// How far quinn may exceed a batch.
+const MARGIN_PACKETS: u64 = 2;
+/// The longest time that one batch occupies the path.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(8);
+/// A shorter transmission may consist of acknowledgements, which the peer does not acknowledge.
+pub(crate) const MIN_DATA_BYTES: u64 = 1_000;
+/// If even the first packets of a burst are later than this, the path has become longer.
+const MAX_FOREIGN_QUEUE: Duration = Duration::from_millis(50);
+/// What remains of a window that was lost entirely.
+const MIN_DECREASE_FACTOR: f64 = 0.25;
+/// On a longer path, a queue at the receiver shows too late, so further bytes count as queued.
+const MAX_TRANSIT_TIME: Duration = Duration::from_millis(15);
+
+/// The queue that a requester's link is assumed to have, for the replies of many peers together.
+const FAN_IN_QUEUE: Duration = Duration::from_millis(50);
+const MIN_FAN_IN_PACKETS: u64 = 8;
+
+/// A connection's congestion state, shared between quinn and the engine.
+#[derive(Clone)]
+pub(crate) struct Path(Arc<Mutex<PathState>>);
+
+struct PathState {
+    /// The window's rate in bytes per second, once it differs from `link_rate`.
+    rate: Option<f64>,
+    link_rate: f64,
+    window: Window,
+    bucket: TokenBucket,
+    burst: Burst,
+    mtu: u64,
+    min_rtt: Option<Duration>,
+    latest_rtt: Duration,
+    in_flight_bytes: u64,
+    /// Whether quinn's next transmission waits for `bucket`.
+    is_paced: bool,
+    /// Whether it waits for `bucket` or for the window.
+    is_blocked: bool,
+    /// Whether the next transmission is a liveness probe, which passes every limit.
+    has_probe: bool,
+    /// A further limit on the window, which doubles every round trip.
+    slow_start_window: Option<u64>,
+    round: Option<Round>,
+    feedback: Option<Feedback>,
+}
+
+impl Path {
+    pub fn new(link_rate: f64, now: Instant) -> Self {
+        Self(Arc::new(Mutex::new(PathState {
+            rate: None,
+            link_rate,
+            window: Window::new(now),
+            bucket: TokenBucket::new(now),
+            burst: Burst::new(None, now),
+            mtu: 0,
+            min_rtt: None,
+            latest_rtt: Duration::ZERO,
+            in_flight_bytes: 0,
+            is_paced: false,
+            is_blocked: false,
+            has_probe: false,
+            slow_start_window: None,
+            round: None,
+            feedback: None,
+        })))
+    }
+
+    /// Returns what was acknowledged or lost since the last call, and adjusts the window to it.
+    pub fn take_feedback(&self, now: Instant) -> Option<Feedback> {
+        let mut state = self.0.lock();
+        let feedback = state.feedback.take()?;
+        state.record_feedback(&feedback, now);
+        Some(feedback)
+    }
+
+    pub fn get_latest_rtt(&self) -> Duration {
+        self.0.lock().latest_rtt
+    }
+
+    pub fn get_min_rtt(&self) -> Duration {
+        self.0.lock().min_rtt.unwrap_or_default()
+    }
+
+    /// Returns the bytes in flight that may be waiting in a queue. If `is_network_congested`, all may.
+    pub fn estimate_queued_bytes(&self, is_network_congested: bool) -> u64 {
+        let state = self.0.lock();
+        if is_network_congested {
+            return state.in_flight_bytes;
+        }
+        let transit_time = state.min_rtt.unwrap_or_default().min(MAX_TRANSIT_TIME);
+        let transit_bytes = state.get_rate().min(state.link_rate) * transit_time.as_secs_f64();
+        state.in_flight_bytes.saturating_sub(transit_bytes as u64)
+    }
+
+    /// Returns the most packets that the next batch may have, given the node's `link_rate`.
+    pub fn prepare_batch(&self, link_rate: f64, now: Instant) -> usize {
+        let mut state = self.0.lock();
+        state.link_rate = link_rate;
+        if state.in_flight_bytes < state.mtu && state.burst.has_ended(now) {
+            state.start_burst(now);
+        }
+        state.burst.last_used_at = now;
+        if state.is_window_full() || state.bucket.is_empty(now) {
+            state.window.is_limiting |= state.get_window() == state.get_rate_window();
+            return 0;
+        }
+        state.get_batch_packets() as usize
+    }
+
+    /// Returns when sending may resume, or `None` if that needs an acknowledgement.
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        let state = self.0.lock();
+        (!state.is_window_full()).then(|| state.bucket.get_resume_time())
+    }
+
+    /// Returns the most packets that quinn may transmit at once. Call it before each transmission.
+    pub fn prepare_transmission(&self, now: Instant) -> usize {
+        let mut state = self.0.lock();
+        state.is_paced = state.bucket.is_empty(now + MAX_BATCH_DURATION);
+        let max_packets = state.get_batch_packets() + MARGIN_PACKETS;
+        // The last batch may exceed the window, and must leave room for small writes.
+        let max_in_flight_bytes = state.get_window() + max_packets * state.mtu;
+        let free_packets = max_in_flight_bytes.saturating_sub(state.in_flight_bytes) / state.mtu;
+        state.is_blocked = state.is_paced || free_packets == 0;
+        state.window.is_limiting |= state.is_blocked;
+        free_packets.clamp(1, max_packets) as usize
+    }
+
+    /// Returns when quinn may transmit again, if pacing has blocked it.
+    pub fn get_pacing_deadline(&self) -> Option<Instant> {
+        let state = self.0.lock();
+        state.is_paced.then(|| state.bucket.get_resume_time())
+    }
+
+    /// Starts from one of `sender_count` equal shares of the receiver's queue.
+    pub fn enter_slow_start(&self, sender_count: NonZero<usize>) {
+        let mut state = self.0.lock();
+        let share = state.link_rate * FAN_IN_QUEUE.as_secs_f64() / sender_count.get() as f64;
+        state.slow_start_window = Some((share as u64).max(MIN_FAN_IN_PACKETS * state.mtu));
+    }
+
+    pub fn leave_slow_start(&self) {
+        self.0.lock().slow_start_window = None;
+    }
+
+    /// Makes room for one probe, even if the window is full.
+    pub fn allow_probe(&self) {
+        self.0.lock().has_probe = true;
+    }
+}
+
+impl PathState {
+    /// Returns the round-trip time without queues.
+    fn get_base_rtt(&self) -> Duration {
+        let burst_rtt = self.burst.min_rtt.unwrap_or_default();
+        self.min_rtt.unwrap_or_default().max(burst_rtt.saturating_sub(MAX_FOREIGN_QUEUE))
+    }
+
+    fn get_window_seconds(&self) -> f64 {
+        get_window_seconds(self.get_base_rtt())
+    }
+
+    fn get_rate_window(&self) -> u64 {
+        let window = (self.rate.unwrap_or(self.link_rate) * self.get_window_seconds()) as u64;
+        window.clamp(MIN_WINDOW_PACKETS * self.mtu, MAX_WINDOW_PACKETS * self.mtu)
+    }
+
+    /// Derived from the clamped window, so that the rate cannot drift beyond the clamp.
+    fn get_rate(&self) -> f64 {
+        self.get_rate_window() as f64 / self.get_window_seconds()
+    }
+
+    fn get_window(&self) -> u64 {
+        self.get_rate_window().min(self.slow_start_window.unwrap_or(u64::MAX))
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.in_flight_bytes >= self.get_window()
+    }
+
+    fn get_batch_packets(&self) -> u64 {
+        let batch_bytes = (self.get_rate() * MAX_BATCH_DURATION.as_secs_f64()) as u64;
+        (batch_bytes.min(self.get_window() / 2).div_ceil(self.mtu)).max(MIN_BATCH_PACKETS)
+    }
+
+    fn start_burst(&mut self, now: Instant) {
+        self.burst = self.burst.create_successor(self.link_rate, self.get_window_seconds(), now);
+        // A window above `link_rate` covers delays that are not congestion, and is kept too.
+        self.rate = self.burst.path_rate.or(self.rate.filter(|rate| *rate > self.link_rate));
+        (self.window, self.round) = (Window::new(now), None);
+    }
+
+    /// Returns the pending feedback, which starts with a packet from `sent_at`.
+    fn get_feedback(&mut self, sent_at: Instant) -> &mut Feedback {
+        self.feedback.get_or_insert(Feedback {
+            sent_at,
+            queue_delay: self.latest_rtt - self.min_rtt.unwrap_or_default(),
+            acked_bytes: 0,
+            lost_bytes: 0,
+            lost_sent_at: None,
+            in_flight_bytes: self.in_flight_bytes,
+            mtu: self.mtu,
+        })
+    }
+
+    fn record_feedback(&mut self, feedback: &Feedback, now: Instant) {
+        self.burst.acked_bytes += feedback.acked_bytes;
+        self.burst.lost_bytes += feedback.lost_bytes;
+        Round::add_feedback(&mut self.round, feedback, now);
+        // After heavy loss, the window must shrink before quinn retransmits.
+        let is_urgent = self.in_flight_bytes == 0 || feedback.lost_bytes > self.get_window() / 4;
+        let Some(round) = self.round.take_if(|round| is_urgent || round.is_complete()) else {
+            return;
+        };
+        let rate = self.get_rate();
+        self.rate = match self.window.record_round(&round, rate) {
+            // A short queue may have passed too little of the window to show the delivery rate.
+            Some(Adjustment::Decrease(max_rate))
+                if self.window.get_peak_delivery_rate().is_none() =>
+            {
+                let lost_share = round.lost_bytes as f64 / self.get_rate_window() as f64;
+                self.window.raise_step(lost_share / 2.0);
+                Some(max_rate.min(rate * MIN_DECREASE_FACTOR.max(1.0 - lost_share)))
+            }
+            Some(Adjustment::Decrease(rate)) => {
+                self.burst.has_congestion = true;
+                Some(rate)
+            }
+            Some(Adjustment::Probe(rate)) => Some(rate),
+            None => self.rate,
+        };
+        let peak_rate = self.window.get_peak_delivery_rate().unwrap_or_default();
+        self.burst.peak_delivery_rate = self.burst.peak_delivery_rate.max(peak_rate);
+    }
+}
+
+impl ControllerFactory for Path {
+    fn build(self: Arc<Self>, _now: Instant, current_mtu: u16) -> Box<dyn Controller> {
+        self.0.lock().mtu = current_mtu.into();
+        self.clone_box()
+    }
+}
+
+impl Controller for Path {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        let mut state = self.0.lock();
+        state.has_probe = false;
+        if bytes < MIN_DATA_BYTES {
+            return;
+        }
+        state.in_flight_bytes += bytes;
+        // A window is spread over the round trip.
+        let window_share = bytes as f64 / state.get_rate_window() as f64;
+        let duration = state.get_base_rtt().mul_f64(window_share);
+        state.bucket.consume_time(duration, now);
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        let state = &mut *self.0.lock();
+        let rtt = now.saturating_duration_since(sent);
+        let min_rtt = state.min_rtt.map_or(rtt, |min_rtt| min_rtt.min(rtt));
+        state.min_rtt = Some(min_rtt);
+        state.burst.min_rtt = Some(state.burst.min_rtt.unwrap_or(rtt).min(rtt));
+        state.latest_rtt = rtt;
+        state.slow_start_window = state.slow_start_window.map(|window| window + bytes);
+        // Packets are reported in sending order, so the last call describes the newest one.
+        let feedback = state.get_feedback(sent);
+        (feedback.sent_at, feedback.queue_delay) = (sent, rtt - min_rtt);
+        feedback.acked_bytes += bytes;
+    }
+
+    fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        let state = &mut *self.0.lock();
+        state.in_flight_bytes = in_flight;
+        if let Some(feedback) = &mut state.feedback {
+            feedback.in_flight_bytes = in_flight;
+        }
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+        let mut state = self.0.lock();
+        state.in_flight_bytes = state.in_flight_bytes.saturating_sub(lost_bytes);
+        let feedback = state.get_feedback(sent);
+        feedback.lost_bytes += lost_bytes;
+        feedback.lost_sent_at = Some(sent);
+    }
+
+    fn on_mtu_update(&mut self, new_mtu: u16) {
+        self.0.lock().mtu = new_mtu.into();
+    }
+
+    /// Limits only what bypasses [`Path::prepare_batch`]: retransmissions and small writes.
+    fn window(&self) -> u64 {
+        let state = self.0.lock();
+        // quinn does not pace a window above `u32::MAX`.
+        if state.is_blocked && !state.has_probe { 0 } else { 1 << 32 }
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

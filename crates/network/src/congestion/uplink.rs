@@ -1,0 +1,224 @@
+//! The window that all connections share.
+//!
+//! A shard is acknowledged or lost as a whole before its connection could react. Together, the
+//! shards form one long flow, which is clocked by its acknowledgements like any other: when a
+//! shared bottleneck slows down, so does the node.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use super::{
+    Feedback,
+    pacer::{LimitedPeriod, MIN_RATE, Pacer},
+    path::MIN_DATA_BYTES,
+    round::{QUEUE_THRESHOLD, ROUND_SPAN, Round},
+    window::{Adjustment, DECREASE_FACTOR, DELAY_TOLERANCE, Window, get_window_seconds},
+};
+use crate::engine::ConnectionKey;
+
+/// The loss of fewer connections may be at the peers' own links.
+const MIN_LOSSY_CONNECTIONS: usize = 3;
+/// How long a batch stays charged after its acknowledgement is due, plus twice `mean_delay`.
+const MIN_CHARGE_TIMEOUT: Duration = Duration::from_millis(30);
+/// The speed at which `safe_rate` grows, relative to `rate`.
+const SAFE_GROWTH_SHARE: f64 = 0.2;
+/// The weight of a new sample in `mean_delay`.
+const DELAY_GAIN: f64 = 0.125;
+/// Limits the effect of one paused peer on `mean_delay`.
+const MAX_DELAY_SAMPLE: Duration = Duration::from_millis(250);
+/// The longest pause inside `limited_period`. It exceeds a wait for the CPU.
+const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+/// The node's congestion state.
+pub(crate) struct Uplink {
+    pacer: Pacer,
+    /// The window's rate in bytes per second. There is no window before the first shared loss.
+    rate: f64,
+    /// Growth of `rate` beyond this is reverted when the queue approaches `loss_delay`. It happens
+    /// mostly while other nodes pause, and would cause loss when they resume.
+    safe_rate: f64,
+    /// The queueing delay at the latest loss.
+    loss_delay: Duration,
+    /// The queueing delay of the previous round.
+    previous_delay: Duration,
+    window: Window,
+    /// The share of `rate` that each unacknowledged batch uses, and when its acknowledgement is due.
+    charges: BTreeMap<(ConnectionKey, Instant), (f64, Instant)>,
+    /// The keys of `charges`, by the time at which they are due.
+    due_times: BTreeSet<(Instant, (ConnectionKey, Instant))>,
+    charged_rate: f64,
+    mean_delay: Duration,
+    round: Option<Round>,
+    /// The latest period in which data was held back. Only its packets tell the uplink's capacity.
+    limited_period: LimitedPeriod,
+    /// The connections with loss in `round` and in the rounds with a queue that directly precede it.
+    lossy_connections: BTreeSet<ConnectionKey>,
+}
+
+impl Uplink {
+    pub fn new(link_rate: f64, now: Instant) -> Self {
+        Self {
+            pacer: Pacer::new(link_rate, now),
+            rate: f64::INFINITY,
+            safe_rate: f64::INFINITY,
+            loss_delay: Duration::ZERO,
+            previous_delay: Duration::ZERO,
+            window: Window::new(now),
+            charges: BTreeMap::new(),
+            due_times: BTreeSet::new(),
+            charged_rate: 0.0,
+            mean_delay: Duration::ZERO,
+            round: None,
+            limited_period: LimitedPeriod::new(now),
+            lossy_connections: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the measured rate of the link in bytes per second.
+    pub fn get_link_rate(&self) -> f64 {
+        self.pacer.get_rate()
+    }
+
+    /// Returns whether the uplink has ever dropped packets of several connections.
+    pub fn has_been_congested(&self) -> bool {
+        self.rate.is_finite()
+    }
+
+    /// Returns when to try again, or `None` if waiting data may be sent now. Feedback may end the
+    /// delay earlier.
+    pub fn poll_delay(&mut self, now: Instant) -> Option<Instant> {
+        let next_expiry = self.expire_charges(now);
+        let resume_at = if self.charged_rate >= self.rate {
+            self.window.is_limiting = true;
+            next_expiry?
+        } else {
+            self.pacer.poll_delay(now)?
+        };
+        if !self.limited_period.extend_until(resume_at, MAX_PAUSE, now) {
+            self.round = None;
+            self.lossy_connections.clear();
+        }
+        Some(resume_at)
+    }
+
+    /// Charges transmitted bytes, including those that bypassed the scheduler.
+    pub fn record_sent(
+        &mut self,
+        connection: ConnectionKey,
+        min_rtt: Duration,
+        byte_count: usize,
+        now: Instant,
+    ) {
+        let charge = byte_count as f64 / get_window_seconds(min_rtt);
+        // A window is spread over the round trip.
+        let window_duration = min_rtt.mul_f64(charge / self.rate);
+        let link_duration = Duration::from_secs_f64(byte_count as f64 / self.pacer.get_rate());
+        self.pacer.record_sent(link_duration.max(window_duration), now);
+        if byte_count as u64 >= MIN_DATA_BYTES {
+            self.window.is_limiting |= window_duration > link_duration;
+            self.expire_charges(now);
+            let entry = self.charges.entry((connection, now)).or_insert((0.0, now + min_rtt));
+            entry.0 += charge;
+            self.due_times.insert((entry.1, (connection, now)));
+            self.charged_rate += charge;
+        }
+    }
+
+    pub fn record_feedback(
+        &mut self,
+        connection: ConnectionKey,
+        is_outsider: bool,
+        feedback: &Feedback,
+        now: Instant,
+    ) {
+        while let Some((&key, _)) =
+            self.charges.range(..=(connection, feedback.sent_at)).next_back()
+            && key.0 == connection
+        {
+            self.release_charge(key);
+        }
+        // Peers delay the acknowledgement of a single packet.
+        if feedback.acked_bytes + feedback.lost_bytes <= feedback.mtu {
+            return;
+        }
+        // Anyone can open slow connections, which must not reduce the node's rate.
+        if is_outsider && (feedback.lost_bytes > 0 || feedback.queue_delay > QUEUE_THRESHOLD) {
+            return;
+        }
+        self.pacer.record_feedback(feedback, now);
+        let delay = feedback.queue_delay.min(MAX_DELAY_SAMPLE);
+        self.mean_delay = self.mean_delay.mul_f64(1.0 - DELAY_GAIN) + delay.mul_f64(DELAY_GAIN);
+        if !self.limited_period.contains(feedback.lost_sent_at.unwrap_or(feedback.sent_at)) {
+            return;
+        }
+        Round::add_feedback(&mut self.round, feedback, now);
+        if feedback.lost_bytes > 0 {
+            self.lossy_connections.insert(connection);
+            // The retransmissions belong to the period too.
+            self.limited_period.end = self.limited_period.end.max(now + ROUND_SPAN);
+        }
+        if let Some(round) = self.round.take_if(|round| round.is_complete()) {
+            self.adjust_window(round);
+        }
+    }
+
+    fn adjust_window(&mut self, mut round: Round) {
+        if let Some(rate) = round.get_delivery_rate() {
+            self.pacer.record_delivery_rate(rate);
+        }
+
+        // A shared bottleneck delays every connection, or, if its queue is short, drops from many.
+        let is_shared = self.lossy_connections.len() >= MIN_LOSSY_CONNECTIONS;
+        if is_shared || !round.has_queue() {
+            self.lossy_connections.clear();
+        }
+        // Once the window is in use, any loss with a queue counts. A slow peer alone uses little of it.
+        if !is_shared && !(round.has_queue() && self.charged_rate > self.rate / 2.0) {
+            round.lost_bytes = 0;
+        }
+        let rate = if self.rate.is_finite() { self.rate } else { self.pacer.get_rate() };
+        match self.window.record_round(&round, rate) {
+            Some(Adjustment::Decrease(shared_rate)) => {
+                self.rate =
+                    MIN_RATE.max(if is_shared { shared_rate } else { rate * DECREASE_FACTOR });
+                (self.safe_rate, self.loss_delay) = (self.rate, round.min_delay);
+                if is_shared && self.window.get_peak_delivery_rate().is_some() {
+                    self.pacer.record_congestion(round.ended_at);
+                }
+            }
+            Some(Adjustment::Probe(probe_rate)) => {
+                self.rate = probe_rate.max(MIN_RATE);
+                let growth = (probe_rate / rate).powf(SAFE_GROWTH_SHARE);
+                self.safe_rate = self.rate.min(self.safe_rate * growth.max(1.0));
+            }
+            None => {}
+        }
+        let previous_delay = std::mem::replace(&mut self.previous_delay, round.min_delay);
+        if round.has_queue()
+            && round.min_delay > (previous_delay + DELAY_TOLERANCE).max(self.loss_delay / 2)
+        {
+            self.rate = self.safe_rate.max(self.rate.min(self.charged_rate) * DECREASE_FACTOR);
+        }
+    }
+
+    /// Releases the charges of slow and dead peers, and returns when the next one expires.
+    fn expire_charges(&mut self, now: Instant) -> Option<Instant> {
+        loop {
+            let &(due_at, key) = self.due_times.first()?;
+            let expires_at = due_at + MIN_CHARGE_TIMEOUT + 2 * self.mean_delay;
+            if expires_at > now {
+                return Some(expires_at);
+            }
+            self.release_charge(key);
+        }
+    }
+
+    fn release_charge(&mut self, key: (ConnectionKey, Instant)) {
+        let Some((charge, due_at)) = self.charges.remove(&key) else { return };
+        self.due_times.remove(&(due_at, key));
+        // Rounding errors must not accumulate.
+        self.charged_rate = if self.charges.is_empty() { 0.0 } else { self.charged_rate - charge };
+    }
+}
