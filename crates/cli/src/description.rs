@@ -85,7 +85,8 @@ impl Report {
     }
 
     /// Sets `builder`, and `imports` with one entry for each run of consecutive segments.
-    pub fn with_package(self, package: &Package) -> Self {
+    pub fn with_package(self, package: Option<&Package>) -> Self {
+        let Some(package) = package else { return self };
         let specs = Vec::from_iter(package.contents().import_specs());
         let runs =
             specs.chunk_by(|left, right| left.root == right.root && left.index + 1 == right.index);

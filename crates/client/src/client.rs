@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::timeout;
 
-use crate::{Error, RequestError, submit::SlowGuarantors};
+use crate::{Error, RequestError, builders::BuilderCache, submit::SlowGuarantors};
 
 /// The limit on one small request, including its handshake.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -86,6 +86,7 @@ pub struct Client {
     pub(crate) schedule_fetcher: ScheduleFetcher,
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
+    pub(crate) builders: Arc<BuilderCache>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
@@ -139,6 +140,7 @@ impl Client {
             endpoint,
             clock,
             slow_guarantors: Arc::default(),
+            builders: Arc::default(),
             bootstrap_peers: bootstrap_peers.into(),
             rng: Arc::new(Mutex::new(rng)),
             schedule_fetch_lock: Arc::default(),

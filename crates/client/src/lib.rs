@@ -28,6 +28,7 @@
 
 mod audit;
 pub mod authority;
+mod builders;
 mod client;
 mod discovery;
 mod error;

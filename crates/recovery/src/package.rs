@@ -5,12 +5,22 @@ use coreguard_request::methods::GetPackage;
 use tokio::time::sleep;
 
 use crate::{
-    Error, Recovery,
+    Error, FetchOptions, Recovery,
     gather::{Failure, race_with_fallback},
     recovery::Fetch,
 };
 
 impl Recovery {
+    /// Returns the work package that `guarantee` names, without its extrinsics and imported data.
+    pub async fn fetch_package_header(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        options: FetchOptions,
+    ) -> Result<Package, Error> {
+        self.check_retention(guarantee)?;
+        self.fetch_work_package(guarantee, Fetch::start(options)).await
+    }
+
     /// Returns the package that `guarantee` names. If neither a guarantor's cache nor the bundle's
     /// first shard has it, the bundle is decoded, and [`Error::InvalidEncoding`] means that it starts
     /// with something else.

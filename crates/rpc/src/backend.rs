@@ -71,12 +71,13 @@ impl Backend {
         &self,
         guarantees: &[VerifiedGuarantee],
     ) -> Result<Vec<GuaranteeView>, Error> {
-        let certifications = self.get_client().await?.check_certified(guarantees).await?;
-        Ok(guarantees
-            .iter()
-            .zip(certifications)
-            .map(|(guarantee, is_certified)| GuaranteeView::new(guarantee, is_certified))
-            .collect())
+        let (client, mut views) = (self.get_client().await?, Vec::new());
+        for (guarantee, is_certified) in
+            guarantees.iter().zip(client.check_certified(guarantees).await?)
+        {
+            views.push(GuaranteeView::fetch(client, guarantee, Some(is_certified)).await);
+        }
+        Ok(views)
     }
 
     pub async fn get_lottery_status(

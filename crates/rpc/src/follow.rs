@@ -52,7 +52,9 @@ impl Backend {
         let sink = pending.accept().await?;
         run_until_closed(&sink, async {
             loop {
-                let guarantee = GuaranteeView::new(&follower.next_package().await?, true);
+                let guarantee = follower.next_package().await?;
+                let guarantee =
+                    GuaranteeView::fetch(self.get_client().await?, &guarantee, Some(true)).await;
                 let cursor = follower.cursor().to_string();
                 send_item(&sink, &FollowedPackage { guarantee, cursor }).await?;
             }

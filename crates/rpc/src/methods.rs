@@ -98,7 +98,8 @@ impl CoreguardServer for Arc<Backend> {
     ) -> Result<ReceiptView, Error> {
         let upload = Upload::from_parts(&package, extrinsics)?;
         let call = Call::from_extensions(extensions);
-        Ok((&*self.submit_until(call, core, upload, select_receipt).await?).into())
+        let receipt = self.submit_until(call, core, upload, select_receipt).await?;
+        Ok(ReceiptView::fetch(self.get_client().await?, &receipt).await)
     }
 
     async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error> {
@@ -106,18 +107,17 @@ impl CoreguardServer for Arc<Backend> {
             PackageState::Guaranteed(guarantee) => StatusView::Guaranteed {
                 guarantee: self.describe_guarantees(&[guarantee]).await?.remove(0),
             },
-            state => (&state).into(),
+            state => StatusView::fetch(self.get_client().await?, &state).await,
         })
     }
 
     async fn fetch_receipt(&self, hash: PackageHashParam) -> Result<Option<ReceiptView>, Error> {
-        Ok(match self.fetch_package_state(hash.0).await? {
-            PackageState::Available(receipt) => Some((&*receipt).into()),
-            PackageState::Guaranteed(guarantee) => {
-                Some((&self.collect_receipt(&guarantee).await?).into())
-            }
-            _ => None,
-        })
+        let receipt = match self.fetch_package_state(hash.0).await? {
+            PackageState::Available(receipt) => receipt,
+            PackageState::Guaranteed(guarantee) => self.collect_receipt(&guarantee).await?.into(),
+            _ => return Ok(None),
+        };
+        Ok(Some(ReceiptView::fetch(self.get_client().await?, &receipt).await))
     }
 
     fn get_guarantors(&self, core: CoreIndex, slot: Option<Slot>) -> Result<Vec<Peer>, Error> {
@@ -248,7 +248,7 @@ impl Backend {
             if std::mem::replace(&mut last_kind, kind) == kind {
                 return Ok(());
             }
-            send_item(sink, &StatusView::from(state)).await
+            send_item(sink, &StatusView::fetch(self.get_client().await?, state).await).await
         };
         loop {
             let events = self.node.subscribe();

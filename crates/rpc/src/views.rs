@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use coreguard_client::authority::ProgramId;
+use coreguard_client::{Client, authority::ProgramId};
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
     AuthorizerHash, CoreIndex, EpochIndex, Parameters, SegmentTreeRoot, Slot, ValIndex,
     VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, WorkReportHash, codec,
-    hex::parse_hex,
+    hex::{parse_hex, to_hex},
     messages::{LotteryStatus, OwnTicket, TicketBody, TicketOutcome},
 };
 use jam_types::{AnyBytes, AnyHash, AnyVec};
@@ -44,6 +44,7 @@ pub struct GuaranteeView {
     signers: Vec<ValIndex>,
     is_successful: bool,
     results: Vec<String>,
+    builder: Option<String>,
     authorizer_hash: AuthorizerHash,
     programs: Vec<String>,
     outputs: Vec<Option<AnyVec>>,
@@ -61,8 +62,14 @@ struct MappingView {
 }
 
 impl GuaranteeView {
-    pub fn new(guarantee: &VerifiedGuarantee, is_certified: bool) -> Self {
-        Self { is_certified: Some(is_certified), ..guarantee.into() }
+    /// As `From`, and looks up the builder.
+    pub async fn fetch(
+        client: &Client,
+        guarantee: &VerifiedGuarantee,
+        is_certified: Option<bool>,
+    ) -> Self {
+        let builder = client.find_builder(guarantee).await.as_ref().map(to_hex);
+        Self { builder, is_certified, ..guarantee.into() }
     }
 }
 
@@ -81,6 +88,7 @@ impl From<&VerifiedGuarantee> for GuaranteeView {
             signers: guarantee.signers().collect(),
             is_successful: guarantee.is_successful(),
             results: guarantee.format_results(),
+            builder: None,
             authorizer_hash: report.authorizer_hash,
             programs: digests
                 .clone()
@@ -106,10 +114,10 @@ pub struct ReceiptView {
     receipt: AnyVec,
 }
 
-impl From<&VerifiedReceipt> for ReceiptView {
-    fn from(receipt: &VerifiedReceipt) -> Self {
+impl ReceiptView {
+    pub async fn fetch(client: &Client, receipt: &VerifiedReceipt) -> Self {
         Self {
-            guarantee: GuaranteeView::new(receipt.guarantee(), true),
+            guarantee: GuaranteeView::fetch(client, receipt.guarantee(), Some(true)).await,
             assurance_count: receipt.certificate().assurances.len(),
             receipt: receipt.to_receipt().to_bytes().into(),
         }
@@ -127,14 +135,18 @@ pub enum StatusView {
     Failed(Failure),
 }
 
-impl From<&PackageState> for StatusView {
-    fn from(state: &PackageState) -> Self {
+impl StatusView {
+    pub async fn fetch(client: &Client, state: &PackageState) -> Self {
         match state {
             PackageState::Unknown => Self::Unknown,
             PackageState::Submitting => Self::Submitting,
             PackageState::Received => Self::Received,
-            PackageState::Guaranteed(guarantee) => Self::Guaranteed { guarantee: guarantee.into() },
-            PackageState::Available(receipt) => Self::Available((&**receipt).into()),
+            PackageState::Guaranteed(guarantee) => {
+                Self::Guaranteed { guarantee: GuaranteeView::fetch(client, guarantee, None).await }
+            }
+            PackageState::Available(receipt) => {
+                Self::Available(ReceiptView::fetch(client, receipt).await)
+            }
             PackageState::Failed(failure) => Self::Failed(failure.clone()),
         }
     }

@@ -34,7 +34,7 @@ pub fn describe_audit(report: Report, audit: &Audit) -> Report {
              it may have expired, or may never have existed"
         ));
     }
-    (report.with_package(audit.bundle.package()))
+    (report.with_package(Some(audit.bundle.package())))
         .with("is_valid", true)
         .with("unverified_dependency_count", audit.unverified_dependencies.len())
 }

@@ -44,12 +44,9 @@ pub async fn run(command: Command) -> Result<Report> {
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package)
         .run_with_guarantee(async |client, guarantee| {
-            let mut report = Report::from_guarantee(client.parameters(), &guarantee);
             let contents = match &command {
                 Command::Bundle(_) => {
-                    let bundle = client.fetch_bundle(&guarantee, source).await?;
-                    report = report.with_package(bundle.package());
-                    bundle.encoded().clone()
+                    client.fetch_bundle(&guarantee, source).await?.encoded().clone()
                 }
                 Command::File(_) => client.fetch_file(&guarantee, source).await?,
                 Command::Segments { ranges, .. } => {
@@ -62,6 +59,8 @@ pub async fn run(command: Command) -> Result<Report> {
             };
             write_output(&args.output, &contents)?;
 
+            let report = Report::from_guarantee(client.parameters(), &guarantee)
+                .with_package(client.find_package(&guarantee).await.as_ref());
             Ok(report.with("byte_count", contents.len()))
         })
         .await

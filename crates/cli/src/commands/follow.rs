@@ -97,9 +97,9 @@ async fn describe_package(
     client: &Client,
     guarantee: &VerifiedGuarantee,
 ) -> Result<(Report, &'static str)> {
-    let report = Report::from_guarantee(client.parameters(), guarantee).with_builder(args.builder);
+    let report = Report::from_guarantee(client.parameters(), guarantee);
     if !args.audit {
-        return Ok((report, "certified"));
+        return Ok((report.with_builder(client.find_builder(guarantee).await), "certified"));
     }
     loop {
         let error = match client.audit(guarantee, Arc::new(BuiltinRefiner)).await {

@@ -38,7 +38,8 @@ pub async fn run(args: Args) -> Result<Report> {
             let certifications = client.check_certified(&guarantees).await?;
             let (mut packages, mut text) = (Vec::new(), format!("{TABLE_HEADER}\n"));
             for (guarantee, is_certified) in guarantees.iter().zip(certifications) {
-                let report = Report::from_guarantee(client.parameters(), guarantee);
+                let report = Report::from_guarantee(client.parameters(), guarantee)
+                    .with_builder(client.find_builder(guarantee).await);
                 packages.push(report.with("is_certified", is_certified).into_json());
                 text +=
                     &format_row(guarantee, if is_certified { "certified" } else { "guaranteed" });

@@ -31,7 +31,8 @@ pub async fn run(Args { network, package, output }: Args) -> Result<Report> {
             output
                 .iter()
                 .try_for_each(|path| write_output(path, &receipt.to_receipt().to_bytes()))?;
-            Ok(Report::from_receipt(client.parameters(), &receipt))
+            let package = client.find_package(&guarantee).await;
+            Ok(Report::from_receipt(client.parameters(), &receipt).with_package(package.as_ref()))
         })
         .await
 }

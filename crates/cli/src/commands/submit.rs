@@ -107,7 +107,7 @@ async fn publish_file(args: Args) -> Result<(Report, Journal)> {
         let guarantee = receipt.guarantee();
         let package = work.sign(client.network(), guarantee.core(), guarantee.anchor_slot(), &key);
         let report = Report::from_receipt(client.parameters(), &receipt)
-            .with_package(&Package::decode(&package.encoded)?);
+            .with_package(Some(&Package::decode(&package.encoded)?));
         Ok((report.with("elapsed_ms", elapsed_ms), journal))
     };
     args.network.run_with_link_rate(args.link_mbit, task).await

@@ -61,11 +61,13 @@ fn follow_resumes_from_its_cursor_and_each_key_of_a_package_reads_it() {
     ] {
         let audit = workspace.run_json(&format!("audit {NETWORK} {key}"));
         assert_eq!(audit["package_hash"], importer["package_hash"]);
-        let output = workspace.run_command(&format!("fetch file {NETWORK} {key} --output -"));
-        assert_eq!(output.stdout, workspace.read_file("file"));
+        let fetched = workspace.run_json(&format!("fetch file {NETWORK} {key} --output copy"));
+        assert_eq!(fetched["imports"], importer["imports"]);
+        assert_eq!(workspace.read_file("copy"), workspace.read_file("file"));
     }
     let listing = workspace.run_json(&format!("list {NETWORK} --core 1"));
     assert_eq!(listing["packages"][0]["is_certified"], true);
+    assert_eq!(listing["packages"][0]["builder"], key["ed25519"]);
     let status = workspace.run_json(&format!("status {NETWORK}"));
     assert_eq!(status["versions"], json!({ env!("CARGO_PKG_VERSION"): [0, 1, 2, 3, 4, 5] }));
     assert_eq!(

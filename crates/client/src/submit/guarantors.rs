@@ -18,10 +18,8 @@ const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
 /// Time between two probes of a group.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 pub(super) const SIGNER_COUNT: usize = 2;
-/// Guarantors whose round-trip times differ by less are about equally good leads.
-const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(50);
-/// A guarantor without a connection is tried before one with a longer round-trip time than this.
-const UNKNOWN_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
+/// Leads are ranked by round-trip time in these steps, so that only a delayed one is avoided.
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(300);
 /// A restarted guarantor signs anchors from at most this many slots after its start.
 const RESTART_SLOTS: Slot = 2;
 
@@ -125,8 +123,8 @@ impl Client {
         find_clock_offset(self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?)
     }
 
-    /// Returns the guarantors of `core` in `slot`: the reachable ones first, among those the
-    /// recently slow ones last, and otherwise the nearest first.
+    /// Returns the guarantors of `core` in `slot`: in random order, but the reachable ones first,
+    /// and among those the recently slow or delayed ones last.
     pub(super) async fn fetch_guarantors(
         &self,
         core: CoreIndex,
@@ -140,7 +138,7 @@ impl Client {
         self.shuffle(&mut guarantors);
         guarantors.sort_by_cached_key(|guarantor| {
             let round_trip_time =
-                self.get_round_trip_time(guarantor).unwrap_or(UNKNOWN_ROUND_TRIP_TIME);
+                self.get_round_trip_time(guarantor).unwrap_or(ROUND_TRIP_RESOLUTION);
             (
                 self.is_unreachable(guarantor),
                 self.slow_guarantors.get_time(&guarantor.validator.ed25519),

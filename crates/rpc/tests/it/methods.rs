@@ -188,6 +188,7 @@ async fn package_subscription_resumes_from_its_cursor_on_another_validator() {
         let status = call_method(client, "packageStatus", rpc_params![package.hash()]).await;
         assert_eq!(status["guarantee"], item["guarantee"]);
         assert_eq!(status["guarantee"]["is_certified"], true);
+        assert_eq!(status["guarantee"]["builder"], to_hex(&get_builder_key().public()));
         start = json!({ "cursor": item["cursor"] });
     }
     for (start, message) in [

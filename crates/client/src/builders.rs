@@ -1,0 +1,44 @@
+//! What only a package says, and its report does not: the builder's key and the imports.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use coreguard_protocol::{AuthorizerHash, Package, Public, VerifiedGuarantee};
+use coreguard_recovery::Source;
+use coreguard_refine::BuilderAuthorizer;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::Client;
+
+/// A description does without the package after this time.
+const PACKAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Colluding guarantors can sign packages of any number of keys.
+const MAX_CACHED_BUILDERS: usize = 4_096;
+
+/// The builder key of each authorizer hash that was looked up.
+pub(crate) type BuilderCache = Mutex<BTreeMap<AuthorizerHash, Public>>;
+
+impl Client {
+    /// Returns the work package of `guarantee` without its data, if it arrives within a few seconds.
+    pub async fn find_package(&self, guarantee: &VerifiedGuarantee) -> Option<Package> {
+        let options = self.prepare_read([guarantee], Source::Any).await.ok()?;
+        let fetch = Box::pin(self.recovery.fetch_package_header(guarantee, options));
+        timeout(PACKAGE_TIMEOUT, fetch).await.ok()?.ok()
+    }
+
+    /// Returns the builder key of `guarantee`. It fetches one package per builder and core.
+    pub async fn find_builder(&self, guarantee: &VerifiedGuarantee) -> Option<Public> {
+        let hash = guarantee.report().authorizer_hash;
+        if let Some(&builder) = self.builders.lock().get(&hash) {
+            return Some(builder);
+        }
+        let authorizer =
+            BuilderAuthorizer::parse(self.find_package(guarantee).await?.contents()).ok()?;
+        let mut builders = self.builders.lock();
+        if builders.len() == MAX_CACHED_BUILDERS {
+            builders.clear();
+        }
+        builders.insert(authorizer.hash(), authorizer.builder);
+        builders.get(&hash).copied()
+    }
+}
