@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coreguard_protocol::{
-    Public, Slot,
+    Public,
     messages::{GuarantorLoad, Stage},
 };
 use coreguard_refine::BuilderAuthorizer;
@@ -12,8 +12,8 @@ use coreguard_request::methods::GetGuarantorLoad;
 use super::{Guarantor, job::JobState};
 use crate::request::{Call, RequestError};
 
-/// Includes one finished job of a builder that submits in every slot.
-const RECENT_SLOTS: Slot = 2;
+/// Always includes a finished job of a builder that submits in every slot.
+const RECENT_SLOTS: f64 = 1.5;
 
 impl Guarantor {
     pub async fn serve_load(
@@ -25,7 +25,7 @@ impl Guarantor {
     }
 
     fn measure_load(&self, asking_builder: Public) -> GuarantorLoad {
-        let max_age = self.chain.parameters().slot_duration() * RECENT_SLOTS;
+        let max_age = self.chain.parameters().slot_duration().mul_f64(RECENT_SLOTS);
         let (mut pending_job_count, mut compute_time) = (0, Duration::ZERO);
         for job in self.state.jobs.lock().values() {
             let is_idle = |state: &JobState| state.is_abandoned() || state.get_result().is_some();
@@ -38,7 +38,7 @@ impl Guarantor {
                 compute_time += cpu_times.refine + cpu_times.encode;
             }
         }
-        let recent_compute_ms = (compute_time / RECENT_SLOTS).as_millis() as u32;
+        let recent_compute_ms = compute_time.as_millis() as u32;
         GuarantorLoad { pending_job_count, recent_compute_ms }
     }
 }

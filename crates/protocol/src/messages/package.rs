@@ -139,7 +139,7 @@ pub enum Status {
 pub struct GuarantorLoad {
     /// The packages that it is receiving or refining, or that wait for a CPU.
     pub pending_job_count: u32,
-    /// The CPU time per slot of refine and encoding, for the recent packages of other builders.
+    /// The CPU time of refine and encoding, for the recent packages of other builders.
     pub recent_compute_ms: u32,
 }
 
