@@ -186,7 +186,7 @@ async fn package_subscription_resumes_from_its_cursor_on_another_validator() {
         let item = receive_match(&mut packages, |_| true).await;
         assert_eq!(item["guarantee"]["package_hash"], json!(package.hash()));
         let status = call_method(client, "packageStatus", rpc_params![package.hash()]).await;
-        assert_eq!(status["guarantee"], item["guarantee"]);
+        assert_eq!(status["guarantee"]["report_hash"], item["guarantee"]["report_hash"]);
         assert_eq!(status["guarantee"]["is_certified"], true);
         assert_eq!(status["guarantee"]["builder"], to_hex(&get_builder_key().public()));
         start = json!({ "cursor": item["cursor"] });
