@@ -110,9 +110,9 @@ impl Server {
                 (Anyone, guarantor.handle_submission(request).boxed())
             }
             kind::WATCH_PACKAGE => (Anyone, guarantor.handle_watch(request).boxed()),
-            kind::SHARE_BUNDLE | kind::RELAY_BUNDLE => {
-                (Validators, guarantor.handle_share(request).boxed())
-            }
+            kind::SHARE_BUNDLE => (Validators, guarantor.handle_bundle_share(request).boxed()),
+            kind::SHARE_PACKAGE => (Validators, guarantor.handle_package_share(request).boxed()),
+            kind::FORWARD_SHARE => (Validators, guarantor.handle_forwarded_share(request).boxed()),
             kind::UPDATE_GROUP => (Validators, guarantor.handle_group_updates(request).boxed()),
 
             kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),
@@ -138,6 +138,9 @@ impl Server {
             };
         }
         route! {
+            CopyImports: Validators => guarantor.handle_import_copy,
+            ResumeShare: Validators => guarantor.handle_share_resumption,
+
             AnnounceGuarantee: Validators => synchronizer.handle_announcement,
             GetReport: Anyone => reads.serve_report,
             FindGuarantees: Anyone => reads.serve_guarantees,

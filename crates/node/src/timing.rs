@@ -10,6 +10,12 @@ pub const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the time between the last check of a signature and its departure from the process.
 pub const RELEASE_MARGIN: Duration = Duration::from_millis(50);
+/// The time between two lengths that a lead announces to the end of a chained share.
+pub const LEN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(10);
+/// How long the end of a chain gives the middle to forward announced bytes, besides round trips.
+pub const CHAIN_CHECK_INTERVAL: Duration = LEN_ANNOUNCEMENT_INTERVAL.saturating_mul(2);
+/// The time for which the imports that are copied from one co-guarantor may queue at the downlink.
+pub const STRIPE_QUEUE_TIME: Duration = Duration::from_millis(10);
 
 /// Short slots do not make a link or a disk faster.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
@@ -29,6 +35,8 @@ pub struct Timing {
 
     /// When a builder that was refused as `Overloaded` may return.
     pub overload_retry_delay: Duration,
+    /// How long one fetch of imported segments may take.
+    pub import_timeout: Duration,
     /// How long a signer waits for a second signature before it shares the bundle again.
     pub share_repeat_delay: Duration,
     /// The first delay after a failed stream of group updates.
@@ -74,6 +82,7 @@ impl Timing {
             slot,
 
             overload_retry_delay: slot / 4,
+            import_timeout: slot * 2,
             share_repeat_delay: slot / 12,
             group_retry_delay: slot / 24,
 

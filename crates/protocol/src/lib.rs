@@ -25,10 +25,11 @@ mod receipt;
 mod record;
 mod refusal;
 mod schedule;
+mod segment;
 mod tenure;
 
 pub use assignment::{Group, shuffle};
-pub use bundle::{Mappings, VerifiedBundle};
+pub use bundle::{BundlePrefix, ImportBuffer, Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};
 pub use crypto::{Seed, SignedMessage, SigningKey, is_weak_key, verify_signatures};
@@ -51,4 +52,5 @@ pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{Record, RecordList, Roster, RosterError, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};
 pub use schedule::{Schedule, ScheduleError};
+pub use segment::{ProvenSegment, SegmentId, UnverifiedSegment};
 pub use tenure::{Tenure, list_tenures};

@@ -97,10 +97,15 @@ impl Package {
         self.contents.export_count() as usize
     }
 
+    /// Returns the length of the package and its extrinsics, which the imports follow in the bundle.
+    pub fn imports_offset(&self) -> usize {
+        self.encoded.len() + self.extrinsics_len()
+    }
+
     /// Returns the length of the bundle if every import has the longest possible proof.
     pub fn max_bundle_len(&self) -> usize {
         let import_len = max_import_footprint_in_bundle() as usize + 1;
-        self.encoded.len() + self.extrinsics_len() + self.import_count() * import_len
+        self.imports_offset() + self.import_count() * import_len
     }
 
     /// Iterates over the extrinsics' hashes and lengths, in bundle order.

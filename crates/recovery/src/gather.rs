@@ -192,7 +192,7 @@ impl Recovery {
 
 /// Returns the result of `primary` if it has one. Starts `fallback` when `primary` has failed or
 /// `soft_timeout` ends, and then returns the first success, or else the fallback's error.
-pub(crate) async fn race_with_fallback<T, E>(
+pub async fn race_with_fallback<T, E>(
     primary: impl Future<Output = Option<T>>,
     soft_timeout: impl Future<Output = ()>,
     fallback: impl Future<Output = Result<T, E>>,

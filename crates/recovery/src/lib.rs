@@ -24,10 +24,12 @@ mod segments;
 mod survey;
 mod types;
 
+pub use coreguard_protocol::{ProvenSegment, SegmentId};
 pub use coreguard_request::{find_refusal, to_refusal};
 pub use error::Error;
 pub use exchange::{exchange, send_request};
+pub use gather::race_with_fallback;
 pub use recovery::Recovery;
 pub use schedule::{ScheduleFetchError, ScheduleFetcher};
-pub use segments::{ProgressHandler, ProvenSegment, SegmentId, SegmentSelection};
+pub use segments::{SegmentSelection, SegmentSink};
 pub use types::{FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, Source, Stats};

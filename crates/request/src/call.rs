@@ -69,6 +69,11 @@ impl<M: Method> Replies<M> {
         Ok(reply)
     }
 
+    /// Returns the stream, for a caller that does not know the number of replies.
+    pub fn into_receiver(self) -> ReceiveHalf {
+        self.receiver
+    }
+
     /// Fails unless the stream ends here.
     pub async fn receive_end(mut self) -> Result<(), CallError> {
         Ok(self.receiver.receive_end().await?)

@@ -5,6 +5,7 @@
 
 use coreguard_protocol::{
     Assurance, EpochIndex, ErasureRoot, Hash, MAX_PACKAGE_LEN, Public, ReportGuarantee, Signature,
+SegmentId, WorkPackageHash,
     WorkReport, WorkReportHash, messages::*,
 };
 
@@ -78,6 +79,10 @@ define_methods! {
     GetPackage = GET_PACKAGE: Small<PackageRequest> => Raw<MAX_PACKAGE_LEN>;
     GetBundle = GET_BUNDLE: Small<ErasureRoot> => Data;
     GetSegments = GET_SEGMENTS: ReadRequests<SegmentsRequest> => (Data, Data);
+    CopyImports = COPY_IMPORTS:
+        Encoded<(WorkPackageHash, Vec<SegmentId>), MAX_COPY_REQUEST_LEN> => (Data, Data);
+    /// It has one reply per part.
+    ResumeShare = RESUME_SHARE: Small<(WorkPackageHash, u32)> => Data;
 
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;

@@ -136,7 +136,7 @@ pub(crate) struct Probe {
 impl Probe {
     fn inspect(&self, context: &MessageContext, message: &[u8]) -> Option<()> {
         match (context.kind, context.is_initiator, context.message_index) {
-            (kind::SHARE_BUNDLE | kind::RELAY_BUNDLE, false, _) => {
+            (kind::SHARE_BUNDLE | kind::SHARE_PACKAGE, false, _) => {
                 self.check_signature(codec::decode::<ReportSignature>(message).ok()?.report_hash);
             }
             (kind::UPDATE_GROUP, true, 1..) => match codec::decode(message).ok()? {

@@ -101,12 +101,7 @@ impl Guarantor {
 
     pub async fn handle_group_updates(&self, request: &mut Request) -> Result<(), RequestError> {
         let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let find_sender = |job: &Job| job.term.find_co_guarantor(&request.peer.0);
-        let job = self
-            .find_job(package_hash, |job| find_sender(job).is_some())
-            .await
-            .ok_or(Reason::NotFound)?;
-        let sender = find_sender(&job).ok_or(Reason::Forbidden)?;
+        let (job, sender) = self.find_shared_job(package_hash, request.peer).await?;
         while let Some(message) =
             timeout_at(job.deadline, request.receiver.receive_optional(MAX_STATUS_LEN)).await??
         {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use super::{
+    bundle::Assembly,
     job::{JobState, Reception},
     term::Term,
 };
@@ -30,6 +31,7 @@ pub struct Job {
     pub release_deadline: Instant,
     /// When all work on the job has ended.
     pub deadline: Instant,
+    pub assembly: Assembly,
     pub collector: Collector,
     state: watch::Sender<JobState>,
     timeline: Mutex<Timeline>,
@@ -63,6 +65,7 @@ impl Job {
             admission_instant: Instant::now(),
             release_deadline,
             deadline: release_deadline + chain.timing.scatter_timeout,
+            assembly: Assembly::default(),
             collector: Collector::new(chain.parameters()),
             timeline: Mutex::new(timeline),
         }

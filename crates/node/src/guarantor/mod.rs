@@ -26,7 +26,7 @@ mod term;
 use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{Parameters, Slot, WorkPackageHash};
+use coreguard_protocol::{Parameters, PeerId, Reason, Slot, ValIndex, WorkPackageHash};
 use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
 use parking_lot::Mutex;
@@ -93,6 +93,17 @@ impl Guarantor {
         let now = Instant::now();
         let jobs = self.state.jobs.lock();
         jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()
+    }
+
+    /// Returns the job of `package_hash` in which `peer` is a co-guarantor, and the index of `peer`.
+    async fn find_shared_job(
+        &self,
+        package_hash: WorkPackageHash,
+        peer: PeerId,
+    ) -> Result<(Arc<Job>, ValIndex), Reason> {
+        let find_peer = |job: &Job| job.term.find_co_guarantor(&peer.0);
+        let job = self.find_job(package_hash, |job| find_peer(job).is_some()).await;
+        job.and_then(|job| Some((job.clone(), find_peer(&job)?))).ok_or(Reason::NotFound)
     }
 
     /// Returns the newest job of `package_hash` that `is_match` accepts, waiting briefly for one.

@@ -34,8 +34,8 @@ pub const GET_SEGMENTS: u8 = 148;
 pub const SUBMIT_AND_WATCH: u8 = 200;
 /// `-> Work-Package Hash`, then `<- Status` until `Available` or `Refused`.
 pub const WATCH_PACKAGE: u8 = 201;
-/// As [`SHARE_BUNDLE`]; the acceptor also forwards the bundle to the third guarantor.
-pub const RELAY_BUNDLE: u8 = 202;
+/// `-> Work-Package Hash ++ Offset`, then `<- Bundle Part` for the rest of a chained share.
+pub const RESUME_SHARE: u8 = 202;
 /// `-> Work-Package Hash`, then any number of `-> GroupUpdate`, between co-guarantors.
 pub const UPDATE_GROUP: u8 = 203;
 /// `-> ReportGuarantee`, `-> Bundle Shard`, `-> [Segment Shard]`, `-> Justification`, `<- Assurance`.
@@ -93,6 +93,14 @@ pub const COPY_SHARDS: u8 = 231;
 pub const CHECK_SHARDS: u8 = 232;
 /// `-> ScheduleRequest`, `<- [RecordDelta]`, of which the first is based on `network.json`.
 pub const GET_SCHEDULE_RANGE: u8 = 233;
+
+/// `-> ShareHeader`, `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
+pub const SHARE_PACKAGE: u8 = 244;
+/// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end.
+pub const FORWARD_SHARE: u8 = 245;
+/// `-> Work-Package Hash ++ len++[Segments-Root ++ Segment Index]`, between co-guarantors. The reply
+/// is that of [`GET_SEGMENTS`], once the acceptor has fetched those imports of the package.
+pub const COPY_IMPORTS: u8 = 246;
 
 /// `-> FIN`, `<- ProcessInfo`.
 pub const GET_PROCESS_INFO: u8 = 249;

@@ -21,6 +21,12 @@ pub const MAX_BATCHED_SHARDS: usize = 256;
 /// A bound on the reply to CE 213.
 pub const MAX_BATCH_REPLY_LEN: usize = MAX_BATCHED_SHARDS * 100;
 
+/// The most segments in one CE 246 request.
+pub const MAX_COPIED_IMPORTS: usize = 64;
+
+/// The length of that request.
+pub const MAX_COPY_REQUEST_LEN: usize = 33 + MAX_COPIED_IMPORTS * 34;
+
 /// A shard inside a larger message: CE 137's three messages, each with a length prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ShardParts([Bytes; 3]);
@@ -76,6 +82,27 @@ pub struct ShareHeader {
     pub core: CoreIndex,
     pub shard_count: ValIndex,
     pub mappings: Mappings,
+}
+
+/// The second message of CE 244: how the bundle after the package reaches the acceptor.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SharePlan {
+    /// The way of the bytes that come from the lead.
+    pub route: ShareRoute,
+    /// The guarantors that each fetch a stripe of the imports, in ascending order. The lead's bytes
+    /// then end with the extrinsics. Without importers, they are the whole bundle.
+    pub importers: Vec<ValIndex>,
+}
+
+/// What follows the package in CE 244.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum ShareRoute {
+    /// The lead's bytes, in messages of at most 64 KiB.
+    Direct,
+    /// The same, and the acceptor forwards them to the third guarantor (CE 245).
+    ChainMiddle,
+    /// The growing length of the bundle at the lead, as `u32`. The third guarantor sends the bytes.
+    ChainEnd,
 }
 
 /// A guarantor's signature, with the hash that it signed.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use coreguard_coding::{Code, Exports, ProofPage, SEGMENTS_PER_PAGE};
-use coreguard_protocol::{SEGMENT_LEN, VerifiedGuarantee};
+use coreguard_protocol::{ProvenSegment, SEGMENT_LEN, UnverifiedSegment, VerifiedGuarantee};
 
-use super::{ProvenSegment, SegmentSelection, Segments, proven::UnverifiedSegment};
+use super::{SegmentSelection, Segments};
 
 /// The coded segments that one round fetches of one package.
 pub(super) struct Query {
@@ -48,7 +48,7 @@ impl Query {
         &self,
         decoded: Bytes,
         unverified: &mut Vec<UnverifiedSegment>,
-        segments: &mut Segments,
+        segments: &mut Vec<ProvenSegment>,
     ) {
         let (root, export_count) = (self.guarantee.segments_root(), self.guarantee.export_count());
         let (exports, pages) = self.coded_indices.split_at(self.get_position(export_count));
@@ -87,7 +87,7 @@ pub(super) fn decode_queries(code: Code, queries: &[Query], rows: &[Rows]) -> Se
             groups.entry(rows.keys().copied().collect()).or_default().push((query, rows));
         }
     }
-    let (mut unverified, mut segments) = (Vec::new(), Segments::new());
+    let (mut unverified, mut segments) = (Vec::new(), Vec::new());
     for (pattern, members) in groups {
         let segment_count: usize = members.iter().map(|(query, _)| query.coded_indices.len()).sum();
         let row_len = segment_count * code.segment_shard_len();
@@ -104,5 +104,5 @@ pub(super) fn decode_queries(code: Code, queries: &[Query], rows: &[Rows]) -> Se
         }
     }
     segments.extend(ProvenSegment::verify_all(unverified));
-    segments
+    segments.into_iter().map(|segment| (segment.id(), segment)).collect()
 }

@@ -3,7 +3,7 @@
 mod assurers;
 mod decoding;
 mod guarantors;
-mod proven;
+
 mod sharing;
 
 use std::{
@@ -14,12 +14,13 @@ use std::{
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    SEGMENT_LEN, SegmentTreeRoot, VerifiedGuarantee, messages::MAX_REQUESTED_SEGMENTS,
+    ProvenSegment, SEGMENT_LEN, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
+    messages::MAX_REQUESTED_SEGMENTS,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
 use parking_lot::Mutex;
-pub use proven::ProvenSegment;
+
 pub(crate) use sharing::SharedDownloads;
 use tokio::time::timeout_at;
 
@@ -45,10 +46,8 @@ impl SegmentSelection {
     }
 }
 
-/// A segments root, and an index among its exports.
-pub type SegmentId = (SegmentTreeRoot, u16);
-/// Receives some of a fetch's segments before the fetch ends.
-pub type ProgressHandler<'a> = dyn Fn(&[(SegmentId, ProvenSegment)]) + Sync + 'a;
+/// Receives the segments of a fetch as they verify.
+pub type SegmentSink<'a> = dyn Fn(&[ProvenSegment]) + Sync + 'a;
 type Segments = BTreeMap<SegmentId, ProvenSegment>;
 
 /// Selections with distinct roots, ascending indices, and their newest usable guarantee first.
@@ -83,27 +82,10 @@ impl Recovery {
         selections: &[SegmentSelection],
         options: FetchOptions,
     ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
-        self.fetch_segments_with_progress(selections, options, &|_| ()).await
-    }
-
-    /// As [`Self::fetch_segments`], and passes segments from the local cache and from guarantors to
-    /// `on_progress` as they arrive. Those are requested in the order of `selections`.
-    pub async fn fetch_segments_with_progress(
-        &self,
-        selections: &[SegmentSelection],
-        options: FetchOptions,
-        on_progress: &ProgressHandler<'_>,
-    ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
         let fetch = Fetch::start(options);
         let mut missing = self.normalize_selections(selections)?;
-        let mut segments = Segments::new();
-        for selection in &missing.0 {
-            let Some(exports) = self.get_cached_exports(selection.root(), fetch) else { continue };
-            let cached = Vec::from_iter(ProvenSegment::select(&exports, &selection.indices));
-            on_progress(&cached);
-            segments.extend(cached);
-        }
-        self.update_stats(|stats| stats.cache_segment_count += segments.len() as u64);
+        let cached = self.find_cached_segments(&missing.0, fetch.source).into_iter();
+        let mut segments: Segments = cached.map(|segment| (segment.id(), segment)).collect();
 
         // A further pass takes over the segments of a concurrent fetch that failed.
         loop {
@@ -115,8 +97,7 @@ impl Recovery {
             if !claim.selections.0.is_empty() {
                 let data_len = claim.selections.count_segments() * SEGMENT_LEN;
                 let _permit = self.reserve_memory(data_len, COPY_COUNT, fetch).await?;
-                let downloaded =
-                    self.download_segments(&claim.selections, fetch, on_progress).await?;
+                let downloaded = self.collect_segments(&claim.selections, fetch).await?;
                 claim.publish(&downloaded);
                 segments.extend(downloaded);
             }
@@ -133,6 +114,23 @@ impl Recovery {
         Ok(selections.iter().map(select).collect())
     }
 
+    /// Downloads `selections`, and passes each segment to `sink` at least once. It retains none, so
+    /// their memory is reused during the fetch. It uses neither the local cache nor other fetches.
+    pub async fn stream_segments(
+        &self,
+        selections: &[SegmentSelection],
+        options: FetchOptions,
+        sink: &SegmentSink<'_>,
+    ) -> Result<(), Error> {
+        let (fetch, missing) = (Fetch::start(options), self.normalize_selections(selections)?);
+        if missing.0.is_empty() {
+            return Ok(());
+        }
+        let data_len = missing.count_segments() * SEGMENT_LEN;
+        let _permit = self.reserve_memory(data_len, COPY_COUNT, fetch).await?;
+        self.download_segments(&missing, fetch, sink).await
+    }
+
     /// Returns all exports of `guarantee`. The caller has reserved the memory.
     pub(crate) async fn download_exports(
         &self,
@@ -140,13 +138,13 @@ impl Recovery {
         fetch: Fetch,
     ) -> Result<Exports, Error> {
         let (root, export_count) = (guarantee.segments_root(), guarantee.export_count());
-        let exports = match self.get_cached_exports(root, fetch) {
+        let exports = match self.get_cached_exports(root, fetch.source) {
             Some(exports) => exports,
             None => {
                 let (guarantees, indices) = (vec![guarantee.clone()], (0..export_count).collect());
                 let selections =
                     self.normalize_selections(&[SegmentSelection { guarantees, indices }])?;
-                let segments = self.download_segments(&selections, fetch, &|_| ()).await?;
+                let segments = self.collect_segments(&selections, fetch).await?;
                 run_blocking(fetch.select_pool(Pool::Short), move || {
                     let parts: Vec<&[u8]> = segments.values().map(|s| &s.data()[..]).collect();
                     Exports::new(Bytes::from(parts.concat())).expect("the segments are verified")
@@ -161,30 +159,58 @@ impl Recovery {
         Ok(exports)
     }
 
-    fn get_cached_exports(&self, root: SegmentTreeRoot, fetch: Fetch) -> Option<Exports> {
-        self.inner.local.as_ref().filter(|_| fetch.source == Source::Any)?.get_exports(&root)
+    fn get_cached_exports(&self, root: SegmentTreeRoot, source: Source) -> Option<Exports> {
+        self.inner.local.as_ref().filter(|_| source == Source::Any)?.get_exports(&root)
+    }
+
+    /// Returns the segments of `selections` that the local cache has, if `source` allows it.
+    pub fn find_cached_segments(
+        &self,
+        selections: &[SegmentSelection],
+        source: Source,
+    ) -> Vec<ProvenSegment> {
+        let mut segments = Vec::new();
+        for selection in selections.iter().filter(|selection| !selection.guarantees.is_empty()) {
+            if let Some(exports) = self.get_cached_exports(selection.root(), source) {
+                segments.extend(ProvenSegment::select(&exports, &selection.indices));
+            }
+        }
+        self.update_stats(|stats| stats.cache_segment_count += segments.len() as u64);
+        segments
+    }
+
+    async fn collect_segments(
+        &self,
+        selections: &Selections,
+        fetch: Fetch,
+    ) -> Result<Segments, Error> {
+        let segments = Mutex::new(Segments::new());
+        let sink = |batch: &[ProvenSegment]| {
+            segments.lock().extend(batch.iter().map(|segment| (segment.id(), segment.clone())))
+        };
+        self.download_segments(selections, fetch, &sink).await?;
+        Ok(segments.into_inner())
     }
 
     async fn download_segments(
         &self,
         selections: &Selections,
         fetch: Fetch,
-        on_progress: &ProgressHandler<'_>,
-    ) -> Result<Segments, Error> {
-        if fetch.source == Source::Shards {
-            return self.decode_from_assurers(selections.clone(), fetch).await;
-        }
-        let received = Mutex::new(Segments::new());
-        let (from_guarantors, soft_timeout) =
-            self.plan_guarantor_requests(selections, &received, fetch, on_progress);
-        let from_guarantors = async { from_guarantors.await.then(Segments::new) };
+        sink: &SegmentSink<'_>,
+    ) -> Result<(), Error> {
+        let received = Mutex::new(BTreeSet::new());
         let from_assurers = async {
-            let missing = selections.subtract(&received.lock());
-            self.decode_from_assurers(missing, fetch).await
+            let missing = selections.filter(|id| !received.lock().contains(&id));
+            sink(&Vec::from_iter(self.decode_from_assurers(missing, fetch).await?.into_values()));
+            Ok(())
         };
-        let mut segments = race_with_fallback(from_guarantors, soft_timeout, from_assurers).await?;
-        segments.append(&mut received.into_inner());
-        Ok(segments)
+        if fetch.source == Source::Shards {
+            return from_assurers.await;
+        }
+        let (from_guarantors, soft_timeout) =
+            self.plan_guarantor_requests(selections, &received, fetch, sink);
+        let from_guarantors = async { from_guarantors.await.then_some(()) };
+        race_with_fallback(from_guarantors, soft_timeout, from_assurers).await
     }
 
     /// Checks that `guarantee` is retained and has the exports at `indices`.

@@ -55,7 +55,7 @@ async fn a_large_fetch_is_split_between_the_guarantors() {
     let package = cluster.publish(2, 100, 1_536);
     assert_fetches(&cluster.create_client().await, &package, 0..1_536, FROM_ANY).await;
     let counts = cluster.count_requests(kind::GET_SEGMENTS);
-    assert_eq!(package.guarantors.map(|validator| counts[usize::from(validator)]), [4, 4, 4]);
+    assert_eq!(package.guarantors.map(|validator| counts[usize::from(validator)]), [8, 8, 8]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -197,15 +197,16 @@ async fn progress_follows_the_order_of_the_selections() {
     for _ in 0..2 {
         let selections = packages.each_ref().map(|package| package.select(0..1_024));
         let reported = parking_lot::Mutex::new(Vec::new());
-        let on_progress = |segments: &[_]| reported.lock().extend_from_slice(segments);
-        client.fetch_segments_with_progress(&selections, FROM_ANY, &on_progress).await.unwrap();
+        let sink = |segments: &[_]| reported.lock().extend_from_slice(segments);
+        client.stream_segments(&selections, FROM_ANY, &sink).await.unwrap();
 
         let reported = reported.into_inner();
         assert_eq!(reported.len(), 2_048);
         let first_root = selections[0].guarantees[0].segments_root();
-        for ((root, index), segment) in &reported[..512] {
-            assert_eq!(*root, first_root);
-            packages[0].assert_segments(&[*index], std::slice::from_ref(segment));
+        for segment in &reported[..512] {
+            let (root, index) = segment.id();
+            assert_eq!(root, first_root);
+            packages[0].assert_segments(&[index], std::slice::from_ref(segment));
         }
         packages.reverse();
     }

@@ -3,6 +3,7 @@
 mod audits;
 mod authority;
 mod bad_input;
+mod bundles;
 mod clock_errors;
 mod cpu_order;
 mod early_shards;

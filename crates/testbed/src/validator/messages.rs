@@ -40,11 +40,12 @@ pub(crate) fn is_data_request(stream_kind: u8) -> bool {
             | GET_HELD_SEGMENT_SHARDS
             | GET_BUNDLE
             | GET_SEGMENTS
+            | COPY_IMPORTS
     )
 }
 
 fn is_share_header(context: &MessageContext) -> bool {
-    matches!(context.kind, kind::SHARE_BUNDLE | kind::RELAY_BUNDLE)
+    matches!(context.kind, kind::SHARE_BUNDLE | kind::SHARE_PACKAGE)
         && context.is_initiator
         && context.message_index == 0
 }
@@ -56,7 +57,7 @@ impl FaultyInterceptor {
         let item_len = match (context.kind, context.message_index) {
             (GET_SEGMENT_SHARDS | GET_JUSTIFIED_SEGMENT_SHARDS | GET_HELD_SEGMENT_SHARDS, 0)
             | (GET_SHARD, 1) => self.segment_shard_len,
-            (GET_SEGMENTS, 0) => SEGMENT_LEN,
+            (GET_SEGMENTS | COPY_IMPORTS, 0) => SEGMENT_LEN,
             _ => usize::MAX,
         };
         // Sparing the flags of CE 207 keeps the reply well-formed, and so harder to reject.

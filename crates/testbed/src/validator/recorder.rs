@@ -151,7 +151,7 @@ impl Recorder {
             {
                 decode(message).into_iter().for_each(|guarantee| self.record_guarantee(guarantee));
             }
-            (kind::SHARE_BUNDLE | kind::RELAY_BUNDLE, false, _) => {
+            (kind::SHARE_BUNDLE | kind::SHARE_PACKAGE, false, _) => {
                 if let Some(ReportSignature { report_hash, .. }) = decode(message) {
                     self.record_signature(None, report_hash);
                 }

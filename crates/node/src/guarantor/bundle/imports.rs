@@ -1,182 +1,273 @@
-//! Ties a package's imports and prerequisites to guarantees that this validator verified itself.
+//! Fetches the imports of one job, however many sources it has.
+//!
+//! The imports are cut into one *stripe* per importer. Each importer fetches its own stripe from the
+//! exporters or the assurers, and copies the others from its co-guarantors (CE 246). So the network
+//! serves each segment once, every downlink carries it once, and no guarantor waits for a whole
+//! fetch before its copy starts. A stripe whose importer fails or falls behind is fetched as well.
 
-use std::collections::BTreeMap;
-
-use coreguard_coding::get_segment_proof_len;
-use coreguard_network::TrafficClass;
-use coreguard_protocol::{
-    Hash, Mappings, Package, Reason, Refusal, SEGMENT_LEN, VerifiedGuarantee,
-    codec::Encode,
-    messages::{GuaranteeKey, MAX_GUARANTEES_PER_KEY},
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
 };
-use coreguard_recovery::{FetchOptions, ProvenSegment, SegmentId, SegmentSelection, Source};
-use futures::future::try_join_all;
-use tokio::sync::watch;
 
-use super::feed::{FeedWriter, PART_LEN};
-use crate::{ImportPath, guarantor::Guarantor};
+use bytes::Bytes;
+use coreguard_network::{TrafficClass, get_transfer_time};
+use coreguard_protocol::{
+    BundlePrefix, ImportBuffer, ProvenSegment, Reason, Refusal, SEGMENT_LEN, SegmentId, ValIndex,
+    VerifiedBundle, messages::MAX_COPIED_IMPORTS,
+};
+use coreguard_recovery::{FetchOptions, Source, race_with_fallback};
+use coreguard_request::{methods::CopyImports, start_call};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, Shared, join_all, try_join_all},
+    stream,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
-const SEGMENTS_PER_PART: usize = PART_LEN / SEGMENT_LEN;
+use super::{resolution::ResolvedImports, sharing::wait_until_supplied};
+use crate::{
+    ImportPath, Milestone,
+    guarantor::{Guarantor, handle::Job},
+    request::{Call, MESSAGE_TIMEOUT, RequestError},
+    timing::STRIPE_QUEUE_TIME,
+};
 
-/// What a package determines about its bundle, before any imported data is fetched.
-pub struct ResolvedImports {
-    pub mappings: Mappings,
-    /// One per root or package imported from, in the order of their first imports.
-    selections: Vec<SegmentSelection>,
-    /// The imports, in the bundle's order.
-    segment_ids: Vec<SegmentId>,
+/// Fewer imports occupy a link for under 20 ms, which does not repay two more fetches from assurers.
+const MIN_STRIPED_IMPORT_COUNT: usize = 256;
+
+/// The imports of one job. Its sources own them, so the fetch ends when the last source does.
+pub struct Imports {
+    buffer: watch::Sender<ImportBuffer>,
+    fetch: Shared<BoxFuture<'static, Result<(), Reason>>>,
 }
 
-/// The imported segments that have arrived.
-pub type ArrivedSegments = watch::Sender<BTreeMap<SegmentId, ProvenSegment>>;
+/// One run of [`Imports::fetch`].
+struct Fetch {
+    guarantor: Arc<Guarantor>,
+    job: Arc<Job>,
+    resolved: ResolvedImports,
+    buffer: watch::Sender<ImportBuffer>,
+    start: Instant,
+}
 
-impl ResolvedImports {
-    pub async fn resolve(guarantor: &Guarantor, package: &Package) -> Result<Self, Reason> {
-        let mut indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>> = BTreeMap::new();
-        for import in package.contents().import_specs() {
-            indices_by_key.entry(import.root.into()).or_default().push(import.index);
-        }
-        let prerequisites =
-            package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
-        let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
-        let mut guarantees_by_key = find_retained_guarantees(guarantor, &keys).await?;
-        guarantees_by_key.truncate(indices_by_key.len());
+/// The segments of one importer that the local cache lacks.
+struct Stripe {
+    importer: ValIndex,
+    ids: Vec<SegmentId>,
+}
 
-        let mut resolved =
-            Self { mappings: Mappings::new(), selections: Vec::new(), segment_ids: Vec::new() };
-        let (mut roots, mut selections) = (BTreeMap::new(), BTreeMap::new());
-        for ((key, indices), guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
-            let exporter = &guarantees[0];
-            if get_export_count(&guarantees)
-                .is_some_and(|count| indices.iter().any(|&index| index >= count))
-            {
-                return Err(Reason::IndexOutOfRange);
-            }
-            if let GuaranteeKey::Package(package_hash) = key {
-                resolved.mappings.insert(package_hash, exporter.segments_root());
-            }
-            roots.insert(key, exporter.segments_root());
-            selections.insert(key, SegmentSelection { guarantees, indices });
-        }
-        for import in package.contents().import_specs() {
-            let key = import.root.into();
-            resolved.segment_ids.push((roots[&key], import.index));
-            resolved.selections.extend(selections.remove(&key));
-        }
-        Ok(resolved)
+impl Imports {
+    /// Drives the fetch until every segment has arrived.
+    pub async fn fetch(&self) -> Result<(), Reason> {
+        self.fetch.clone().await
     }
 
-    /// Returns the length of the imported segments and their proofs in the bundle.
-    pub async fn get_len(&self, guarantor: &Guarantor) -> Result<usize, Reason> {
-        let lens =
-            self.selections.iter().map(|SegmentSelection { guarantees, indices }| async move {
-                let hash_count = match get_export_count(guarantees) {
-                    Some(count) => get_segment_proof_len(count.into()),
-                    // Only a proof that verifies shows the depth of the tree.
-                    None => {
-                        let first = [SegmentSelection {
-                            guarantees: guarantees.clone(),
-                            indices: vec![indices[0]],
-                        }];
-                        let fetch =
-                            guarantor.recovery.fetch_segments(&first, get_fetch_options(guarantor));
-                        Box::pin(fetch).await.map_err(to_reason)?[0][0].proof().len()
-                    }
-                };
-                Ok::<_, Reason>(indices.len() * (SEGMENT_LEN + 1 + hash_count * size_of::<Hash>()))
-            });
-        Ok(try_join_all(lens).await?.into_iter().sum())
+    /// Returns the bundle that starts with `prefix`, once [`Self::fetch`] has succeeded.
+    pub fn join(&self, prefix: BundlePrefix) -> Result<VerifiedBundle, Reason> {
+        let mut result = Err(Reason::LocalFailure);
+        self.buffer.send_modify(|buffer| result = buffer.join(prefix));
+        result
     }
+}
 
-    /// Fetches the imports into `arrived`.
-    pub async fn fetch(
-        &self,
-        guarantor: &Guarantor,
-        arrived: &ArrivedSegments,
-    ) -> Result<(), Reason> {
-        if self.segment_ids.is_empty() {
-            return Ok(());
-        }
-        let options = get_fetch_options(guarantor);
-        let on_progress = |segments: &[(SegmentId, ProvenSegment)]| {
-            arrived.send_modify(|arrived| arrived.extend(segments.iter().cloned()))
+impl Guarantor {
+    /// Returns the guarantors that fetch a stripe of the imports, in ascending order.
+    pub(super) fn choose_importers(&self, job: &Job) -> Vec<ValIndex> {
+        let mut importers = match job.package.import_count() {
+            0 => Vec::new(),
+            1..MIN_STRIPED_IMPORT_COUNT => vec![job.term.own_index],
+            _ => job.term.group.to_vec(),
         };
-        let fetch = guarantor.recovery.fetch_segments_with_progress(
-            &self.selections,
-            options,
-            &on_progress,
-        );
-        let segments = fetch.await.map_err(to_reason)?;
-        arrived.send_modify(|arrived| {
-            for (selection, segments) in self.selections.iter().zip(segments) {
-                let root = selection.guarantees[0].segments_root();
-                arrived.extend(selection.indices.iter().map(|&index| (root, index)).zip(segments));
-            }
+        importers.retain(|&index| index == job.term.own_index || self.is_reachable(job, index));
+        importers.sort_unstable();
+        importers
+    }
+
+    /// Returns the job's imports. If it has none, they take their part of the allocation of `prefix`.
+    pub(super) fn get_or_start_imports(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        resolved: ResolvedImports,
+        importers: &[ValIndex],
+        prefix: &mut BundlePrefix,
+    ) -> Result<Arc<Imports>, Reason> {
+        if let Some(imports) = job.assembly.imports.borrow().upgrade() {
+            return Ok(imports);
+        }
+        let buffer =
+            watch::Sender::new(ImportBuffer::split_from(prefix, resolved.mappings.clone())?);
+        let (guarantor, start) = (self.clone(), Instant::now());
+        let fetch = Fetch { guarantor, job: job.clone(), resolved, buffer: buffer.clone(), start };
+        let imports =
+            Arc::new(Imports { buffer, fetch: fetch.run(importers.to_vec()).boxed().shared() });
+        job.assembly.imports.send_replace(Arc::downgrade(&imports));
+        Ok(imports)
+    }
+
+    /// Keeps the job's imports for the co-guarantors that still copy them after its sources have ended.
+    pub(super) fn retain_imports(&self, job: &Arc<Job>) {
+        let Some(imports) = job.assembly.imports.borrow().upgrade() else { return };
+        let (job, max_duration) = (job.clone(), self.chain.timing.slot);
+        self.supervisor.spawn("import retention", async move {
+            let _imports = imports;
+            let waits = job.term.get_co_guarantors().map(|index| wait_until_supplied(&job, index));
+            // A later request is refused, and its sender fetches the stripe itself.
+            let _ = timeout(max_duration, join_all(waits)).await;
         });
+    }
+
+    /// Serves CE 246.
+    pub async fn handle_import_copy(
+        &self,
+        mut call: Call<'_, CopyImports>,
+    ) -> Result<(), RequestError> {
+        let ((package_hash, ids), peer) = (call.receive().await?, call.request.peer);
+        let (job, _) = self.find_shared_job(package_hash, peer).await?;
+        let build_reply = async {
+            let mut slot = job.assembly.imports.subscribe();
+            let is_started = |imports: &Weak<Imports>| !imports.ptr_eq(&Weak::new());
+            let mut buffer = slot.wait_for(is_started).await.ok()?.upgrade()?.buffer.subscribe();
+            drop(buffer.wait_for(|buffer| ids.iter().all(|id| buffer.contains(id))).await.ok()?);
+            let reply_len = ProvenSegment::get_max_reply_lens(ids.len()).iter().sum();
+            let memory = self.state.package_memory.acquire(peer, reply_len).await;
+            Some((buffer.borrow().encode_reply(&ids)?, memory))
+        };
+        let (reply, _memory) =
+            timeout(MESSAGE_TIMEOUT, build_reply).await?.ok_or(Reason::NotFound)?;
+        call.reply(&reply.map(Bytes::from).into()).await
+    }
+}
+
+impl Fetch {
+    async fn run(self, importers: Vec<ValIndex>) -> Result<(), Reason> {
+        let ids = self.buffer.borrow().list_ids();
+        let (recovery, source) = (&self.guarantor.recovery, self.get_options().source);
+        self.insert(&recovery.find_cached_segments(&self.resolved.select(&ids), source));
+        let stripe_len = ids.len().div_ceil(importers.len()).max(1);
+        let stripes: Vec<_> = (importers.into_iter().zip(ids.chunks(stripe_len)))
+            .map(|(importer, ids)| Stripe { importer, ids: self.list_missing(ids) })
+            .collect();
+        try_join_all(stripes.iter().map(|stripe| self.obtain_stripe(stripe, &stripes))).await?;
+        self.job.record(Milestone::Imported);
         Ok(())
     }
 
-    /// Appends the bundle's last two parts: the segments, as they arrive, and then their proofs.
-    pub async fn append_to(&self, writer: &mut FeedWriter<'_>, arrived: &ArrivedSegments) {
-        let (mut receiver, mut proofs) = (arrived.subscribe(), Vec::new());
-        for ids in self.segment_ids.chunks(SEGMENTS_PER_PART) {
-            let segments =
-                receiver.wait_for(|arrived| ids.iter().all(|id| arrived.contains_key(id)));
-            let segments = segments.await.expect("`arrived` is the sender");
-            let mut part = Vec::with_capacity(ids.len() * SEGMENT_LEN);
-            for segment in ids.iter().map(|id| &segments[id]) {
-                part.extend_from_slice(segment.data());
-                segment.proof().encode_to(&mut proofs);
-            }
-            writer.append(part.into());
+    async fn obtain_stripe(&self, stripe: &Stripe, stripes: &[Stripe]) -> Result<(), Reason> {
+        if stripe.importer == self.job.term.own_index {
+            return self.download(&stripe.ids).await;
         }
-        writer.append(proofs.into());
+        let takeover = async {
+            tracing::debug!(stripe.importer, "fetching the stripe of another importer");
+            self.download(&stripe.ids).await
+        };
+        let copy = self.copy_stripe(stripe).map(Result::ok);
+        race_with_fallback(copy, self.wait_until_late(stripe, stripes), takeover).await
     }
-}
 
-fn get_fetch_options(guarantor: &Guarantor) -> FetchOptions {
-    FetchOptions {
-        source: match guarantor.settings.import_path {
-            ImportPath::Any => Source::Any,
-            ImportPath::Shards => Source::Shards,
-        },
-        class: TrafficClass::Critical,
-        timeout: guarantor.chain.parameters().slot_duration() * 2,
-    }
-}
-
-fn to_reason(error: coreguard_recovery::Error) -> Reason {
-    tracing::warn!(%error, "cannot fetch a package's imports");
-    Refusal::from(error).reason
-}
-
-/// Returns the export count of a root, if `guarantees` are all that have it and they agree.
-fn get_export_count(guarantees: &[VerifiedGuarantee]) -> Option<u16> {
-    let count = guarantees.first()?.export_count();
-    let is_agreed = guarantees.iter().all(|guarantee| guarantee.export_count() == count);
-    (is_agreed && guarantees.len() < MAX_GUARANTEES_PER_KEY).then_some(count)
-}
-
-/// Returns, for each key, at least one guarantee that is inside retention.
-async fn find_retained_guarantees(
-    guarantor: &Guarantor,
-    keys: &[GuaranteeKey],
-) -> Result<Vec<Vec<VerifiedGuarantee>>, Reason> {
-    if keys.is_empty() {
-        return Ok(Vec::new());
-    }
-    let found = guarantor.recovery.find_guarantees(keys, TrafficClass::Critical).await;
-    let slot = guarantor.chain.get_current_slot();
-    (keys.iter().zip(found.map_err(|_| Reason::NotSynced)?))
-        .map(|(key, mut guarantees)| {
-            match (key, guarantees.len()) {
-                (_, 0) => return Err(Reason::UnknownRoot),
-                (GuaranteeKey::Package(_), 2..) => return Err(Reason::Disputed),
-                _ => {}
-            }
-            guarantees
-                .retain(|guarantee| !guarantee.is_expired(guarantor.chain.parameters(), slot));
-            if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }
+    /// Fetches those of `ids` that are missing from the exporters or the assurers.
+    async fn download(&self, ids: &[SegmentId]) -> Result<(), Reason> {
+        let (selections, sink) =
+            (self.resolved.select(&self.list_missing(ids)), |batch: &[_]| self.insert(batch));
+        let download =
+            self.guarantor.recovery.stream_segments(&selections, self.get_options(), &sink);
+        download.await.map_err(|error| {
+            tracing::warn!(%error, "cannot fetch a package's imports");
+            Refusal::from(error).reason
         })
-        .collect()
+    }
+
+    /// Keeps enough requests open to fill half of the downlink. The importer answers each when it
+    /// has the segments.
+    async fn copy_stripe(&self, stripe: &Stripe) -> Result<(), RequestError> {
+        let window =
+            STRIPE_QUEUE_TIME + self.guarantor.get_round_trip(&self.job, stripe.importer) / 2;
+        let request_count = window.div_duration_f64(self.get_transfer_time(MAX_COPIED_IMPORTS));
+        (stream::iter(stripe.ids.chunks(MAX_COPIED_IMPORTS).map(<[_]>::to_vec).collect::<Vec<_>>())
+            .map(Ok))
+        .try_for_each_concurrent((request_count as usize).max(2), |ids| {
+            self.copy_segments(stripe.importer, ids)
+        })
+        .await
+    }
+
+    async fn copy_segments(
+        &self,
+        importer: ValIndex,
+        ids: Vec<SegmentId>,
+    ) -> Result<(), RequestError> {
+        let (endpoint, peer) = (&self.guarantor.endpoint, self.job.term.get_peer(importer));
+        let request = (self.job.package.hash(), ids.clone());
+        let replies =
+            start_call::<CopyImports>(endpoint, &peer, TrafficClass::Critical, &request).await?;
+        let reply = replies.receive_last(ids.len() * SEGMENT_LEN).await?;
+        let segments = run_blocking(Pool::Short, move || ProvenSegment::verify_reply(&ids, reply));
+        self.insert(&segments.await.ok_or(Reason::BadImportProof)?);
+        Ok(())
+    }
+
+    /// Returns when `stripe` is late, by the measure of the other `stripes`: what delays them all,
+    /// such as a fetch from assurers or a slow downlink, is no reason to fetch one twice.
+    async fn wait_until_late(&self, stripe: &Stripe, stripes: &[Stripe]) {
+        let others = || stripes.iter().filter(|other| other.importer != stripe.importer);
+        let round_trip = self.guarantor.get_round_trip(&self.job, stripe.importer);
+        let min_time = STRIPE_QUEUE_TIME + self.get_transfer_time(2 * stripe.ids.len());
+        sleep_until(self.start + min_time + 2 * round_trip.min(min_time)).await;
+        // Both co-guarantors may be late.
+        let own_timeout = async {
+            self.wait_for_stripes(others().filter(|own| own.importer == self.job.term.own_index))
+                .await;
+            sleep(self.start.elapsed()).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_stripes(others()) => {}
+            () = own_timeout => {}
+        }
+        // Only the time that the others did not spend on the downlink varies between importers.
+        let transfer_time = self.get_transfer_time(others().map(|other| other.ids.len()).sum());
+        sleep(self.start.elapsed().saturating_sub(transfer_time) / 2).await;
+        if self.list_missing(&stripe.ids).len() < stripe.ids.len() / 2 {
+            sleep(self.start.elapsed() / 2).await;
+        }
+    }
+
+    async fn wait_for_stripes(&self, stripes: impl Iterator<Item = &Stripe>) {
+        let mut missing: Vec<_> = stripes.flat_map(|stripe| &stripe.ids).collect();
+        let has_all = |buffer: &ImportBuffer| {
+            while missing.pop_if(|id| buffer.contains(id)).is_some() {}
+            missing.is_empty()
+        };
+        drop(self.buffer.subscribe().wait_for(has_all).await);
+    }
+
+    fn insert(&self, segments: &[ProvenSegment]) {
+        self.buffer
+            .send_modify(|buffer| segments.iter().for_each(|segment| buffer.insert(segment)));
+    }
+
+    fn list_missing(&self, ids: &[SegmentId]) -> Vec<SegmentId> {
+        let buffer = self.buffer.borrow();
+        ids.iter().copied().filter(|id| !buffer.contains(id)).collect()
+    }
+
+    fn get_transfer_time(&self, segment_count: usize) -> Duration {
+        let len = ProvenSegment::get_max_reply_lens(segment_count).iter().sum();
+        get_transfer_time(len, self.guarantor.settings.link_mbit.get())
+    }
+
+    fn get_options(&self) -> FetchOptions {
+        FetchOptions {
+            source: match self.guarantor.settings.import_path {
+                ImportPath::Any => Source::Any,
+                ImportPath::Shards => Source::Shards,
+            },
+            class: TrafficClass::Critical,
+            timeout: self.guarantor.chain.timing.import_timeout,
+        }
+    }
 }

@@ -1,17 +1,17 @@
 //! The lead's side of a submission (CE 133, 146 and 200): builds the bundle and shares it meanwhile.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use coreguard_network::{CANCELLED, ReceiveHalf, TrafficClass};
 use coreguard_protocol::{
-    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, Reason, SEGMENT_LEN, codec,
+    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, ProvenSegment, Reason, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, kind},
 };
 use tokio::time::timeout;
 
 use super::{
     feed::{Feed, FeedWriter},
-    imports::{ArrivedSegments, ResolvedImports},
+    source::get_max_source_len,
 };
 use crate::{
     Milestone,
@@ -41,31 +41,6 @@ impl Guarantor {
             biased;
             Err(error) = upload => Err(error),
             result = self.report_status(&job, sender) => result,
-        }
-    }
-
-    /// Reads one source of the job's bundle, until it or another source has delivered it.
-    pub(super) async fn race_source(
-        &self,
-        job: &Job,
-        sender: PeerId,
-        read_source: impl Future<Output = Result<(), RequestError>>,
-    ) -> Result<bool, RequestError> {
-        if !job.read(JobState::is_receiving) {
-            return Ok(false);
-        }
-        let _source = job.register_source();
-        let read_source = async {
-            let _memory = self.reserve_bundle_memory(job, sender).await?;
-            read_source.await
-        };
-        tokio::select! {
-            biased;
-            result = read_source => {
-                result.map(|()| true).inspect_err(|error| job.record_refusal(error.0))
-            }
-            () = tokio::time::sleep_until(job.release_deadline) => Err(Reason::NotAssigned.into()),
-            () = job.wait_until(|state| !state.is_receiving()) => Ok(false),
         }
     }
 
@@ -99,54 +74,25 @@ impl Guarantor {
         builder_mappings: Option<Mappings>,
         is_only_source: bool,
     ) -> Result<(), RequestError> {
-        let package = &job.package;
         if is_only_source {
             job.update(JobState::clear_shares);
         }
-        let imports = ResolvedImports::resolve(self, package).await?;
-        job.record(Milestone::Resolved);
-        if builder_mappings.as_ref().is_some_and(|mappings| *mappings != imports.mappings) {
-            return Err(Reason::BadMappings.into());
-        }
-        let bundle_len =
-            package.encoded().len() + package.extrinsics_len() + imports.get_len(self).await?;
-        let mut writer = FeedWriter::new(job, imports.mappings.clone(), bundle_len);
-        writer.append(package.encoded().clone());
-        // Another source is being shared already; a second copy would compete with it for the links.
+        let has_imports = builder_mappings.is_some();
+        let importers = if has_imports { Vec::new() } else { self.choose_importers(job) };
+        let (mappings, writer, completion) =
+            self.open_source(job, builder_mappings.as_ref(), &importers).await?;
+        // Otherwise another source is being shared, and a second copy would compete for the links.
         if is_only_source {
-            self.share(job, writer.subscribe());
+            // A lead that imports alone sends the imports in its shares.
+            let importers = if importers.len() > 1 { importers } else { Vec::new() };
+            let feed = writer.subscribe(get_max_source_len(job, &importers));
+            self.share(job, mappings, importers, feed);
         }
-
-        if builder_mappings.is_some() {
-            receive_extrinsics(job, &mut writer, receiver).await?;
-            receive_part(
-                &mut writer,
-                receiver,
-                package.import_count() * SEGMENT_LEN,
-                Reason::BadImportProof,
-            )
-            .await?;
-            let proofs_len = writer.remaining_len();
-            receive_part(&mut writer, receiver, proofs_len, Reason::BadImportProof).await?;
-        } else {
-            let arrived = ArrivedSegments::default();
-            let fetch_imports = async {
-                imports.fetch(self, &arrived).await?;
-                job.record(Milestone::Imported);
-                Ok::<_, RequestError>(())
-            };
-            let append_parts = async {
-                receive_extrinsics(job, &mut writer, receiver).await?;
-                imports.append_to(&mut writer, &arrived).await;
-                Ok(())
-            };
-            tokio::try_join!(biased; append_parts, fetch_imports)?;
-        }
-        timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??;
-
-        let bundle = writer.finish().await?;
+        completion.run_beside(receive_messages(job, &writer, receiver, has_imports)).await?;
+        let bundle = completion.finish(writer).await?;
+        self.retain_imports(job);
         if job.set_bundle(bundle.clone()) && !is_only_source {
-            self.share(job, Feed::from_bundle(&bundle));
+            self.share(job, bundle.mappings().clone(), Vec::new(), Feed::from_bundle(&bundle));
         }
         Ok(())
     }
@@ -166,26 +112,38 @@ async fn receive_header(
     Ok((core, Package::decode(encoded_package)?, None))
 }
 
-async fn receive_extrinsics(
+/// Appends the extrinsics and, if `has_imports`, the imported segments and their proofs.
+async fn receive_messages(
     job: &Job,
-    writer: &mut FeedWriter<'_>,
+    writer: &FeedWriter<'_>,
     receiver: &mut ReceiveHalf,
+    has_imports: bool,
 ) -> Result<(), RequestError> {
-    receive_part(writer, receiver, job.package.extrinsics_len(), Reason::BadExtrinsic).await?;
+    let extrinsics_len = job.package.extrinsics_len();
+    receive_message(writer, receiver, extrinsics_len..=extrinsics_len, Reason::BadExtrinsic)
+        .await?;
     job.record(Milestone::Received);
     job.update_reception(|reception| reception.has_extrinsics = true);
-    Ok(())
+    if has_imports {
+        let [segments_len, proofs_len] =
+            ProvenSegment::get_max_reply_lens(job.package.import_count());
+        for valid_lens in [segments_len..=segments_len, 0..=proofs_len] {
+            receive_message(writer, receiver, valid_lens, Reason::BadImportProof).await?;
+        }
+    }
+    Ok(timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??)
 }
 
-/// Appends the next message, or refuses with `mismatch` if its length is not `expected_len`.
-async fn receive_part(
-    writer: &mut FeedWriter<'_>,
+/// Appends the next message, or refuses with `mismatch` if its length is outside `valid_lens`.
+async fn receive_message(
+    writer: &FeedWriter<'_>,
     receiver: &mut ReceiveHalf,
-    expected_len: usize,
+    valid_lens: RangeInclusive<usize>,
     mismatch: Reason,
 ) -> Result<(), RequestError> {
-    if timeout(MESSAGE_TIMEOUT, receiver.receive_len(usize::MAX)).await?? != expected_len {
+    let len = timeout(MESSAGE_TIMEOUT, receiver.receive_len(usize::MAX)).await??;
+    if !valid_lens.contains(&len) {
         return Err(mismatch.into());
     }
-    writer.append_from(receiver, expected_len).await
+    writer.append_from(receiver, len).await
 }

@@ -1,0 +1,266 @@
+//! A long share passes from the lead through one co-guarantor to the other (CE 245 and 202).
+//!
+//! Two copies would occupy the lead's uplink twice as long as the builder's upload. So the middle of
+//! the chain forwards the parts as they arrive, and the end hears from the lead only how many bytes
+//! exist. If the middle does not keep up with those, the end asks the lead for what it still lacks.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_network::{CANCELLED, ReceiveHalf, SendHalf, TrafficClass};
+use coreguard_protocol::{
+    Reason, ValIndex, codec,
+    messages::{MAX_SMALL_MESSAGE_LEN, kind},
+};
+use coreguard_request::{methods::ResumeShare, start_call};
+use futures::FutureExt;
+use tokio::{
+    sync::{Mutex, mpsc},
+    time::{sleep, timeout_at},
+};
+
+use super::{
+    feed::{Feed, FeedWriter, receive_part},
+    sharing::{is_still_read, send_parts, wait_until_supplied},
+};
+use crate::{
+    guarantor::{Guarantor, handle::Job},
+    request::{Call, Request, RequestError},
+    timing::{CHAIN_CHECK_INTERVAL, LEN_ANNOUNCEMENT_INTERVAL},
+};
+
+/// While the upload lasts, a second copy takes the lead's uplink from the middle of the chain. So
+/// the middle is bypassed only if it forwards less than the upload's rate divided by this.
+const MAX_CHAIN_SLOWDOWN: usize = 3;
+/// If this many parts from the lead do not overtake the chain, the middle is not the bottleneck.
+const MAX_PROBED_PART_COUNT: usize = 8;
+
+/// The parts that the middle of a chain forwards, and `None` after the last.
+pub type ChainedParts = mpsc::Receiver<Option<Bytes>>;
+/// The lead's feed for the end of a chain. The lock admits one request at a time.
+pub type DirectFeed = Mutex<Feed>;
+
+/// The offset of one of two streams that deliver the same bytes to `writer`.
+struct Cursor<'a> {
+    writer: &'a FeedWriter<'a>,
+    offset: usize,
+}
+
+impl<'a> Cursor<'a> {
+    fn new(writer: &'a FeedWriter<'a>) -> Self {
+        Self { writer, offset: writer.len() }
+    }
+
+    /// Returns whether `part` had bytes that the other stream has not delivered.
+    fn append(&mut self, part: &[u8]) -> Result<bool, Reason> {
+        let new_bytes = part.get(self.writer.len() - self.offset..).unwrap_or_default();
+        self.offset += part.len();
+        self.writer.append(new_bytes)?;
+        Ok(!new_bytes.is_empty())
+    }
+
+    async fn append_all(mut self, mut receiver: ReceiveHalf) -> Result<(), RequestError> {
+        while let Some(part) = receive_part(&mut receiver).await? {
+            self.append(&part)?;
+        }
+        Ok(())
+    }
+}
+
+impl Guarantor {
+    /// Sends `feed`, which comes from `lead`, to the end of the chain, in the background.
+    pub(super) fn spawn_forwarding(&self, job: &Arc<Job>, lead: ValIndex, feed: Feed) {
+        let (endpoint, job) = (self.endpoint.clone(), job.clone());
+        self.supervisor.spawn("share forwarding", async move {
+            let receiver = get_third(&job, lead);
+            let forward = async {
+                let peer = job.term.get_peer(receiver);
+                let stream =
+                    endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
+                let (mut sender, _replies) = stream.split();
+                sender.send(codec::encode(&job.package.hash())).await?;
+                send_parts(&mut sender, feed).await
+            };
+            tokio::select! {
+                biased;
+                () = wait_until_supplied(&job, receiver) => {}
+                // After a failure, `receiver` turns to the lead.
+                _ = timeout_at(job.release_deadline, forward) => {}
+            }
+        });
+    }
+
+    /// Serves CE 245, by passing its parts to the share that the lead has sent.
+    pub async fn handle_forwarded_share(&self, request: &mut Request) -> Result<(), RequestError> {
+        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let (job, middle) = self.find_shared_job(package_hash, request.peer).await?;
+        let (sender, parts) = mpsc::channel(1);
+        job.assembly.chained_parts.send_modify(|by_sender| _ = by_sender.insert(middle, parts));
+        let pass_parts = async {
+            loop {
+                let part = receive_part(&mut request.receiver).await?;
+                let is_last = part.is_none();
+                if sender.send(part).await.is_err() || is_last {
+                    return Ok::<_, RequestError>(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = pass_parts => result?,
+            () = job.wait_until(|state| !state.is_receiving()) => {}
+        }
+        request.receiver.stop(CANCELLED);
+        request.sender.finish();
+        Ok(())
+    }
+
+    /// Serves CE 202.
+    pub async fn handle_share_resumption(
+        &self,
+        mut call: Call<'_, ResumeShare>,
+    ) -> Result<(), RequestError> {
+        let ((package_hash, offset), request) = (call.receive().await?, call.request);
+        let (job, receiver) = self.find_shared_job(package_hash, request.peer).await?;
+        let direct =
+            job.assembly.direct_feeds.lock().get(&receiver).and_then(|weak| weak.upgrade());
+        let direct = direct.ok_or(Reason::NotFound)?;
+        let send = async {
+            let mut feed = direct.lock().await;
+            feed.offset = offset as usize;
+            send_parts(&mut request.sender, feed.clone()).await
+        };
+        timeout_at(job.release_deadline, send).await?
+    }
+
+    /// Fills `writer` at the end of a chain. `lens` has the announcements of `lead`.
+    pub(super) async fn receive_through_chain(
+        &self,
+        job: &Job,
+        lead: ValIndex,
+        writer: &FeedWriter<'_>,
+        lens: &mut ReceiveHalf,
+    ) -> Result<(), RequestError> {
+        let (middle, start_len) = (get_third(job, lead), writer.len());
+        let mut chained = Box::pin(receive_from_middle(job, middle, Cursor::new(writer)));
+        // Covers the detour, and a retransmission on each of its hops.
+        let mut interval = CHAIN_CHECK_INTERVAL
+            + 2 * (self.get_round_trip(job, lead) + self.get_round_trip(job, middle));
+        let overtake = async {
+            loop {
+                wait_for_lag(writer, lens, interval).await;
+                interval *= 2;
+                let mut cursor = Cursor::new(writer);
+                let mut direct = self.resume_share(job, lead, cursor.offset).await?;
+                for _ in 0..MAX_PROBED_PART_COUNT {
+                    let part = receive_part(&mut direct).await?;
+                    if part.map_or(Ok(true), |part| cursor.append(&part))? {
+                        return Ok::<_, RequestError>((cursor, direct));
+                    }
+                }
+            }
+        };
+        let overtaken = tokio::select! {
+            biased;
+            result = &mut chained => if result.is_ok() { return Ok(()) } else { None },
+            result = overtake => Some(result),
+        };
+        match overtaken {
+            None => self.receive_from_lead(job, lead, writer).await,
+            Some(Ok((cursor, direct))) => {
+                drop(chained);
+                cursor.append_all(direct).await
+            }
+            // The lead may have died after it sent everything to the middle.
+            Some(Err(_)) if writer.len() > start_len => Ok(chained.await?),
+            Some(Err(error)) => Err(error),
+        }
+    }
+
+    /// Fills `writer` at the end of a chain without the middle.
+    pub(super) async fn receive_from_lead(
+        &self,
+        job: &Job,
+        lead: ValIndex,
+        writer: &FeedWriter<'_>,
+    ) -> Result<(), RequestError> {
+        let direct = self.resume_share(job, lead, writer.len()).await?;
+        Cursor::new(writer).append_all(direct).await
+    }
+
+    async fn resume_share(
+        &self,
+        job: &Job,
+        lead: ValIndex,
+        offset: usize,
+    ) -> Result<ReceiveHalf, RequestError> {
+        tracing::debug!(lead, offset, "asking the lead for the rest of a chained share");
+        let (peer, request) = (job.term.get_peer(lead), (job.package.hash(), offset as u32));
+        let replies =
+            start_call::<ResumeShare>(&self.endpoint, &peer, TrafficClass::Critical, &request);
+        Ok(replies.await?.into_receiver())
+    }
+}
+
+/// Tells `receiver`, the end of a chain, how far `feed` has arrived. It returns only an error, and
+/// until it is dropped, `receiver` can ask for the bytes.
+pub async fn announce_lens(
+    job: &Job,
+    receiver: ValIndex,
+    sender: &mut SendHalf,
+    mut feed: Feed,
+) -> Result<(), RequestError> {
+    let direct = Arc::new(DirectFeed::new(feed.clone()));
+    job.assembly.direct_feeds.lock().insert(receiver, Arc::downgrade(&direct));
+    while let Some(len) = feed.skip_arrived().await?
+        && is_still_read(sender.send(codec::encode(&(len as u32))).await)?
+    {
+        sleep(LEN_ANNOUNCEMENT_INTERVAL).await;
+    }
+    sender.finish();
+    pending().await
+}
+
+async fn receive_from_middle(
+    job: &Job,
+    middle: ValIndex,
+    mut cursor: Cursor<'_>,
+) -> Result<(), Reason> {
+    let (by_sender, mut parts) = (&job.assembly.chained_parts, None);
+    drop(by_sender.subscribe().wait_for(|by_sender| by_sender.contains_key(&middle)).await);
+    by_sender.send_modify(|by_sender| parts = by_sender.remove(&middle));
+    let mut parts = parts.ok_or(Reason::Timeout)?;
+    while let Some(part) = parts.recv().await.ok_or(Reason::Timeout)? {
+        cursor.append(&part)?;
+    }
+    Ok(())
+}
+
+/// Returns when `writer` lags the lengths on `lens` by `interval`, and is falling behind quickly or
+/// the lead's upload has ended. A slow builder causes neither.
+async fn wait_for_lag(writer: &FeedWriter<'_>, lens: &mut ReceiveHalf, interval: Duration) {
+    let mut receive_len = async || {
+        let message = lens.receive(size_of::<u32>()).await.ok()?;
+        Some(codec::decode::<u32>(&message).ok()? as usize)
+    };
+    let mut previous_len = writer.len();
+    while let Some(mut announced_len) = receive_len().await {
+        while let Some(Some(len)) = receive_len().now_or_never() {
+            announced_len = len;
+        }
+        let min_growth = announced_len.saturating_sub(previous_len) / MAX_CHAIN_SLOWDOWN;
+        let min_len = announced_len.min(writer.len() + min_growth);
+        sleep(interval).await;
+        if writer.len() < min_len {
+            return;
+        }
+        previous_len = announced_len;
+    }
+    sleep(interval).await;
+}
+
+/// Returns the co-guarantor that is not `lead`.
+fn get_third(job: &Job, lead: ValIndex) -> ValIndex {
+    let [first, second] = job.term.get_co_guarantors();
+    if first == lead { second } else { first }
+}

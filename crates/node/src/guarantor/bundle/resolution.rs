@@ -1,0 +1,88 @@
+//! Ties a package's imports and prerequisites to guarantees that this validator verified itself.
+
+use std::collections::BTreeMap;
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Mappings, Package, Reason, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
+    messages::{GuaranteeKey, MAX_GUARANTEES_PER_KEY},
+};
+use coreguard_recovery::SegmentSelection;
+
+use crate::guarantor::Guarantor;
+
+/// What a package determines about its bundle, before any imported data is fetched.
+#[derive(Default)]
+pub struct ResolvedImports {
+    pub mappings: Mappings,
+    guarantees_by_root: BTreeMap<SegmentTreeRoot, Vec<VerifiedGuarantee>>,
+}
+
+impl ResolvedImports {
+    pub async fn resolve(guarantor: &Guarantor, package: &Package) -> Result<Self, Reason> {
+        let mut indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>> = BTreeMap::new();
+        for import in package.contents().import_specs() {
+            indices_by_key.entry(import.root.into()).or_default().push(import.index);
+        }
+        let prerequisites =
+            package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
+        let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
+        let mut guarantees_by_key = find_retained_guarantees(guarantor, &keys).await?;
+        guarantees_by_key.truncate(indices_by_key.len());
+
+        let mut resolved = Self::default();
+        for ((key, indices), guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
+            if get_export_count(&guarantees)
+                .is_some_and(|count| indices.iter().any(|&index| index >= count))
+            {
+                return Err(Reason::IndexOutOfRange);
+            }
+            let root = guarantees[0].segments_root();
+            if let GuaranteeKey::Package(package_hash) = key {
+                resolved.mappings.insert(package_hash, root);
+            }
+            resolved.guarantees_by_root.entry(root).or_default().extend(guarantees);
+        }
+        Ok(resolved)
+    }
+
+    /// Groups `ids`, which are imports of the package in ascending order, by their root.
+    pub fn select(&self, ids: &[SegmentId]) -> Vec<SegmentSelection> {
+        let to_selection = |ids: &[SegmentId]| SegmentSelection {
+            guarantees: self.guarantees_by_root[&ids[0].0].clone(),
+            indices: ids.iter().map(|&(_, index)| index).collect(),
+        };
+        ids.chunk_by(|left, right| left.0 == right.0).map(to_selection).collect()
+    }
+}
+
+/// Returns the export count of a root, if `guarantees` are all that have it and they agree.
+fn get_export_count(guarantees: &[VerifiedGuarantee]) -> Option<u16> {
+    let count = guarantees.first()?.export_count();
+    let is_agreed = guarantees.iter().all(|guarantee| guarantee.export_count() == count);
+    (is_agreed && guarantees.len() < MAX_GUARANTEES_PER_KEY).then_some(count)
+}
+
+/// Returns, for each key, at least one guarantee that is inside retention.
+async fn find_retained_guarantees(
+    guarantor: &Guarantor,
+    keys: &[GuaranteeKey],
+) -> Result<Vec<Vec<VerifiedGuarantee>>, Reason> {
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let found = guarantor.recovery.find_guarantees(keys, TrafficClass::Critical).await;
+    let slot = guarantor.chain.get_current_slot();
+    (keys.iter().zip(found.map_err(|_| Reason::NotSynced)?))
+        .map(|(key, mut guarantees)| {
+            match (key, guarantees.len()) {
+                (_, 0) => return Err(Reason::UnknownRoot),
+                (GuaranteeKey::Package(_), 2..) => return Err(Reason::Disputed),
+                _ => {}
+            }
+            guarantees
+                .retain(|guarantee| !guarantee.is_expired(guarantor.chain.parameters(), slot));
+            if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }
+        })
+        .collect()
+}

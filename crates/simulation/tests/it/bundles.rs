@@ -1,0 +1,139 @@
+//! All three guarantors have a bundle after about one transfer time. All times are virtual.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use coreguard_client::PackageBuilder;
+use coreguard_network::{get_transfer_time, simulation::Link};
+use coreguard_node::ImportPath;
+use coreguard_protocol::{SegmentTreeRoot, messages::kind};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::support::*;
+
+const IMPORT_COUNT: u16 = 1_536;
+const UPLOAD_LEN: usize = 6 << 20;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Dead,
+    Slow,
+    /// Sends no bundle data to co-guarantors, and reads what it is sent.
+    Mute,
+    Lying,
+}
+
+impl Fault {
+    fn inject(self, cluster: &mut Cluster, host: HostIndex) {
+        match self {
+            Self::Dead => cluster.kill([host]),
+            Self::Slow => cluster.network.set_link(host, Link { mbit: 10, ..cluster.link }),
+            Self::Mute | Self::Lying => {
+                cluster.get_host(host).behavior.lock().rewrite =
+                    Some(Box::new(move |context, message| {
+                        match (context.kind, context.is_initiator, context.message_index) {
+                            (kind::COPY_IMPORTS, false, 0) | (kind::FORWARD_SHARE, true, 20) => {
+                                matches!(self, Self::Lying).then(|| vec![1; message.len()].into())
+                            }
+                            _ => Some(message),
+                        }
+                    }));
+            }
+        }
+    }
+}
+
+/// Runs `scenario` with 2 ms round trips, so that transfers take most of the time.
+fn run_nearby(import_path: ImportPath, scenario: impl AsyncFnOnce(&mut Cluster)) {
+    let mut config = ClusterConfig::new(1, 9);
+    config.link.delay = Duration::from_millis(1);
+    config.settings.import_path = import_path;
+    run_with(config, scenario);
+}
+
+/// Returns work that imports every export of a package of core 1, in descending order.
+async fn build_importer(cluster: &mut Cluster) -> PackageBuilder {
+    let exporter = cluster.prepare(1, PackageBuilder::compute(1).export_count(IMPORT_COUNT.into()));
+    certify(cluster, &exporter).await;
+    cluster.wait_slots(1).await;
+    let root = SegmentTreeRoot::from(exporter.exports.root());
+    (0..IMPORT_COUNT).rev().fold(PackageBuilder::compute(1), |work, index| work.import(root, index))
+}
+
+/// Makes the second guarantor of core 0 the nearer one, and so the middle of the first one's chain.
+async fn build_upload(cluster: &mut Cluster) -> PackageBuilder {
+    let end = cluster.get_guarantors(0)[2];
+    cluster.network.set_link(end, Link { delay: 4 * cluster.link.delay, ..cluster.link });
+    for _ in 0..2 {
+        certify_small(cluster, 0).await;
+    }
+    cluster.wait_slots(1).await;
+    build_work(cluster, UPLOAD_LEN)
+}
+
+/// Submits `work` to the first guarantor of core 0, while the second has `fault`. Requires that the
+/// others refine within `max_ratio` times the bundle's transfer time.
+async fn check_arrival(
+    cluster: &mut Cluster,
+    work: PackageBuilder,
+    fault: Option<Fault>,
+    max_ratio: f64,
+) {
+    let (package, group) = (cluster.prepare(0, work), cluster.get_guarantors(0));
+    let client = cluster.create_client();
+    client.warm_up(0).await.expect("core 0 exists");
+    fault.inspect(|fault| fault.inject(cluster, group[1]));
+    let (start, ratios) = (Instant::now(), Arc::new(Mutex::new(BTreeMap::new())));
+    let transfer_time = get_transfer_time(package.bundle.encoded().len(), cluster.link.mbit as u32);
+    for host in group {
+        let ratios = ratios.clone();
+        cluster.get_host(host).behavior.lock().on_refine = Some(Arc::new(move || {
+            ratios.lock().insert(host, start.elapsed().div_duration_f64(transfer_time));
+        }));
+    }
+    submit_to(&client, group[0], &package.signed).await.expect("two guarantors work");
+    let ratios = ratios.lock();
+    eprintln!("RATIOS {fault:?} {ratios:?}");
+    for host in group.into_iter().filter(|&host| fault.is_none() || host != group[1]) {
+        assert!(ratios.get(&host).is_some_and(|&ratio| ratio < max_ratio), "{fault:?}: {ratios:?}");
+    }
+}
+
+#[test]
+fn each_guarantor_fetches_a_third_of_the_imports() {
+    for import_path in [ImportPath::Any, ImportPath::Shards] {
+        run_nearby(import_path, async |cluster| {
+            let work = build_importer(cluster).await;
+            check_arrival(cluster, work, None, 1.5).await;
+            for host in cluster.get_guarantors(0) {
+                let stats = cluster.get_host(host).node.as_ref().unwrap().get_recovery_stats();
+                let fetched_count = stats.signer_segment_count + stats.shard_segment_count;
+                assert_eq!(fetched_count, u64::from(IMPORT_COUNT / 3));
+            }
+        });
+    }
+}
+
+#[test]
+fn stripe_of_a_faulty_importer_is_fetched_by_the_others() {
+    for fault in [Fault::Dead, Fault::Slow, Fault::Mute, Fault::Lying] {
+        run_nearby(ImportPath::Any, async |cluster| {
+            let work = build_importer(cluster).await;
+            check_arrival(cluster, work, Some(fault), 1.5).await;
+        });
+    }
+}
+
+#[test]
+fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
+    // Altered extrinsics show only in their hash, after the whole transfer.
+    let faults = [(Fault::Dead, 1.7), (Fault::Slow, 1.7), (Fault::Mute, 1.7), (Fault::Lying, 2.5)];
+    for (fault, max_ratio) in [(None, 1.3)].into_iter().chain(faults.map(|(f, max)| (Some(f), max)))
+    {
+        run_nearby(ImportPath::Any, async |cluster| {
+            let work = build_upload(cluster).await;
+            check_arrival(cluster, work, fault, max_ratio).await;
+        });
+    }
+}
