@@ -13,7 +13,8 @@ pub const RELEASE_MARGIN: Duration = Duration::from_millis(50);
 /// The time between two lengths that a lead announces to the end of a chained share.
 pub const LEN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(10);
 /// How long the end of a chain gives the middle to forward announced bytes, besides round trips.
-pub const CHAIN_CHECK_INTERVAL: Duration = LEN_ANNOUNCEMENT_INTERVAL.saturating_mul(2);
+/// Bypassing the middle delays it, so a pause of its executor must not cause that.
+pub const CHAIN_CHECK_INTERVAL: Duration = LEN_ANNOUNCEMENT_INTERVAL.saturating_mul(4);
 /// The time for which the imports that are copied from one co-guarantor may queue at the downlink.
 pub const STRIPE_QUEUE_TIME: Duration = Duration::from_millis(10);
 

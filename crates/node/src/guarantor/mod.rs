@@ -74,6 +74,8 @@ pub struct GuarantorState {
     job_created: Notify,
     rate_limiter: Mutex<RateLimiter>,
     package_memory: MemoryBudget,
+    /// Each stream that sends a long share holds a clone.
+    long_share_token: Arc<()>,
 }
 
 impl GuarantorState {
@@ -82,6 +84,7 @@ impl GuarantorState {
         Self {
             jobs: Mutex::default(),
             job_created: Notify::new(),
+            long_share_token: Arc::default(),
             rate_limiter: Mutex::new(RateLimiter::new(parameters.slot_duration())),
             package_memory: MemoryBudget::new(memory_bytes, memory_bytes / MEMORY_SHARE_COUNT),
         }

@@ -94,6 +94,8 @@ pub const CHECK_SHARDS: u8 = 232;
 /// `-> ScheduleRequest`, `<- [RecordDelta]`, of which the first is based on `network.json`.
 pub const GET_SCHEDULE_RANGE: u8 = 233;
 
+/// As [`GET_SEGMENTS`], between validators, but refused while the acceptor forwards a long share.
+pub const GET_SEGMENTS_IF_IDLE: u8 = 240;
 /// `-> ShareHeader`, `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;
 /// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end.

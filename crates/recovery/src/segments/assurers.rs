@@ -11,8 +11,11 @@ use bytes::{Buf, Bytes};
 use coreguard_coding::verify_segment_shard;
 use coreguard_protocol::{
     SEGMENT_LEN, ValIndex,
-    codec::{self, Encode},
-    messages::{MAX_JUSTIFICATION_LEN, ShardRequest, kind},
+    messages::{MAX_JUSTIFICATION_LEN, SegmentShardsRequest, ShardRequest},
+};
+use coreguard_request::{
+    methods::{GetHeldSegmentShards, GetJustifiedSegmentShards},
+    start_call,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
@@ -27,11 +30,10 @@ use super::{
     decoding::{Query, Rows, decode_queries},
 };
 use crate::{
-    Error, Recovery, exchange,
+    Error, Recovery,
     gather::{Collector, Failure, race_with_fallback},
     peers::Holder,
     recovery::Fetch,
-    send_request,
 };
 
 /// The segments that a round probes, besides their proof pages.
@@ -161,14 +163,13 @@ impl Recovery {
     ) -> Result<Reply, Failure> {
         let shard_len = self.parameters().code().segment_shard_len();
         let get_row_len = |position: usize| queries[position].coded_indices.len() * shard_len;
-        let request = codec::encode_sequence(positions.iter().map(|&position| {
+        let request = Vec::from_iter(positions.iter().map(|&position| {
             let query = &queries[position];
             self.to_request(query, holder.validator, &query.coded_indices)
         }));
         let max_len = positions.iter().map(|&position| 1 + get_row_len(position)).sum();
-        let (endpoint, kind) = (&self.inner.endpoint, kind::GET_HELD_SEGMENT_SHARDS);
         let mut message =
-            exchange(endpoint, &holder.to_peer(), kind, fetch.class, request, max_len).await?;
+            self.call_holder::<GetHeldSegmentShards>(holder, fetch, &request, max_len).await?;
         let parse_row = |position| match (message.try_get_u8(), get_row_len(position)) {
             (Ok(0), _) => Ok((position, None)),
             (Ok(1), len) if len <= message.len() => Ok((position, Some(message.split_to(len)))),
@@ -197,14 +198,14 @@ impl Recovery {
         if probed.is_empty() {
             return Ok(());
         }
-        let request = codec::encode_sequence(
+        let request = Vec::from_iter(
             (probed.iter())
                 .map(|(query, _)| self.to_request(query, holder.validator, &query.probed_indices)),
         );
         self.update_stats(|stats| stats.request_count += 1);
-        let (endpoint, kind) = (&self.inner.endpoint, kind::GET_JUSTIFIED_SEGMENT_SHARDS);
+        let (endpoint, peer) = (&self.inner.endpoint, holder.to_peer());
         let mut stream =
-            send_request(endpoint, &holder.to_peer(), kind, fetch.class, request).await?;
+            start_call::<GetJustifiedSegmentShards>(endpoint, &peer, fetch.class, &request).await?;
         let (parameters, mut claims) = (self.parameters(), Vec::new());
         let shard_len = parameters.code().segment_shard_len();
         // The shards to prove are those of the earlier reply, so the repeated ones are not needed.
@@ -228,10 +229,15 @@ impl Recovery {
         Ok(run_blocking(fetch.select_pool(Pool::Short), verify).await?)
     }
 
-    /// Returns a `SegmentShardsRequest` that borrows its `indices`.
-    fn to_request(&self, query: &Query, validator: ValIndex, indices: &[u16]) -> impl Encode {
+    fn to_request(
+        &self,
+        query: &Query,
+        validator: ValIndex,
+        indices: &[u16],
+    ) -> SegmentShardsRequest {
         let shard_index = self.parameters().get_shard_index(query.guarantee.core(), validator);
-        (ShardRequest { erasure_root: query.guarantee.erasure_root(), shard_index }, indices)
+        let shard = ShardRequest { erasure_root: query.guarantee.erasure_root(), shard_index };
+        SegmentShardsRequest { shard, segment_indices: indices.to_vec() }
     }
 }
 

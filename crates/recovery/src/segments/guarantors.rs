@@ -1,14 +1,19 @@
-//! Whole segments from the caches of the exporting package's guarantors (CE 148).
+//! Whole segments from the caches of the exporting package's guarantors (CE 148 and 240).
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ProvenSegment, SEGMENT_LEN, SegmentId, VerifiedGuarantee, messages::SegmentsRequest,
+    ProvenSegment, Reason, SEGMENT_LEN, SegmentId, SegmentTreeRoot, Slot, ValIndex,
+    VerifiedGuarantee, messages::SegmentsRequest,
 };
-use coreguard_request::methods::GetSegments;
+use coreguard_request::{
+    CallError,
+    methods::{GetSegments, GetSegmentsIfIdle},
+};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -28,143 +33,234 @@ const CHUNK_SEGMENT_COUNT: usize = 64;
 /// The chunks in flight occupy the downlink for a round trip plus this. Pacing alone would overflow
 /// its queue when other transfers share it, as the co-guarantors' stripes do.
 const WINDOW: Duration = Duration::from_millis(15);
+/// How long, besides a round trip, a holder is avoided after it refused CE 240.
+const BUSY_PERIOD: Duration = Duration::from_millis(30);
+/// A busy holder ranks as one with this many undelivered chunks, which is a full `WINDOW`.
+const BUSY_CHUNK_COUNT: usize = 4;
+/// If one guarantor has evicted a package of this age, the others have too.
+const MIN_EVICTED_AGE_SLOTS: Slot = 16;
+
+/// One fetch from guarantors.
+pub(super) struct GuarantorDownload<'a> {
+    recovery: &'a Recovery,
+    fetch: Fetch,
+    chunks: Vec<Chunk<'a>>,
+    /// How long the holders may deliver nothing.
+    fallback_delay: Duration,
+    state: Mutex<State>,
+}
 
 /// The segments of one request.
+#[derive(Clone)]
 struct Chunk<'a> {
     guarantee: &'a VerifiedGuarantee,
     indices: &'a [u16],
     holders: Vec<Holder>,
     /// The first holders, which would not finish after the nearest one alone.
     near_count: usize,
+    /// Whether a holder may refuse because its uplink is busy with a package of its own.
+    is_refusable: bool,
 }
 
-/// The chunks of one fetch for which a holder was asked first. The least loaded one gets the next.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Default)]
+struct State {
+    received: BTreeSet<SegmentId>,
+    loads: BTreeMap<ValIndex, Load>,
+    evicted_roots: BTreeSet<SegmentTreeRoot>,
+}
+
+/// What one fetch knows about a holder. The counts are of chunks for which it was asked first.
+#[derive(Default)]
 struct Load {
-    /// Chunks that are in flight, or that it refused or delivered later than another holder.
-    undelivered_count: usize,
     total_count: usize,
+    /// Chunks that are in flight, or that it failed to deliver before another holder.
+    undelivered_count: usize,
+    busy_until: Option<Instant>,
 }
 
-impl Recovery {
-    /// Returns a future that adds the segments of `selections` to `received` and reports whether it
-    /// got all, and one that ends when the first has fallen behind, so that shards should start.
-    pub(super) fn plan_guarantor_requests<'a>(
-        &'a self,
-        selections: &'a Selections,
-        received: &'a Mutex<BTreeSet<SegmentId>>,
-        fetch: Fetch,
-        sink: &'a SegmentSink<'a>,
-    ) -> (impl Future<Output = bool> + 'a, impl Future<Output = ()> + 'a) {
-        let total_len = selections.count_segments() * SEGMENT_LEN;
-        let (mut chunks, mut fallback_delay) = (VecDeque::new(), Duration::ZERO);
-        for selection in &selections.0 {
-            let guarantee = &selection.guarantees[0];
-            let holders = self.rank_guarantors(guarantee);
-            let max_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default()
-                + self.get_transfer_time(total_len);
-            let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
-            let to_chunk =
-                |indices| Chunk { guarantee, indices, holders: holders.clone(), near_count };
-            chunks.extend(selection.indices.chunks(CHUNK_SEGMENT_COUNT).map(to_chunk));
-            fallback_delay =
-                fallback_delay.max(self.plan_single_request(holders, 0).get_fallback_delay());
-        }
-        let soft_timeout = self.wait_until_behind(received, fallback_delay);
-        (self.download_chunks(chunks, received, fetch, sink), soft_timeout)
+impl Load {
+    fn is_busy(&self) -> bool {
+        Some(Instant::now()) < self.busy_until
+    }
+}
+
+impl State {
+    fn get_load(&mut self, holder: &Holder) -> &mut Load {
+        self.loads.entry(holder.validator).or_default()
     }
 
-    /// Returns once `received` has not grown for `delay`, or lags the slowest tolerated rate by it.
-    async fn wait_until_behind(&self, received: &Mutex<BTreeSet<SegmentId>>, delay: Duration) {
+    /// Moves the least loaded near holder of `chunk` to the front, and returns it.
+    fn assign(&mut self, chunk: &mut Chunk) -> Option<Holder> {
+        chunk.holders[..chunk.near_count].sort_by_cached_key(|holder| {
+            let load = self.get_load(holder);
+            (
+                load.undelivered_count + BUSY_CHUNK_COUNT * usize::from(load.is_busy()),
+                load.total_count,
+            )
+        });
+        let first = *chunk.holders.first()?;
+        let load = self.get_load(&first);
+        load.total_count += 1;
+        load.undelivered_count += 1;
+        Some(first)
+    }
+}
+
+impl<'a> GuarantorDownload<'a> {
+    pub fn new(recovery: &'a Recovery, selections: &'a Selections, fetch: Fetch) -> Self {
+        let segment_count = selections.count_segments();
+        // Other classes wait for the holder's own transfers anyway.
+        let is_refusable = fetch.class == TrafficClass::Critical
+            && recovery.inner.local.is_some()
+            && segment_count > CHUNK_SEGMENT_COUNT;
+        let (mut chunks, mut fallback_delay) = (Vec::new(), Duration::ZERO);
+        for selection in &selections.0 {
+            let guarantee = &selection.guarantees[0];
+            let holders = recovery.rank_guarantors(guarantee);
+            let max_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default()
+                + recovery.get_transfer_time(segment_count * SEGMENT_LEN);
+            let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
+            chunks.extend(selection.indices.chunks(CHUNK_SEGMENT_COUNT).map(|indices| Chunk {
+                guarantee,
+                indices,
+                holders: holders.clone(),
+                near_count,
+                is_refusable,
+            }));
+            let candidates = recovery.plan_single_request(holders, 0);
+            fallback_delay = fallback_delay.max(candidates.get_fallback_delay());
+        }
+        Self { recovery, fetch, chunks, fallback_delay, state: Mutex::default() }
+    }
+
+    pub fn has_received(&self, id: SegmentId) -> bool {
+        self.state.lock().received.contains(&id)
+    }
+
+    /// Returns once nothing has arrived for `fallback_delay`, or the download lags the slowest
+    /// tolerated rate by it.
+    pub async fn wait_until_behind(&self) {
         let (started_at, mut received_len) = (Instant::now(), 0);
         loop {
-            let earned_time = self.get_transfer_time(received_len) * MAX_GUARANTOR_SLOWDOWN;
-            sleep_until(Instant::now().min(started_at + earned_time) + delay).await;
+            let earned_time =
+                self.recovery.get_transfer_time(received_len) * MAX_GUARANTOR_SLOWDOWN;
+            sleep_until(Instant::now().min(started_at + earned_time) + self.fallback_delay).await;
             let previous_len = received_len;
-            received_len = received.lock().len() * SEGMENT_LEN;
+            received_len = self.state.lock().received.len() * SEGMENT_LEN;
             if received_len == previous_len {
                 return;
             }
         }
     }
 
-    async fn download_chunks(
-        &self,
-        mut chunks: VecDeque<Chunk<'_>>,
-        received: &Mutex<BTreeSet<SegmentId>>,
-        fetch: Fetch,
-        sink: &SegmentSink<'_>,
-    ) -> bool {
-        let (mut pacer, mut in_flight_len) = (Pacer::new(Instant::now()), 0);
-        let (mut downloads, mut has_all) = (FuturesUnordered::new(), true);
-        let (mut loads, mut window_time) = (BTreeMap::<_, Load>::new(), Duration::ZERO);
-
+    /// Passes the segments to `sink`, and returns whether it got all.
+    pub async fn run(&self, sink: &SegmentSink<'_>) -> bool {
+        let (mut chunks, mut downloads) =
+            (VecDeque::from(self.chunks.clone()), FuturesUnordered::new());
+        let (mut pacer, mut has_all) = (Pacer::new(Instant::now()), true);
+        let (mut in_flight_len, mut window_time) = (0, Duration::ZERO);
         loop {
             let now = Instant::now();
             while window_time < WINDOW
-                && pacer.is_ready(now, self.get_transfer_time(in_flight_len))
-                && let Some(Chunk { guarantee, indices, mut holders, near_count }) =
-                    chunks.pop_front()
+                && pacer.is_ready(now, self.recovery.get_transfer_time(in_flight_len))
+                && let Some(mut chunk) = chunks.pop_front()
             {
-                holders[..near_count].sort_by_key(|holder| loads.get(&holder.validator).copied());
-                let Some(&first) = holders.first() else { return false };
-                let load = loads.entry(first.validator).or_default();
-                load.undelivered_count += 1;
-                load.total_count += 1;
-                let len = indices.len() * SEGMENT_LEN;
-                let transfer_time = self.get_transfer_time(len);
+                let Some(first) = self.state.lock().assign(&mut chunk) else { return false };
+                let len = chunk.indices.len() * SEGMENT_LEN;
+                let transfer_time = self.recovery.get_transfer_time(len);
                 let window_share =
                     transfer_time.mul_f64(WINDOW.div_duration_f64(WINDOW + first.round_trip));
                 pacer.charge(now, transfer_time);
                 in_flight_len += len;
                 window_time += window_share;
-                let request =
-                    move |holder| self.request_segments(holder, guarantee, indices, fetch);
-                let replies = self.collect(
-                    self.plan_single_request(holders, in_flight_len),
-                    fetch.deadline,
-                    request,
-                );
-                downloads.push(replies.map(move |replies| (first, len, window_share, replies)));
+                let download = self.download_chunk(chunk, in_flight_len);
+                downloads.push(download.map(move |segments| (len, window_share, segments)));
             }
+            let is_paced = !chunks.is_empty() && window_time < WINDOW;
             tokio::select! {
                 biased;
-                Some((first, len, window_share, replies)) = downloads.next() => {
+                Some((len, window_share, segments)) = downloads.next() => {
                     in_flight_len -= len;
                     window_time -= window_share;
-                    if replies.contains_key(&first.validator) {
-                        loads.entry(first.validator).and_modify(|load| load.undelivered_count -= 1);
-                    }
-                    let Some(segments) = replies.into_values().next() else {
-                        pacer.refund(Instant::now(), self.get_transfer_time(len));
+                    let Some(segments) = segments else {
+                        pacer.refund(Instant::now(), self.recovery.get_transfer_time(len));
                         has_all = false;
                         continue;
                     };
-                    self.update_stats(|stats| stats.signer_segment_count += segments.len() as u64);
+                    let count = segments.len() as u64;
+                    self.recovery.update_stats(|stats| stats.signer_segment_count += count);
                     sink(&segments);
-                    received.lock().extend(segments.iter().map(ProvenSegment::id));
+                    self.state.lock().received.extend(segments.iter().map(ProvenSegment::id));
                 }
-                () = sleep_until(pacer.get_ready_time(now)),
-                    if !chunks.is_empty() && window_time < WINDOW => {}
+                () = sleep_until(pacer.get_ready_time(now)), if is_paced => {}
                 else => return has_all,
             }
+        }
+    }
+
+    /// Asks the holders of an assigned `chunk` in turn, while `transfer_len` bytes arrive in all.
+    async fn download_chunk(
+        &self,
+        mut chunk: Chunk<'a>,
+        transfer_len: usize,
+    ) -> Option<Vec<ProvenSegment>> {
+        loop {
+            let candidates = self.recovery.plan_single_request(chunk.holders.clone(), transfer_len);
+            let request = |holder| self.request_segments(holder, &chunk);
+            let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
+            let (mut state, first) = (self.state.lock(), chunk.holders[0]);
+            let load = state.get_load(&first);
+            if replies.contains_key(&first.validator) || load.is_busy() {
+                load.undelivered_count -= 1;
+            }
+            let has_busy_holder =
+                chunk.holders.iter().any(|holder| state.get_load(holder).busy_until.is_some());
+            if !(replies.is_empty() && chunk.is_refusable && has_busy_holder) {
+                return Some(replies.pop_first()?.1);
+            }
+            chunk.is_refusable = false;
+            state.assign(&mut chunk);
         }
     }
 
     async fn request_segments(
         &self,
         holder: Holder,
-        guarantee: &VerifiedGuarantee,
-        indices: &[u16],
-        fetch: Fetch,
+        chunk: &Chunk<'a>,
     ) -> Result<Vec<ProvenSegment>, Failure> {
-        let (segments_root, count) = (guarantee.segments_root(), indices.len());
-        let request = SegmentsRequest { segments_root, segment_indices: indices.to_vec() };
-        let reply = self
-            .call_holder::<GetSegments>(holder, fetch, &vec![request], count * SEGMENT_LEN)
-            .await?;
+        let (Self { recovery, fetch, .. }, Chunk { guarantee, indices, .. }) = (self, chunk);
+        let (segments_root, max_len) = (guarantee.segments_root(), indices.len() * SEGMENT_LEN);
+        if self.state.lock().evicted_roots.contains(&segments_root) {
+            return Err(CallError::Refused(Reason::NotFound.into()).into());
+        }
+        let request = vec![SegmentsRequest { segments_root, segment_indices: indices.to_vec() }];
+        // A holder that is known to be busy is first only if there is no better one.
+        let is_last_resort = holder.validator == chunk.holders[0].validator
+            && self.state.lock().get_load(&holder).is_busy();
+        let reply = if chunk.is_refusable && !is_last_resort {
+            recovery.call_holder::<GetSegmentsIfIdle>(holder, *fetch, &request, max_len).await
+        } else {
+            recovery.call_holder::<GetSegments>(holder, *fetch, &request, max_len).await
+        };
+        let reply = reply.inspect_err(|error| self.record_error(holder, guarantee, error))?;
         let ids: Vec<_> = indices.iter().map(|&index| (segments_root, index)).collect();
         let verify = move || ProvenSegment::verify_reply(&ids, reply);
         run_blocking(fetch.select_pool(Pool::Short), verify).await.ok_or(Failure::Invalid)
+    }
+
+    fn record_error(&self, holder: Holder, guarantee: &VerifiedGuarantee, error: &CallError) {
+        let CallError::Refused(refusal) = error else { return };
+        let age = self.recovery.get_slot().saturating_sub(guarantee.slot());
+        match refusal.reason {
+            // An earlier release does not know CE 240.
+            Reason::Overloaded | Reason::Unsupported => {
+                let busy_until = Instant::now() + BUSY_PERIOD + holder.round_trip;
+                self.state.lock().get_load(&holder).busy_until = Some(busy_until);
+            }
+            Reason::NotFound if age >= MIN_EVICTED_AGE_SLOTS => {
+                self.state.lock().evicted_roots.insert(guarantee.segments_root());
+            }
+            _ => {}
+        }
     }
 }

@@ -19,6 +19,7 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
+use guarantors::GuarantorDownload;
 use parking_lot::Mutex;
 
 pub(crate) use sharing::SharedDownloads;
@@ -198,19 +199,18 @@ impl Recovery {
         fetch: Fetch,
         sink: &SegmentSink<'_>,
     ) -> Result<(), Error> {
-        let received = Mutex::new(BTreeSet::new());
-        let from_assurers = async {
-            let missing = selections.filter(|id| !received.lock().contains(&id));
+        let decode = async |missing| {
             sink(&Vec::from_iter(self.decode_from_assurers(missing, fetch).await?.into_values()));
             Ok(())
         };
         if fetch.source == Source::Shards {
-            return from_assurers.await;
+            return decode(selections.clone()).await;
         }
-        let (from_guarantors, soft_timeout) =
-            self.plan_guarantor_requests(selections, &received, fetch, sink);
-        let from_guarantors = async { from_guarantors.await.then_some(()) };
-        race_with_fallback(from_guarantors, soft_timeout, from_assurers).await
+        let download = GuarantorDownload::new(self, selections, fetch);
+        let from_guarantors = async { download.run(sink).await.then_some(()) };
+        let from_assurers =
+            async { decode(selections.filter(|id| !download.has_received(id))).await };
+        race_with_fallback(from_guarantors, download.wait_until_behind(), from_assurers).await
     }
 
     /// Checks that `guarantee` is retained and has the exports at `indices`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::messages::kind;
 use coreguard_recovery::{Error, FetchOptions, Recovery, SegmentSelection};
 use futures::future::join_all;
@@ -209,5 +210,41 @@ async fn progress_follows_the_order_of_the_selections() {
             packages[0].assert_segments(&[index], std::slice::from_ref(segment));
         }
         packages.reverse();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn guarantors_that_forward_a_share_serve_imports_only_if_all_do() {
+    let mut cluster = Cluster::start(24, &[2]);
+    let package = cluster.publish(2, 100, 512);
+    let importer = (0..24).find(|index| !package.guarantors.contains(index)).unwrap();
+    let importer = cluster.create_validator_recovery(importer);
+    let options = FetchOptions { class: TrafficClass::Critical, ..FROM_ANY };
+    assert_fetches(&importer, &package, 0..512, options).await;
+    for busy_count in [2, 3] {
+        cluster.set_behavior(&package.guarantors[..busy_count], Behavior::Forwarding);
+        assert_fetches(&importer, &package, 0..256, options).await;
+        let unrefusable_count: usize = cluster.count_requests(kind::GET_SEGMENTS).iter().sum();
+        assert_eq!(unrefusable_count, if busy_count == 3 { 4 } else { 0 });
+    }
+    assert_eq!(count_sources(&importer), [0, 1_024, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_refusal_of_an_old_package_starts_its_shards() {
+    let mut cluster = Cluster::start(12, &[2]);
+    let exports = cluster.generate_exports(4);
+    let package = cluster.guarantee(0, 100, &exports, &exports);
+    for validator in (0..12).filter(|index| !package.guarantors.contains(index)) {
+        cluster.get_server(validator).store(&package);
+    }
+    let client = cluster.create_client().await;
+    for expected_total in [3, 4] {
+        assert_fetches(&client, &package, [1], FROM_ANY).await;
+        assert_eq!(
+            cluster.count_requests(kind::GET_SEGMENTS).iter().sum::<usize>(),
+            expected_total
+        );
+        sleep(SLOT * 16).await;
     }
 }

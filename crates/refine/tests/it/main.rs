@@ -1,10 +1,10 @@
 //! Bundle verification and report computation, against `jam-std-common`'s own bundle encoder.
 #![allow(clippy::unwrap_used)]
 
-use coreguard_coding::Code;
+use coreguard_coding::{Code, Exports};
 use coreguard_protocol::{
-    ImportSpec, Mappings, Package, PackageError, Reason, Refusal, SEGMENT_LEN, SigningKey,
-    VerifiedBundle, WorkPackage,
+    BundlePrefix, ImportBuffer, ImportSpec, Mappings, Package, PackageError, ProvenSegment, Reason,
+    Refusal, SEGMENT_LEN, SigningKey, VerifiedBundle, WorkPackage,
 };
 use coreguard_refine::{
     BuilderAuthorizer, BuiltinRefiner, ComputedReport, Program, ReportError, WorkError,
@@ -79,6 +79,56 @@ fn every_altered_truncated_or_extended_bundle_is_refused() {
         assert!(get_reason(&bundle[..index]).is_some(), "length {index}");
     }
     assert_eq!(get_reason(&[&bundle[..], &[0]].concat()), Some(Reason::Malformed));
+}
+
+#[test]
+fn extrinsics_of_any_length_are_checked_however_they_arrive() {
+    for (extrinsic_len, part_len) in
+        [(9, 1), (1 << 20, 70_001), ((1 << 20) + 1, 70_001), (3 << 20, 4 << 20)]
+    {
+        let (package, bundle) = build_bundle(Program::Compute, &vec![7; extrinsic_len], 1, |_| ());
+        let package = Package::new(package).unwrap();
+        let receive = |bundle: &[u8]| {
+            let mut prefix = BundlePrefix::new(package.clone());
+            bundle[package.encoded().len()..].chunks(part_len).for_each(|part| prefix.append(part));
+            prefix.verify(Mappings::new()).map_err(|refusal| refusal.reason)
+        };
+        assert_eq!(receive(&bundle).unwrap().encoded(), &bundle);
+        let last_index = package.imports_offset() - 1;
+        assert_eq!(receive(&bundle[..last_index]).unwrap_err(), Reason::Malformed);
+        for index in [package.encoded().len(), last_index] {
+            let mut altered = bundle.clone();
+            altered[index] ^= 1;
+            assert_eq!(receive(&altered).unwrap_err(), Reason::BadExtrinsic);
+        }
+    }
+}
+
+#[test]
+fn proven_imports_complete_any_valid_prefix_and_are_not_copied_for_the_first() {
+    let repeat_import =
+        |item: &mut WorkItem| item.import_segments.try_push(item.import_segments[0]).unwrap();
+    let package =
+        Package::new(build_bundle(Program::Compute, b"extrinsic", 1, repeat_import).0).unwrap();
+    let receive = |extrinsic: &[u8]| {
+        let mut prefix = BundlePrefix::new(package.clone());
+        prefix.append(extrinsic);
+        prefix
+    };
+    let exports = Exports::new(EXPORTED_SEGMENTS.concat().into()).unwrap();
+    for is_first in [true, false] {
+        let mut first = receive(b"extrinsic");
+        let address = first.bytes().as_ptr();
+        let mut imports = ImportBuffer::split_from(&mut first, Mappings::new()).unwrap();
+        ProvenSegment::select(&exports, &[0, 2]).for_each(|segment| imports.insert(&segment));
+        assert_eq!(imports.join(receive(b"extrinsic")).unwrap_err(), Reason::Malformed);
+        ProvenSegment::select(&exports, &[1]).for_each(|segment| imports.insert(&segment));
+        assert_eq!(imports.join(receive(b"Extrinsic")).unwrap_err(), Reason::BadExtrinsic);
+        assert_eq!(imports.join(receive(b"extrinsics")).unwrap_err(), Reason::Malformed);
+        let bundle = imports.join(if is_first { first } else { receive(b"extrinsic") }).unwrap();
+        assert_eq!(bundle.encoded().as_ptr() == address, is_first);
+        VerifiedBundle::verify(package.clone(), Mappings::new(), bundle.encoded().clone()).unwrap();
+    }
 }
 
 #[test]

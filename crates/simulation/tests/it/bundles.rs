@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::support::*;
 
-const IMPORT_COUNT: u16 = 1_536;
-const UPLOAD_LEN: usize = 6 << 20;
+const IMPORT_COUNT: u16 = 3_072;
+const UPLOAD_LEN: usize = 12_000_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {

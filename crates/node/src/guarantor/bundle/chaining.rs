@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     feed::{Feed, FeedWriter, receive_part},
-    sharing::{is_still_read, send_parts, wait_until_supplied},
+    sharing::{is_still_read, wait_until_supplied},
 };
 use crate::{
     guarantor::{Guarantor, handle::Job},
@@ -69,17 +69,17 @@ impl<'a> Cursor<'a> {
 
 impl Guarantor {
     /// Sends `feed`, which comes from `lead`, to the end of the chain, in the background.
-    pub(super) fn spawn_forwarding(&self, job: &Arc<Job>, lead: ValIndex, feed: Feed) {
-        let (endpoint, job) = (self.endpoint.clone(), job.clone());
+    pub(super) fn spawn_forwarding(self: &Arc<Self>, job: &Arc<Job>, lead: ValIndex, feed: Feed) {
+        let (guarantor, job) = (self.clone(), job.clone());
         self.supervisor.spawn("share forwarding", async move {
             let receiver = get_third(&job, lead);
             let forward = async {
-                let peer = job.term.get_peer(receiver);
+                let (endpoint, peer) = (&guarantor.endpoint, job.term.get_peer(receiver));
                 let stream =
                     endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
                 let (mut sender, _replies) = stream.split();
                 sender.send(codec::encode(&job.package.hash())).await?;
-                send_parts(&mut sender, feed).await
+                guarantor.send_parts(&mut sender, feed).await
             };
             tokio::select! {
                 biased;
@@ -128,7 +128,7 @@ impl Guarantor {
         let send = async {
             let mut feed = direct.lock().await;
             feed.offset = offset as usize;
-            send_parts(&mut request.sender, feed.clone()).await
+            self.send_parts(&mut request.sender, feed.clone()).await
         };
         timeout_at(job.release_deadline, send).await?
     }

@@ -75,6 +75,31 @@ impl Guarantor {
         }
     }
 
+    /// Returns whether the uplink is needed for a share that is being uploaded or forwarded.
+    pub fn is_sending_long_share(&self) -> bool {
+        Arc::strong_count(&self.state.long_share_token) > 1
+    }
+
+    /// Sends each part of `feed` as a message, and finishes the stream.
+    pub(super) async fn send_parts(
+        &self,
+        sender: &mut SendHalf,
+        mut feed: Feed,
+    ) -> Result<(), RequestError> {
+        let _token = is_long(&feed).then(|| {
+            // In `Critical`, it would hold back replies to other cores' imports until it has ended.
+            sender.set_class(TrafficClass::Shards);
+            self.state.long_share_token.clone()
+        });
+        while let Some(part) = feed.read_part().await? {
+            if !is_still_read(sender.send(part).await)? {
+                return Ok(());
+            }
+        }
+        sender.finish();
+        Ok(())
+    }
+
     pub(super) fn is_reachable(&self, job: &Job, index: ValIndex) -> bool {
         !self.endpoint.get_peer_state(&job.term.get_peer(index).id).is_unreachable
     }
@@ -125,7 +150,7 @@ impl Guarantor {
             }
             match body {
                 Body::Empty => sender.finish(),
-                Body::Parts(feed) => send_parts(&mut sender, feed).await?,
+                Body::Parts(feed) => self.send_parts(&mut sender, feed).await?,
                 Body::Lens(feed) => announce_lens(job, receiver, &mut sender, feed).await?,
             }
             Ok::<_, RequestError>(())
@@ -148,21 +173,6 @@ pub async fn wait_until_supplied(job: &Job, receiver: ValIndex) {
         () = job.wait_until(|state| state.get_signature(receiver).is_some()) => {}
         () = job.collector.wait_until_certified() => {}
     }
-}
-
-/// Sends each part of `feed` as a message, and finishes the stream.
-pub async fn send_parts(sender: &mut SendHalf, mut feed: Feed) -> Result<(), RequestError> {
-    // In `Critical`, it would hold back the replies to other cores' imports until it has ended.
-    if is_long(&feed) {
-        sender.set_class(TrafficClass::Shards);
-    }
-    while let Some(part) = feed.read_part().await? {
-        if !is_still_read(sender.send(part).await)? {
-            return Ok(());
-        }
-    }
-    sender.finish();
-    Ok(())
 }
 
 /// A receiver that has the bundle from another source stops the stream, and still replies.
