@@ -4,9 +4,8 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    Assurance, EpochIndex, ErasureRoot, Hash, MAX_PACKAGE_LEN, Public, ReportGuarantee, Signature,
-SegmentId, WorkPackageHash,
-    WorkReport, WorkReportHash, messages::*,
+    Assurance, EpochIndex, ErasureRoot, Hash, MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId,
+    Signature, WorkPackageHash, WorkReport, WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};

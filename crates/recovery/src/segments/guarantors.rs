@@ -35,6 +35,8 @@ const CHUNK_SEGMENT_COUNT: usize = 64;
 const WINDOW: Duration = Duration::from_millis(15);
 /// How long, besides a round trip, a holder is avoided after it refused CE 240.
 const BUSY_PERIOD: Duration = Duration::from_millis(30);
+/// A refusal by a more distant holder, or a detour to one, costs more time than it saves.
+const MAX_DETOUR_ROUND_TRIP: Duration = Duration::from_millis(60);
 /// A busy holder ranks as one with this many undelivered chunks, which is a full `WINDOW`.
 const BUSY_CHUNK_COUNT: usize = 4;
 /// If one guarantor has evicted a package of this age, the others have too.
@@ -89,6 +91,25 @@ impl State {
         self.loads.entry(holder.validator).or_default()
     }
 
+    /// Returns whether `chunk` is avoiding a busy holder, which it asks again if the others fail.
+    fn needs_detour(&mut self, chunk: &Chunk) -> bool {
+        chunk.is_refusable
+            && chunk.holders.iter().any(|holder| self.get_load(holder).busy_until.is_some())
+    }
+
+    /// Returns whether `holder` may refuse `chunk`, or `None` if it is not asked.
+    fn plan_request(&mut self, holder: &Holder, chunk: &Chunk) -> Option<bool> {
+        if self.evicted_roots.contains(&chunk.guarantee.segments_root()) {
+            return None;
+        }
+        let is_first = holder.validator == chunk.holders[0].validator;
+        if !is_close(holder) {
+            return (is_first || !self.needs_detour(chunk)).then_some(false);
+        }
+        // A holder that is known to be busy is first only if there is no better one.
+        Some(chunk.is_refusable && !(is_first && self.get_load(holder).is_busy()))
+    }
+
     /// Moves the least loaded near holder of `chunk` to the front, and returns it.
     fn assign(&mut self, chunk: &mut Chunk) -> Option<Holder> {
         chunk.holders[..chunk.near_count].sort_by_cached_key(|holder| {
@@ -120,6 +141,8 @@ impl<'a> GuarantorDownload<'a> {
             let max_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default()
                 + recovery.get_transfer_time(segment_count * SEGMENT_LEN);
             let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
+            let is_refusable =
+                is_refusable && holders.iter().filter(|holder| is_close(holder)).count() > 1;
             chunks.extend(selection.indices.chunks(CHUNK_SEGMENT_COUNT).map(|indices| Chunk {
                 guarantee,
                 indices,
@@ -213,9 +236,8 @@ impl<'a> GuarantorDownload<'a> {
             if replies.contains_key(&first.validator) || load.is_busy() {
                 load.undelivered_count -= 1;
             }
-            let has_busy_holder =
-                chunk.holders.iter().any(|holder| state.get_load(holder).busy_until.is_some());
-            if !(replies.is_empty() && chunk.is_refusable && has_busy_holder) {
+
+            if !(replies.is_empty() && state.needs_detour(&chunk)) {
                 return Some(replies.pop_first()?.1);
             }
             chunk.is_refusable = false;
@@ -230,14 +252,9 @@ impl<'a> GuarantorDownload<'a> {
     ) -> Result<Vec<ProvenSegment>, Failure> {
         let (Self { recovery, fetch, .. }, Chunk { guarantee, indices, .. }) = (self, chunk);
         let (segments_root, max_len) = (guarantee.segments_root(), indices.len() * SEGMENT_LEN);
-        if self.state.lock().evicted_roots.contains(&segments_root) {
-            return Err(CallError::Refused(Reason::NotFound.into()).into());
-        }
+        let is_refusable = self.state.lock().plan_request(&holder, chunk);
         let request = vec![SegmentsRequest { segments_root, segment_indices: indices.to_vec() }];
-        // A holder that is known to be busy is first only if there is no better one.
-        let is_last_resort = holder.validator == chunk.holders[0].validator
-            && self.state.lock().get_load(&holder).is_busy();
-        let reply = if chunk.is_refusable && !is_last_resort {
+        let reply = if is_refusable.ok_or(CallError::Refused(Reason::NotFound.into()))? {
             recovery.call_holder::<GetSegmentsIfIdle>(holder, *fetch, &request, max_len).await
         } else {
             recovery.call_holder::<GetSegments>(holder, *fetch, &request, max_len).await
@@ -263,4 +280,8 @@ impl<'a> GuarantorDownload<'a> {
             _ => {}
         }
     }
+}
+
+fn is_close(holder: &Holder) -> bool {
+    holder.round_trip <= MAX_DETOUR_ROUND_TRIP
 }

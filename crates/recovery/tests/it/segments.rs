@@ -220,12 +220,15 @@ async fn guarantors_that_forward_a_share_serve_imports_only_if_all_do() {
     let importer = (0..24).find(|index| !package.guarantors.contains(index)).unwrap();
     let importer = cluster.create_validator_recovery(importer);
     let options = FetchOptions { class: TrafficClass::Critical, ..FROM_ANY };
+    // This connects to the guarantors, which are taken to be distant until then.
     assert_fetches(&importer, &package, 0..512, options).await;
+    let count_requests = || cluster.count_requests(kind::GET_SEGMENTS).iter().sum::<usize>();
+    let earlier_count = count_requests();
     for busy_count in [2, 3] {
         cluster.set_behavior(&package.guarantors[..busy_count], Behavior::Forwarding);
         assert_fetches(&importer, &package, 0..256, options).await;
-        let unrefusable_count: usize = cluster.count_requests(kind::GET_SEGMENTS).iter().sum();
-        assert_eq!(unrefusable_count, if busy_count == 3 { 4 } else { 0 });
+
+        assert_eq!(count_requests() - earlier_count, if busy_count == 3 { 4 } else { 0 });
     }
     assert_eq!(count_sources(&importer), [0, 1_024, 0]);
 }

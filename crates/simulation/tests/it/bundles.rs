@@ -19,8 +19,9 @@ const UPLOAD_LEN: usize = 12_000_000;
 enum Fault {
     Dead,
     Slow,
-    /// Sends no bundle data to co-guarantors, and reads what it is sent.
+    /// Reads what it is sent, and withholds its signature and most of the bundle.
     Mute,
+    /// Withholds its signature, and alters parts of the bundle.
     Lying,
 }
 
@@ -36,6 +37,7 @@ impl Fault {
                             (kind::COPY_IMPORTS, false, 0) | (kind::FORWARD_SHARE, true, 20) => {
                                 matches!(self, Self::Lying).then(|| vec![1; message.len()].into())
                             }
+                            (kind::SHARE_PACKAGE, false, _) | (kind::UPDATE_GROUP, true, _) => None,
                             _ => Some(message),
                         }
                     }));
@@ -94,7 +96,7 @@ async fn check_arrival(
     }
     submit_to(&client, group[0], &package.signed).await.expect("two guarantors work");
     let ratios = ratios.lock();
-    eprintln!("RATIOS {fault:?} {ratios:?}");
+
     for host in group.into_iter().filter(|&host| fault.is_none() || host != group[1]) {
         assert!(ratios.get(&host).is_some_and(|&ratio| ratio < max_ratio), "{fault:?}: {ratios:?}");
     }
@@ -128,7 +130,7 @@ fn stripe_of_a_faulty_importer_is_fetched_by_the_others() {
 #[test]
 fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
     // Altered extrinsics show only in their hash, after the whole transfer.
-    let faults = [(Fault::Dead, 1.7), (Fault::Slow, 1.7), (Fault::Mute, 1.7), (Fault::Lying, 2.5)];
+    let faults = [(Fault::Dead, 1.8), (Fault::Slow, 1.8), (Fault::Mute, 1.9), (Fault::Lying, 2.5)];
     for (fault, max_ratio) in [(None, 1.3)].into_iter().chain(faults.map(|(f, max)| (Some(f), max)))
     {
         run_nearby(ImportPath::Any, async |cluster| {

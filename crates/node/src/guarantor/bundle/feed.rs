@@ -125,6 +125,11 @@ impl Feed {
         Self { content, offset: bundle.package().encoded().len(), max_end: bundle.encoded().len() }
     }
 
+    /// Returns whether the source has yet to deliver bytes of this feed.
+    pub fn is_arriving(&self) -> bool {
+        matches!(&*self.content.borrow(), Content::Arriving(prefix) if prefix.bytes().len() < self.max_end)
+    }
+
     /// Returns the next part, or `None` after the last. Fails if the source was abandoned.
     pub async fn read_part(&mut self) -> Result<Option<Bytes>, Reason> {
         let read = |content: &Content, start, end| match content {

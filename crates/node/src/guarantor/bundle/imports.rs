@@ -6,7 +6,7 @@
 //! fetch before its copy starts. A stripe whose importer fails or falls behind is fetched as well.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -53,6 +53,8 @@ struct Fetch {
     resolved: ResolvedImports,
     buffer: watch::Sender<ImportBuffer>,
     start: Instant,
+    /// The time from `start` until the first segment came from the network.
+    first_delay: OnceLock<Duration>,
 }
 
 /// The segments of one importer that the local cache lacks.
@@ -102,7 +104,14 @@ impl Guarantor {
         let buffer =
             watch::Sender::new(ImportBuffer::split_from(prefix, resolved.mappings.clone())?);
         let (guarantor, start) = (self.clone(), Instant::now());
-        let fetch = Fetch { guarantor, job: job.clone(), resolved, buffer: buffer.clone(), start };
+        let fetch = Fetch {
+            guarantor,
+            job: job.clone(),
+            resolved,
+            buffer: buffer.clone(),
+            start,
+            first_delay: OnceLock::new(),
+        };
         let imports =
             Arc::new(Imports { buffer, fetch: fetch.run(importers.to_vec()).boxed().shared() });
         job.assembly.imports.send_replace(Arc::downgrade(&imports));
@@ -172,7 +181,9 @@ impl Fetch {
     /// Fetches those of `ids` that are missing from the exporters or the assurers.
     async fn download(&self, ids: &[SegmentId]) -> Result<(), Reason> {
         let (selections, sink) =
-            (self.resolved.select(&self.list_missing(ids)), |batch: &[_]| self.insert(batch));
+            (self.resolved.select(&self.list_missing(ids)), |batch: &[_]| {
+                self.insert_received(batch)
+            });
         let download =
             self.guarantor.recovery.stream_segments(&selections, self.get_options(), &sink);
         download.await.map_err(|error| {
@@ -206,7 +217,7 @@ impl Fetch {
             start_call::<CopyImports>(endpoint, &peer, TrafficClass::Critical, &request).await?;
         let reply = replies.receive_last(ids.len() * SEGMENT_LEN).await?;
         let segments = run_blocking(Pool::Short, move || ProvenSegment::verify_reply(&ids, reply));
-        self.insert(&segments.await.ok_or(Reason::BadImportProof)?);
+        self.insert_received(&segments.await.ok_or(Reason::BadImportProof)?);
         Ok(())
     }
 
@@ -214,40 +225,52 @@ impl Fetch {
     /// such as a fetch from assurers or a slow downlink, is no reason to fetch one twice.
     async fn wait_until_late(&self, stripe: &Stripe, stripes: &[Stripe]) {
         let others = || stripes.iter().filter(|other| other.importer != stripe.importer);
+        let (len, own_index) = (stripe.ids.len(), self.job.term.own_index);
+        let transfer_time = self.get_transfer_time(len);
         let round_trip = self.guarantor.get_round_trip(&self.job, stripe.importer);
-        let min_time = STRIPE_QUEUE_TIME + self.get_transfer_time(2 * stripe.ids.len());
-        sleep_until(self.start + min_time + 2 * round_trip.min(min_time)).await;
+        // A short stripe is sooner fetched again than copied from a distant importer.
+        let hop_time = (2 * round_trip).min(4 * transfer_time);
+        sleep_until(self.start + STRIPE_QUEUE_TIME + transfer_time * 3 / 2 + hop_time).await;
         // Both co-guarantors may be late.
         let own_timeout = async {
-            self.wait_for_stripes(others().filter(|own| own.importer == self.job.term.own_index))
-                .await;
+            self.wait_for_stripes(others().filter(|own| own.importer == own_index), 0).await;
             sleep(self.start.elapsed()).await;
         };
         tokio::select! {
             biased;
-            () = self.wait_for_stripes(others()) => {}
+            () = self.wait_for_stripes(others(), len / 2) => {}
             () = own_timeout => {}
         }
-        // Only the time that the others did not spend on the downlink varies between importers.
-        let transfer_time = self.get_transfer_time(others().map(|other| other.ids.len()).sum());
-        sleep(self.start.elapsed().saturating_sub(transfer_time) / 2).await;
-        if self.list_missing(&stripe.ids).len() < stripe.ids.len() / 2 {
-            sleep(self.start.elapsed() / 2).await;
+        // Importers differ mostly in the time to their first segment, not in their rate.
+        sleep(self.first_delay.get().map_or(Duration::ZERO, |delay| *delay * 3 / 4)).await;
+        if self.list_missing(&stripe.ids).len() < len * 3 / 4 {
+            sleep(self.start.elapsed()).await;
         }
     }
 
-    async fn wait_for_stripes(&self, stripes: impl Iterator<Item = &Stripe>) {
-        let mut missing: Vec<_> = stripes.flat_map(|stripe| &stripe.ids).collect();
-        let has_all = |buffer: &ImportBuffer| {
-            while missing.pop_if(|id| buffer.contains(id)).is_some() {}
-            missing.is_empty()
+    /// Waits until at most `max_missing_count` segments of `stripes` are missing.
+    async fn wait_for_stripes(
+        &self,
+        stripes: impl Iterator<Item = &Stripe>,
+        max_missing_count: usize,
+    ) {
+        let mut missing: Vec<_> =
+            stripes.flat_map(|stripe| stripe.ids.chunks(MAX_COPIED_IMPORTS)).collect();
+        let has_enough = |buffer: &ImportBuffer| {
+            missing.retain(|ids| !ids.iter().all(|id| buffer.contains(id)));
+            missing.iter().map(|ids| ids.len()).sum::<usize>() <= max_missing_count
         };
-        drop(self.buffer.subscribe().wait_for(has_all).await);
+        drop(self.buffer.subscribe().wait_for(has_enough).await);
     }
 
     fn insert(&self, segments: &[ProvenSegment]) {
         self.buffer
             .send_modify(|buffer| segments.iter().for_each(|segment| buffer.insert(segment)));
+    }
+
+    fn insert_received(&self, segments: &[ProvenSegment]) {
+        self.first_delay.get_or_init(|| self.start.elapsed());
+        self.insert(segments);
     }
 
     fn list_missing(&self, ids: &[SegmentId]) -> Vec<SegmentId> {

@@ -20,7 +20,11 @@ mod sharing;
 mod source;
 mod upload;
 
-use std::{collections::BTreeMap, sync::Weak, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Weak, atomic::AtomicU32},
+    time::Duration,
+};
 
 use coreguard_protocol::ValIndex;
 use parking_lot::Mutex;
@@ -38,6 +42,8 @@ pub struct Assembly {
     imports: watch::Sender<Weak<Imports>>,
     /// By sender, until a share takes them.
     chained_parts: watch::Sender<BTreeMap<ValIndex, ChainedParts>>,
+    /// Counts the uploads that were shared. A failed share of an earlier one is ignored.
+    share_generation: AtomicU32,
     /// By the co-guarantor that may ask for it.
     direct_feeds: Mutex<BTreeMap<ValIndex, Weak<DirectFeed>>>,
 }

@@ -1,6 +1,10 @@
 //! The sending side of a share (CE 134 and 244).
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coreguard_network::{CANCELLED, Error::Stopped, SendHalf, TrafficClass};
@@ -12,7 +16,11 @@ use tokio::time::{sleep, timeout_at};
 
 use super::{chaining::announce_lens, feed::Feed};
 use crate::{
-    guarantor::{Guarantor, handle::Job, job::ShareState},
+    guarantor::{
+        Guarantor,
+        handle::Job,
+        job::{JobState, ShareState},
+    },
     request::RequestError,
 };
 
@@ -46,6 +54,7 @@ impl Guarantor {
             true => [ShareRoute::ChainMiddle, ShareRoute::ChainEnd],
             false => [ShareRoute::Direct; 2],
         };
+        supersede_shares(job);
         let header = self.encode_header(job, mappings);
         for (receiver, route) in co_guarantors.into_iter().zip(routes) {
             let plan = codec::encode(&SharePlan { route, importers: importers.clone() });
@@ -86,12 +95,16 @@ impl Guarantor {
         sender: &mut SendHalf,
         mut feed: Feed,
     ) -> Result<(), RequestError> {
-        let _token = is_long(&feed).then(|| {
-            // In `Critical`, it would hold back replies to other cores' imports until it has ended.
-            sender.set_class(TrafficClass::Shards);
-            self.state.long_share_token.clone()
-        });
+        let token = is_long(&feed).then(|| self.state.long_share_token.clone());
         while let Some(part) = feed.read_part().await? {
+            // Replies to other cores' imports pass the share until all of it has arrived. From then
+            // on, it passes the shards of its own package.
+            let is_yielding = token.is_some() && feed.is_arriving();
+            sender.set_class(if is_yielding {
+                TrafficClass::Shards
+            } else {
+                TrafficClass::Critical
+            });
             if !is_still_read(sender.send(part).await)? {
                 return Ok(());
             }
@@ -119,6 +132,7 @@ impl Guarantor {
     ) {
         job.update(|state| state.handle_share(receiver, ShareState::Active));
         let (guarantor, job) = (self.clone(), job.clone());
+        let generation = job.assembly.share_generation.load(Relaxed);
         self.supervisor.spawn("bundle share", async move {
             let share = guarantor.send_share(&job, receiver, stream_kind, messages, body);
             let result = tokio::select! {
@@ -128,7 +142,11 @@ impl Guarantor {
             };
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 tracing::debug!(receiver, %error, "a share failed");
-                job.update(|state| state.handle_share(receiver, ShareState::Failed(error.0)));
+                job.update(|state| {
+                    if job.assembly.share_generation.load(Relaxed) == generation {
+                        state.handle_share(receiver, ShareState::Failed(error.0));
+                    }
+                });
             }
         });
     }
@@ -164,6 +182,12 @@ impl Guarantor {
         job.add_signature(receiver, codec::decode::<ReportSignature>(&reply)?)?;
         Ok(replies.receive_end().await?)
     }
+}
+
+/// Forgets the shares of earlier uploads, including those that have yet to fail.
+pub fn supersede_shares(job: &Job) {
+    job.assembly.share_generation.fetch_add(1, Relaxed);
+    job.update(JobState::clear_shares);
 }
 
 /// Waits until `receiver` has signed, or the package is available and `receiver` can no longer help.

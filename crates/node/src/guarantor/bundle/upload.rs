@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::{
     feed::{Feed, FeedWriter},
+    sharing::supersede_shares,
     source::get_max_source_len,
 };
 use crate::{
@@ -75,7 +76,7 @@ impl Guarantor {
         is_only_source: bool,
     ) -> Result<(), RequestError> {
         if is_only_source {
-            job.update(JobState::clear_shares);
+            supersede_shares(job);
         }
         let has_imports = builder_mappings.is_some();
         let importers = if has_imports { Vec::new() } else { self.choose_importers(job) };
