@@ -55,7 +55,7 @@ pub enum Milestone {
     Resolved,
     /// The extrinsics, or the shared bundle, have arrived.
     Received,
-    /// The imported segments have arrived. Only a lead fetches them.
+    /// The imported segments have arrived. A share that contains them skips this.
     Imported,
     /// The bundle is verified.
     Verified,
