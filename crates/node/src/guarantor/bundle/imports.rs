@@ -280,7 +280,7 @@ impl Fetch {
 
     fn get_transfer_time(&self, segment_count: usize) -> Duration {
         let len = ProvenSegment::get_max_reply_lens(segment_count).iter().sum();
-        get_transfer_time(len, self.guarantor.settings.link_mbit.get())
+        get_transfer_time(len, self.guarantor.endpoint.get_send_rate_mbit())
     }
 
     fn get_options(&self) -> FetchOptions {
