@@ -12,7 +12,7 @@ use coreguard_protocol::{
     codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NodeStatus,
-        SegmentShardsRequest, SegmentsRequest, ShardRequest, hash_positions, kind,
+        ProcessInfo, SegmentShardsRequest, SegmentsRequest, ShardRequest, hash_positions, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -150,6 +150,9 @@ impl StandIns {
                 first_signable_anchor: Some(0),
                 first_synced_anchor: 0,
             })],
+            kind::GET_PROCESS_INFO => {
+                vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
+            }
             kind::COMPARE_LISTING => {
                 let (request, digest): (_, Hash) = decode(message)?;
                 let entries = self.ledger.read().list_positions(request);
