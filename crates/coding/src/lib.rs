@@ -1,6 +1,7 @@
 //! JAM's erasure coding, Merkle trees and shard proofs.
 //!
 //! A guarantor wraps its exported segments in [`Exports`] and calls [`EncodedPackage::encode`].
+//! To send shards before they are hashed, it builds [`BundleShards`] and [`SegmentShards`] itself.
 //! An assurer checks its [`Shard`] against a [`Commitment`]. A reader passes any
 //! `recovery_threshold` shards to [`Code::decode`] or [`Code::decode_segments`], and checks the
 //! result with [`verify_encoding`] or [`verify_segments`].
@@ -57,8 +58,8 @@ pub use segments::{
     verify_segments,
 };
 pub use shard::{
-    Commitment, Shard, ShardClaim, ShardDigest, justify_bundle_shard, justify_segment_shards,
-    verify_bundle_shard, verify_segment_shard, verify_shards,
+    Commitment, HashedBundleShard, Shard, ShardClaim, ShardDigest, justify_bundle_shard,
+    justify_segment_shards, verify_bundle_shard, verify_segment_shard, verify_shards,
 };
 pub use simd::SimdLevel;
 

@@ -121,6 +121,20 @@ impl Shard {
     }
 }
 
+/// A bundle shard with its hash, which can be computed before the rest of the shard arrives.
+#[derive(Clone, Debug)]
+pub struct HashedBundleShard {
+    data: Bytes,
+    hash: Hash,
+}
+
+impl HashedBundleShard {
+    /// Hashes `data`.
+    pub fn new(data: Bytes) -> Self {
+        Self { hash: hash_one(None, &data), data }
+    }
+}
+
 /// The claim that `shard` is shard `index` of `commitment`.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
@@ -128,21 +142,30 @@ pub struct ShardClaim<'a> {
     pub commitment: Commitment,
     pub index: u16,
     pub shard: &'a Shard,
+    /// Ignored unless it was made from a clone of `shard.bundle_shard`.
+    pub hashed: Option<&'a HashedBundleShard>,
+}
+
+impl ShardClaim<'_> {
+    fn get_known_hash(&self) -> Option<Hash> {
+        let HashedBundleShard { data, hash } = self.hashed?;
+        std::ptr::eq(&data[..], &self.shard.bundle_shard[..]).then_some(*hash)
+    }
 }
 
 /// Returns the result of [`Shard::verify`] for each claim. Bundle shards share the SIMD lanes.
 pub fn verify_shards(claims: &[ShardClaim]) -> Vec<Result<ShardDigest, Error>> {
-    let bundle_shards = claims.iter().map(|claim| &claim.shard.bundle_shard[..]);
-    let verify_claim = |(claim, bundle_shard_hash): (&ShardClaim, Hash)| {
-        let ShardClaim { commitment, index, shard } = *claim;
+    let unhashed = (claims.iter())
+        .filter(|claim| claim.get_known_hash().is_none())
+        .map(|claim| &claim.shard.bundle_shard[..]);
+    let mut hashes = hash_many(&Vec::from_iter(unhashed)).into_iter();
+    let verify_claim = |claim: &ShardClaim| {
+        let hash = claim.get_known_hash().or_else(|| hashes.next()).expect("all are hashed");
+        let ShardClaim { commitment, index, shard, .. } = *claim;
         let path = shard.parse(&commitment, index)?;
-        commitment.check_root(
-            index,
-            &path,
-            shard.complete_digest(commitment.code, bundle_shard_hash),
-        )
+        commitment.check_root(index, &path, shard.complete_digest(commitment.code, hash))
     };
-    claims.iter().zip(hash_many(&Vec::from_iter(bundle_shards))).map(verify_claim).collect()
+    claims.iter().map(verify_claim).collect()
 }
 
 /// Extends a CE 137 `justification` to that of a CE 138 response.

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use coreguard_coding::{
-    Commitment, Error, Shard, ShardClaim, ShardDigest, count_proof_pages, justify_bundle_shard,
-    justify_segment_shards, verify_bundle_shard, verify_segment_shard, verify_shards,
+    Commitment, Error, HashedBundleShard, Shard, ShardClaim, ShardDigest, count_proof_pages,
+    justify_bundle_shard, justify_segment_shards, verify_bundle_shard, verify_segment_shard,
+    verify_shards,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -100,7 +101,14 @@ fn a_batch_gives_each_shard_its_own_result() {
             let field = fields.into_iter().choose(rng).unwrap();
             *field = list_corruptions(rng, field).into_iter().choose(rng).unwrap();
         }
-        let to_claim = |shard| ShardClaim { commitment: *commitment, index: *index, shard };
+        // A corrupt bundle shard must not inherit the hash of the intact one.
+        let hashed = HashedBundleShard::new(shard.bundle_shard.clone());
+        let to_claim = |shard| ShardClaim {
+            commitment: *commitment,
+            index: *index,
+            shard,
+            hashed: rng.random_bool(0.5).then_some(&hashed),
+        };
         let results = verify_shards(&Vec::from_iter(shards.iter().map(to_claim)));
         assert!(results.into_iter().map(Result::ok).eq([None, Some(*digest)].repeat(20)));
     });

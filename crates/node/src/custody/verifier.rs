@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coreguard_coding::{Shard, ShardClaim, verify_shards};
+use coreguard_coding::{HashedBundleShard, Shard, ShardClaim, verify_shards};
 use coreguard_protocol::{MAX_CLOCK_SKEW, Reason, ReportGuarantee, VerifiedGuarantee};
 use parking_lot::Mutex;
 
@@ -23,6 +23,7 @@ pub enum Origin {
 pub struct Arrival {
     guarantee: ArrivedGuarantee,
     shard: Option<Shard>,
+    hashed: Option<HashedBundleShard>,
 }
 
 #[derive(Clone)]
@@ -33,12 +34,17 @@ enum ArrivedGuarantee {
 
 impl Arrival {
     pub fn new(guarantee: VerifiedGuarantee, shard: Option<Shard>) -> Self {
-        Self { guarantee: ArrivedGuarantee::Verified(guarantee), shard }
+        Self { guarantee: ArrivedGuarantee::Verified(guarantee), shard, hashed: None }
     }
 
     /// Leaves the signatures of `guarantee` to the commit's batch.
     pub fn from_unverified(guarantee: ReportGuarantee, shard: Option<Shard>) -> Self {
-        Self { guarantee: ArrivedGuarantee::Unverified(Box::new(guarantee)), shard }
+        Self { guarantee: ArrivedGuarantee::Unverified(Box::new(guarantee)), shard, hashed: None }
+    }
+
+    /// Saves hashing the bundle shard again.
+    pub fn with_hashed_bundle_shard(self, hashed: Option<HashedBundleShard>) -> Self {
+        Self { hashed, ..self }
     }
 
     pub(super) fn get_shard_len(&self) -> usize {
@@ -64,29 +70,32 @@ impl Verifier {
     pub fn verify_arrivals(&self, arrivals: Vec<(Origin, Arrival)>) -> Vec<Verdict> {
         let (parameters, own_index) = (self.chain.parameters(), self.chain.get_own_index());
         let (guarantees, others): (Vec<_>, Vec<_>) = (arrivals.into_iter())
-            .map(|(origin, Arrival { guarantee, shard })| (guarantee, (origin, shard)))
+            .map(|(origin, Arrival { guarantee, shard, hashed })| {
+                (guarantee, (origin, shard, hashed))
+            })
             .unzip();
         let admitted: Vec<Result<_, RequestError>> =
             (self.verify_guarantees(guarantees).zip(others))
-                .map(|(guarantee, (origin, shard))| {
+                .map(|(guarantee, (origin, shard, hashed))| {
                     let guarantee = guarantee?;
                     self.admit(origin, &guarantee)?;
                     let Some(shard) = shard else { return Ok((guarantee, None)) };
                     let own_index = own_index.ok_or(Reason::NotAssigned)?;
                     let index = parameters.get_shard_index(guarantee.core(), own_index);
-                    Ok((guarantee, Some((index, shard))))
+                    Ok((guarantee, Some((index, shard, hashed))))
                 })
                 .collect();
 
         let claims = admitted.iter().flatten().filter_map(|(guarantee, shard)| {
-            let &(index, ref shard) = shard.as_ref()?;
-            Some(ShardClaim { commitment: guarantee.get_commitment(parameters), index, shard })
+            let (index, shard, hashed) = shard.as_ref()?;
+            let commitment = guarantee.get_commitment(parameters);
+            Some(ShardClaim { commitment, index: *index, shard, hashed: hashed.as_ref() })
         });
         let mut digests = verify_shards(&Vec::from_iter(claims)).into_iter();
         (admitted.into_iter())
             .map(|admitted| match admitted? {
                 (guarantee, None) => Ok((guarantee, None)),
-                (guarantee, Some((index, shard))) => {
+                (guarantee, Some((index, shard, _))) => {
                     let digest = digests.next().and_then(Result::ok).ok_or(Reason::BadShard)?;
                     Ok((guarantee, Some(VerifiedShard { index, shard, digest })))
                 }

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_coding::Shard;
+use bytes::Bytes;
+use coreguard_coding::{HashedBundleShard, Shard};
 use coreguard_protocol::{
     Assurance, ChainView, CoreIndex, MAX_CLOCK_SKEW, Public, Reason, ReportGuarantee,
     WorkReportHash, codec, get_commitment, is_within_limits,
@@ -11,6 +12,7 @@ use coreguard_protocol::{
         MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, ShardParts,
     },
 };
+use coreguard_runtime::{Pool, get_cpu_count, run_blocking};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -25,6 +27,8 @@ use crate::{
 const SHARD_MEMORY_BYTES: usize = 128 << 20;
 /// Apart from `SHARD_MEMORY_BYTES`, so that a package without a guarantee delays no other.
 const EARLY_MEMORY_BYTES: usize = 128 << 20;
+/// Shorter bundle shards are cheaper to hash together, in their commit.
+const MIN_EARLY_HASHED_LEN: usize = 256 << 10;
 
 pub struct Assurer {
     chain: Arc<Chain>,
@@ -99,18 +103,23 @@ impl Assurer {
                 .ok_or(Reason::Overloaded)?;
         request.receiver.set_dormant(true);
         let receive_shard = async {
-            Ok::<_, RequestError>(Shard {
-                bundle_shard: request.receiver.receive(bundle_shard_len).await?,
-                segment_shards: request.receiver.receive(segment_shards_len).await?,
-                justification: request.receiver.receive(MAX_JUSTIFICATION_LEN).await?,
-            })
+            let bundle_shard = request.receiver.receive(bundle_shard_len).await?;
+            let (hashed, segment_shards) = tokio::join!(
+                hash_early(bundle_shard.clone()),
+                request.receiver.receive(segment_shards_len)
+            );
+            let segment_shards = segment_shards?;
+            let justification = request.receiver.receive(MAX_JUSTIFICATION_LEN).await?;
+            Ok::<_, RequestError>((Shard { bundle_shard, segment_shards, justification }, hashed))
         };
-        let shard = timeout(self.chain.timing.early_shard_timeout, receive_shard).await??;
+        let (shard, hashed) =
+            timeout(self.chain.timing.early_shard_timeout, receive_shard).await??;
         let guarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
         if let Some(admission_instant) = admission_instant {
             self.cpu_queue.yield_to_older_packages(admission_instant).await;
         }
-        let assurance = self.assure(Arrival::from_unverified(guarantee, Some(shard))).await?;
+        let arrival = Arrival::from_unverified(guarantee, Some(shard));
+        let assurance = self.assure(arrival.with_hashed_bundle_shard(hashed)).await?;
         request.reply(&assurance).await
     }
 
@@ -160,4 +169,12 @@ impl Assurer {
         });
         Ok(assurances.collect())
     }
+}
+
+/// Hashes a long `bundle_shard` while its package is refined, unless that could delay a refine.
+async fn hash_early(bundle_shard: Bytes) -> Option<HashedBundleShard> {
+    if bundle_shard.len() < MIN_EARLY_HASHED_LEN || get_cpu_count() == 1 {
+        return None;
+    }
+    Some(run_blocking(Pool::Short, move || HashedBundleShard::new(bundle_shard)).await)
 }
