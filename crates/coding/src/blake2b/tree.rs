@@ -13,6 +13,8 @@ use crate::{HASH_LEN, Hash, ZERO_HASH};
 const WORD_LEN: usize = 8;
 /// The words of `"node" ++ digest ++ digest`. Skipping the other seven saves 6% of a compression.
 const NODE_WORD_COUNT: usize = 9;
+/// The words of `"node" ++ leaf ++ leaf` at 1,023 validators.
+const LEAF_PAIR_WORD_COUNT: usize = 4;
 
 /// One instruction of a stack machine that hashes a tree: pops `digest_count` digests, reads the
 /// next `leaves_len` bytes, and pushes `hash("node" ++ digests ++ leaves)`.
@@ -32,10 +34,10 @@ pub unsafe fn hash_trees<L: Lanes>(trees: &[&[u8]], program: &[TreeStep], roots:
         let children = &stack[children_start..];
         let len = NODE_PREFIX.len() + step.digest_count * HASH_LEN + step.leaves_len;
         let mut state = initialize_state::<L>();
-        if len <= NODE_WORD_COUNT * WORD_LEN {
-            let mut block = [zero; NODE_WORD_COUNT];
-            start_message(&mut block, children, &mut leaves, len);
-            compress(&mut state, &block, L::splat(len as u64), L::splat(u64::MAX));
+        if len <= LEAF_PAIR_WORD_COUNT * WORD_LEN {
+            compress_short::<L, LEAF_PAIR_WORD_COUNT>(&mut state, children, &mut leaves, len);
+        } else if len <= NODE_WORD_COUNT * WORD_LEN {
+            compress_short::<L, NODE_WORD_COUNT>(&mut state, children, &mut leaves, len);
         } else {
             for start in (0..len).step_by(BLOCK_LEN) {
                 let (mut block, block_len) = ([zero; 16], BLOCK_LEN.min(len - start));
@@ -53,6 +55,19 @@ pub unsafe fn hash_trees<L: Lanes>(trees: &[&[u8]], program: &[TreeStep], roots:
     let mut lane_roots = [ZERO_HASH; MAX_LANE_COUNT];
     L::store_digests(stack[0], &mut lane_roots);
     roots.copy_from_slice(&lane_roots[..trees.len()]);
+}
+
+/// Compresses a whole message of `len` bytes, which fit in `WORD_COUNT` words.
+#[inline(always)]
+unsafe fn compress_short<L: Lanes, const WORD_COUNT: usize>(
+    state: &mut [L; 8],
+    children: &[[L; 4]],
+    leaves: &mut LeafReader<L>,
+    len: usize,
+) {
+    let mut block = [L::splat(0); WORD_COUNT];
+    start_message(&mut block, children, leaves, len);
+    compress(state, &block, L::splat(len as u64), L::splat(u64::MAX));
 }
 
 /// Writes the first `len` bytes of `"node" ++ children ++ leaves` to the zeroed `block`.
