@@ -109,8 +109,9 @@ impl Timing {
     }
 
     /// Returns how long a batch waits for an idle CPU before it may compete for a busy one.
+    /// That repeats its work, so a shorter time would make a backlog grow.
     pub fn idle_timeout(&self) -> Duration {
-        self.slot_duration.min(self.window() / 20)
+        4 * self.slot_duration.min(self.window() / 20)
     }
 
     /// Returns when proxies send the forwards of the slot that contains `time`. One time for all

@@ -25,6 +25,8 @@ use crate::{Event, request::RequestError};
 
 /// A longer batch would save little per ticket, and delay the acknowledgements of a backlog.
 const MAX_BATCH_LEN: usize = 128;
+/// A shorter batch takes a few milliseconds, which are not worth waiting for an idle CPU.
+const MIN_IDLE_BATCH_LEN: usize = 5;
 /// Each peer's share of the queue, and so the most invalid proofs that it can get into batches.
 pub const MAX_QUEUED_TICKETS_PER_PEER: usize = 32;
 
@@ -166,7 +168,11 @@ impl Session {
         let (verifier, entropy) = (self.get_verifier().await, self.lottery.entropy());
         let tickets: Vec<_> = batch.iter().map(|queued| queued.ticket.clone()).collect();
         let verify = move || verifier.verify_batch(entropy, &tickets);
-        let results = run_when_idle(self.lottery.timing().idle_timeout(), verify).await;
+        let results = if batch.len() < MIN_IDLE_BATCH_LEN {
+            run_blocking(Pool::Background, verify).await
+        } else {
+            run_when_idle(self.lottery.timing().idle_timeout(), verify).await
+        };
         let durability = self.commit_tickets(results.iter().flatten().cloned().collect()).await;
         for (queued, verified) in batch.into_iter().zip(results) {
             if verified.is_none() {

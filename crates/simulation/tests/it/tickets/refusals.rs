@@ -158,7 +158,7 @@ async fn forwards_share_a_batch_and_the_peer_of_an_invalid_one_is_limited() {
     };
     cluster.advance_to(1).await;
     enable_inline_execution_with_latency(|pool| {
-        JOB_COUNT.set(JOB_COUNT.get() + usize::from(pool == Pool::Idle));
+        JOB_COUNT.set(JOB_COUNT.get() + usize::from(pool == Pool::Background));
         Duration::ZERO
     });
     let results =
