@@ -108,6 +108,7 @@ Rejected:
   it accepts. Its ring size is also fixed once per process, which a network of another size cannot use.
 - **`ark-vrf`'s batch verifier** draws each proof's coefficient from that proof alone, instead of from
   the whole batch. A sound batch would save little here: about four tickets arrive per commit.
+  [Ticket batches](ticket-batches.md) later changed the schedule so that batches form.
 - **Leaving out two of the four Bandersnatch subgroup checks**, which the proof's equations imply.
   It was written and removed before it was committed: the argument needs care on a curve whose addition
   formulas are incomplete.

@@ -168,10 +168,14 @@ impl Session {
         let (verifier, entropy) = (self.get_verifier().await, self.lottery.entropy());
         let tickets: Vec<_> = batch.iter().map(|queued| queued.ticket.clone()).collect();
         let verify = move || verifier.verify_batch(entropy, &tickets);
-        let results = if batch.len() < MIN_IDLE_BATCH_LEN {
+        let timing = self.lottery.timing();
+        // The repeat of a starved batch would come too late for the senders' decisions.
+        let is_urgent =
+            (timing.retry_end() - timing.idle_timeout()..timing.window_end).contains(&self.now());
+        let results = if is_urgent || batch.len() < MIN_IDLE_BATCH_LEN {
             run_blocking(Pool::Background, verify).await
         } else {
-            run_when_idle(self.lottery.timing().idle_timeout(), verify).await
+            run_when_idle(timing.idle_timeout(), verify).await
         };
         let durability = self.commit_tickets(results.iter().flatten().cloned().collect()).await;
         for (queued, verified) in batch.into_iter().zip(results) {
