@@ -75,3 +75,7 @@ their slot. Six runs of the fourth and fifth rows had 5% to 99%; in three of the
 On three CPUs, two runs of the sixth row had 89% and 94%, so the target of 99% is missed, and there
 tickets are the likely cause: senders replaced proxies, which sent 8,000 to 9,000 queries at normal priority.
 Not tried: keeping a proxy whose transport answers, and pausing forwards while timers are late.
+The last row had 84% and 89% on two CPUs, with under 100 forwards.
+
+`tickets-small.toml` passed with the fourth and fifth rows (p99 of 84 to 150 ms in slots 11 to 22). Its one
+run with the last row failed there, at 676 and 701 ms against 550, with the same number of forwards.
