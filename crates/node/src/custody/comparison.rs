@@ -36,6 +36,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PEERS_PER_HEDGE: usize = 2;
 /// Small enough that a busy peer answers within the request's timeout.
 pub const COPY_BATCH_SIZE: usize = 256;
+/// Copying this many guarantees takes about as much CPU time as one small request.
+const GUARANTEES_PER_REQUEST: usize = 16;
 /// One peer's share of the unconfirmed guarantees in memory. An ordinary page has 2.5 MB.
 const MAX_LATE_BYTES: usize = 4 << 20;
 /// A peer's pages are followed until they have this many stored entries. Otherwise a page of
@@ -333,7 +335,7 @@ impl<'a> Comparison<'a> {
             } else if batch.is_empty() {
                 let _ = timeout_at(wake_time, changes.changed()).await;
             } else if std::mem::take(&mut needs_turn) {
-                load.wait_for_background_turn().await;
+                load.pace_background(batch.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
             } else {
                 let claims =
                     batch.iter().map(|&position| (position, CopyState::Requested(hedge_time)));

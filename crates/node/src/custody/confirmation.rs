@@ -163,7 +163,7 @@ impl Synchronizer {
     async fn wait_for_query_turn(&self) {
         let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
         let mut limiter = self.transfers.queries.lock().await;
-        self.load.wait_for_background_turn().await;
+        self.load.pace_background(1).await;
         while let Err(delay) =
             limiter.try_charge(Instant::now(), QUERY_INTERVAL_PER_PAIR * pair_count)
         {

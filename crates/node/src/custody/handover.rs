@@ -123,7 +123,7 @@ impl Synchronizer {
         batch: Batch<'_>,
     ) -> Result<usize, RequestError> {
         let Batch { guarantees, shard_bytes, claims: _claims } = batch;
-        self.load.wait_for_background_turn().await;
+        self.load.pace_background(1).await;
         let download =
             async { timeout(MESSAGE_TIMEOUT, self.request_shards(peer, guarantees)).await? };
         let shards = self.download_paced(shard_bytes, download).await?;

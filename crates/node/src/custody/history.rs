@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Synchronizer,
     comparison::{Comparison, SYNCED_WEIGHT, continue_after},
-    progress::{SETTLED_END_STATE, SWEEP_STATE},
+    progress::{MAX_RECENT_LAG_SLOTS, SETTLED_END_STATE, SWEEP_STATE},
 };
 use crate::request::RequestError;
 
@@ -256,6 +256,11 @@ impl Synchronizer {
         }
         if request.after.is_none() {
             order.slow_peers.clear();
+        }
+        // Deferring the newest slots would make this node unsynced, and its imports far more costly.
+        let age_slots = self.chain.get_current_slot().saturating_sub(request.first_slot);
+        if age_slots > MAX_RECENT_LAG_SLOTS {
+            self.load.pace_background(requirements.weight).await;
         }
         let backoff = Backoff::new(RETRY_DELAY, self.chain.parameters().slot_duration());
         let mut retry_index = 0;

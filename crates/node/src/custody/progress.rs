@@ -13,7 +13,7 @@ use tokio::sync::watch;
 pub const SETTLED_END_STATE: &str = "settled-end";
 pub const SWEEP_STATE: &str = "sweep";
 /// A node whose listings are further behind may have missed guarantees, as in a partition.
-const MAX_RECENT_LAG_SLOTS: Slot = 6;
+pub const MAX_RECENT_LAG_SLOTS: Slot = 6;
 
 pub struct SyncProgress {
     progress: watch::Sender<Progress>,

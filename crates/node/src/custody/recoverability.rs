@@ -188,7 +188,7 @@ impl Synchronizer {
         peer: &PeerDetails,
         positions: &[ListPosition],
     ) -> Result<Vec<bool>, RequestError> {
-        self.load.wait_for_background_turn().await;
+        self.load.pace_background(1).await;
         self.peers.call::<CheckShards>(peer, &positions.to_vec()).await
     }
 }

@@ -90,7 +90,7 @@ impl Synchronizer {
         let parameters = self.chain.parameters();
         // The claim is held only during a download, so that handover never waits for a pacer.
         drop(self.transfers.claims.try_claim(position)?);
-        self.load.wait_for_background_turn().await;
+        self.load.pace_background(1).await;
         let guarantee = match lookup {
             Lookup::Held => return None,
             Lookup::ShardMissing(guarantee) => guarantee,
@@ -119,9 +119,7 @@ impl Synchronizer {
             return Some(Verdict::Undecided);
         }
         let shard_count = parameters.recovery_threshold();
-        for _ in 0..shard_count {
-            self.load.wait_for_background_turn().await;
-        }
+        self.load.pace_background(shard_count).await;
         let request_time = self.get_request_interval() * shard_count as u32;
         self.transfers.requests.wait_for_turn(request_time).await;
         self.wait_for_bandwidth(shard_len * shard_count).await;

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     Assurance, Epoch, PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, RelayReply, ShardParts, kind},
 };
-use coreguard_recovery::exchange;
+use coreguard_request::{call, methods::GetNodeStatus};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -140,14 +140,7 @@ impl<'a> Pusher<'a> {
             for successor in relays.into_iter().skip(position + 1).take(PROBED_RELAY_COUNT) {
                 let endpoint = endpoint.clone();
                 supervisor.spawn("relay probe", async move {
-                    let probe = exchange(
-                        &endpoint,
-                        &successor,
-                        kind::GET_NODE_STATUS,
-                        class,
-                        None,
-                        MAX_SMALL_MESSAGE_LEN,
-                    );
+                    let probe = call::<GetNodeStatus>(&endpoint, &successor, class, &());
                     let _ = timeout(MESSAGE_TIMEOUT, probe).await;
                 });
             }

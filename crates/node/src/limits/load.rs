@@ -75,12 +75,15 @@ impl LoadMonitor {
         duration + duration.mul_f64(self.get_queueing_delay().div_duration_f64(OVERLOAD_DELAY))
     }
 
-    /// Precedes each request of backfill and repair. They take turns, so none starves.
-    pub async fn wait_for_background_turn(&self) {
-        let _turn = self.background_queue.lock().await;
-        let interval = self.get_queueing_delay() * BACKGROUND_INTERVAL_FACTOR;
-        if !interval.is_zero() {
-            sleep(interval).await;
+    /// Precedes backfill or repair that costs as much as `request_count` small requests. Callers
+    /// take turns for each of those, so none starves.
+    pub async fn pace_background(&self, request_count: usize) {
+        for _ in 0..request_count {
+            let _turn = self.background_queue.lock().await;
+            match self.get_queueing_delay() {
+                Duration::ZERO => return,
+                delay => sleep(delay * BACKGROUND_INTERVAL_FACTOR).await,
+            }
         }
     }
 }
@@ -134,7 +137,7 @@ mod tests {
         for (delay_ms, expected_ms) in [(0, 0), (1, 200), (5, 1_000)] {
             *monitor.mean_lag.lock() = HEALTHY_LAG + Duration::from_millis(delay_ms);
             let start = Instant::now();
-            join_all((0..10).map(|_| monitor.wait_for_background_turn())).await;
+            join_all((0..10).map(|_| monitor.pace_background(1))).await;
             assert_eq!(start.elapsed().as_millis(), expected_ms);
             // A core's burst is four packages.
             assert!(monitor.has_capacity(4));
