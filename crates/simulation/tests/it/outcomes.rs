@@ -190,7 +190,8 @@ fn full_disks_of_assurers_are_named_as_the_cause() {
         config.settings.shard_relay = shard_relay;
         run_with(config, async |cluster| {
             fill_disks(cluster, list_non_guarantors(cluster, 0));
-            let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+            let (client, package) =
+                (cluster.create_client(), cluster.prepare(0, PackageBuilder::compute(1)));
             let options = SubmitOptions { timeout: Duration::from_secs(60), ..Default::default() };
             assert_failure(client.submit(&package.signed, options).await, UNKNOWN, "disk is full");
         });
