@@ -1,5 +1,5 @@
 //! Forms a full mesh of processes on loopback, then has each send one request per slot to a third
-//! of the others, then optionally transfers bundles between pairs. Reports the time, CPU, memory and
+//! of the others, then optionally transfers bundles around a ring. Reports the time, CPU, memory and
 //! datagrams that this takes. Linux only.
 //!
 //! `cargo run --release -p coreguard-network --example mesh -- --processes 250`
@@ -8,17 +8,17 @@
 mod echo;
 
 use std::{
-    cell::Cell,
     env, fs,
     io::{BufRead, BufReader, Write, stdin},
+    num::NonZero,
     process::{Child, ChildStdout, Command, Stdio},
-    thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use coreguard_network::{Endpoint, PeerDetails, Role, TrafficClass, bind_socket};
+use coreguard_runtime::build_executor;
 use echo::{Request, create_config, get_details, spawn_server};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -42,46 +42,25 @@ struct Options {
     /// Repeats the slots with each request size. The reply has 66 bytes and takes 10 to 200 ms.
     #[arg(long, value_delimiter = ',', default_value = "1000")]
     bytes: Vec<usize>,
-    /// After the slots, every second process sends this many requests of 12 MB to its successor.
+    /// After the slots, each process sends this many requests of 12 MB, and receives as many.
     #[arg(long, default_value_t = 0)]
     bundles: u32,
     #[arg(long, default_value_t = 16_000)]
     mtu: u16,
     #[arg(long, default_value_t = 500)]
     link_mbit: u32,
-    /// Repeats the slots with each of these minimum intervals between a process's wake-ups.
-    #[arg(long, value_delimiter = ',', default_value = "0")]
-    wake_intervals_ms: Vec<u64>,
+    /// The executor threads of each process.
+    #[arg(long, default_value = "1")]
+    threads: NonZero<usize>,
     /// Runs as the worker process with this index.
     #[arg(long, hide = true)]
     worker: Option<u16>,
 }
 
-impl Options {
-    /// Returns the request size and wake interval of each series of slots.
-    fn list_series(&self) -> Vec<(usize, u64)> {
-        let pair_with_intervals = |&len| self.wake_intervals_ms.iter().map(move |&ms| (len, ms));
-        self.bytes.iter().filter(|_| self.slots > 0).flat_map(pair_with_intervals).collect()
-    }
-}
-
 fn main() -> Result<()> {
     let options = Options::parse();
     let Some(index) = options.worker else { return run_coordinator(&options) };
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_all().on_thread_park(limit_wake_rate).build()?;
-    runtime.block_on(run_worker(&options, index))
-}
-
-thread_local! {
-static WAKE_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-static NEXT_PARK_AT: Cell<Instant> = Cell::new(Instant::now());
-}
-
-/// Sleeps outside `epoll`, so that datagrams and timers accumulate and share one wake-up.
-fn limit_wake_rate() {
-    thread::sleep(NEXT_PARK_AT.get() - Instant::now());
-    NEXT_PARK_AT.set(Instant::now() + WAKE_INTERVAL.get());
+    build_executor(options.threads)?.block_on(run_worker(&options, index))
 }
 
 /// A child process that answers each line on its standard input with one line.
@@ -110,7 +89,10 @@ fn measure_usage(workers: &[Worker]) -> Result<(f64, f64)> {
             let rest = text.split_once(label).context("no such label")?.1;
             Ok(rest.split_whitespace().next().context("no value")?.parse()?)
         };
-        cpu_ns += read_number("schedstat", "")?;
+        for task in fs::read_dir(format!("/proc/{}/task", child.id()))? {
+            cpu_ns += read_number(&format!("task/{}/schedstat", task?.file_name().display()), "")
+                .unwrap_or_default();
+        }
         memory_kb += read_number("status", "RssAnon:")?;
     }
     Ok((cpu_ns / 1e9, memory_kb * 1.024 / workers.len() as f64))
@@ -146,9 +128,8 @@ fn run_coordinator(options: &Options) -> Result<()> {
     let pair_count = u32::from(options.processes) * u32::from(options.processes - 1) / 2;
     println!("  {} dials for {pair_count} pairs", sum(&rows, 0));
     run_measured("settling", "")?;
-    for (len, interval_ms) in options.list_series() {
-        let (cpu, mut rows) =
-            run_measured(&format!("{len} bytes, wake interval {interval_ms} ms"), "")?;
+    for &len in options.bytes.iter().filter(|_| options.slots > 0) {
+        let (cpu, mut rows) = run_measured(&format!("{len} bytes"), "")?;
         let (request_count, failure_count) = (sum(&rows, 0), sum(&rows, 1));
         let (datagrams, slot_cpu) = (sum(&rows, 2) / request_count, cpu / f64::from(options.slots));
         println!(
@@ -160,7 +141,9 @@ fn run_coordinator(options: &Options) -> Result<()> {
         println!("  slowest reply beyond its delay: {worst_ms} ms, median process {median_ms} ms");
     }
     if options.bundles > 0 {
+        let start = Instant::now();
         let (cpu, rows) = run_measured("bundles", "")?;
+        println!("  {:.1} Gbit/s each way", rows[0][0] * 8e-9 / start.elapsed().as_secs_f64());
         println!("  {:.3} CPU-s per GB, both sides together", cpu / sum(&rows, 0) * 1e9);
     }
     run_measured("idle", "")?;
@@ -205,23 +188,17 @@ async fn run_worker(options: &Options, index: u16) -> Result<()> {
     others.rotate_left(index.into());
     others.remove(0);
     let mut rng = ChaCha8Rng::seed_from_u64(index.into());
-    for (len, interval_ms) in options.list_series() {
+    for &len in options.bytes.iter().filter(|_| options.slots > 0) {
         read_command().await?;
-        WAKE_INTERVAL.set(Duration::from_millis(interval_ms));
+
         run_slots(options.slots, len, &endpoint, &mut others, &mut rng).await;
     }
     if options.bundles > 0 {
         read_command().await?;
-        let mut sent_bytes = 0;
-        if let Some(peer) =
-            validators.get(usize::from(index) + 1).filter(|_| index.is_multiple_of(2))
-        {
-            for _ in 0..options.bundles {
-                Request::new(TrafficClass::Critical, BUNDLE_BYTES).send(&endpoint, peer).await?;
-                sent_bytes += BUNDLE_BYTES;
-            }
+        for _ in 0..options.bundles {
+            Request::new(TrafficClass::Critical, BUNDLE_BYTES).send(&endpoint, &others[0]).await?;
         }
-        println!("{sent_bytes}");
+        println!("{}", options.bundles as usize * BUNDLE_BYTES);
     }
     run_idle_phase().await?;
     read_command().await.map(drop)
