@@ -6,13 +6,14 @@
 use std::{
     future::{pending, poll_fn},
     sync::Arc,
+    task::{Context, Poll, ready},
 };
 
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::{
     Error, Result, TrafficClass,
-    engine::{EngineHandle, StreamKey},
+    engine::{Chunks, EngineHandle, StreamKey},
     interceptor::Interception,
 };
 
@@ -241,11 +242,30 @@ impl ReceiveHalf {
 
     /// Reads exactly `len` bytes, or `None` if the stream ends before the first of them.
     async fn read(&mut self, len: usize) -> Result<Option<Bytes>> {
-        if self.partial.len() >= len {
-            return Ok(Some(self.partial.split_to(len).freeze()));
+        poll_fn(|context| self.poll_read(context, len)).await
+    }
+
+    fn poll_read(&mut self, context: &Context, len: usize) -> Poll<Result<Option<Bytes>>> {
+        while self.partial.len() < len {
+            let (mut chunks, missing_len) = (Chunks::new(), len - self.partial.len());
+            let poll = self.engine.lock().poll_read(context, self.key, missing_len, &mut chunks);
+            if ready!(poll)? == 0 {
+                return Poll::Ready(
+                    self.partial.is_empty().then_some(None).ok_or(Error::UnexpectedEnd),
+                );
+            }
+            if chunks[0].len() == len {
+                return Poll::Ready(Ok(chunks.pop()));
+            }
+            self.partial.reserve(missing_len);
+            // Dropping a chunk is an atomic operation, which would wait for each copy's stores.
+            chunks.iter().for_each(|chunk| self.partial.extend_from_slice(chunk));
         }
-        poll_fn(|context| self.engine.lock().poll_read(context, self.key, len, &mut self.partial))
-            .await
+        let data = match self.partial.len() == len {
+            true => std::mem::take(&mut self.partial),
+            false => self.partial.split_to(len),
+        };
+        Poll::Ready(Ok(Some(data.freeze())))
     }
 }
 

@@ -10,6 +10,7 @@ mod dialer;
 mod driver;
 mod events;
 mod liveness;
+mod output;
 mod outsiders;
 mod peers;
 mod rebinding;
@@ -31,7 +32,6 @@ use quinn::AsyncUdpSocket;
 use quinn_proto::ConnectionHandle;
 use slotmap::SlotMap;
 
-pub(crate) use self::driver::run_driver;
 use self::{
     connection::{CloseReason, Connection},
     dialer::Dialer,
@@ -39,6 +39,7 @@ use self::{
     peers::Peer,
     streams::{Accepted, StreamState},
 };
+pub(crate) use self::{driver::run_driver, receiving::Chunks};
 use crate::{EndpointStats, congestion::Uplink, quic::QuicSettings, scheduler::Scheduler, socket};
 
 slotmap::new_key_type! {

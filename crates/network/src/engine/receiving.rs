@@ -2,8 +2,9 @@
 
 use std::task::{Context, Poll, Waker};
 
-use bytes::{Bytes, BytesMut};
-use quinn_proto::{Chunks, ReadError};
+use arrayvec::ArrayVec;
+use bytes::Bytes;
+use quinn_proto::ReadError;
 
 use super::{Engine, StreamKey, streams::encode_varint, wake};
 use crate::{Error, Result};
@@ -24,17 +25,21 @@ impl ReceiveState {
     }
 }
 
+/// Stream data that is still in the buffers of its packets, so that the reader copies it without
+/// holding the engine's lock.
+pub(crate) type Chunks = ArrayVec<Bytes, 64>;
+
 impl Engine {
-    /// Reads exactly `len` bytes, collecting them in `partial` across calls. Returns `None` if the
-    /// stream ends before the first of them.
+    /// Moves 1 to `max_len` bytes to the empty `chunks` and returns their count, or 0 at the end of
+    /// the stream.
     pub fn poll_read(
         &mut self,
         context: &Context,
         key: StreamKey,
-        len: usize,
-        partial: &mut BytesMut,
-    ) -> Poll<Result<Option<Bytes>>> {
-        let result = self.try_read(key, len, partial);
+        max_len: usize,
+        chunks: &mut Chunks,
+    ) -> Poll<Result<usize>> {
+        let result = self.try_read(key, max_len, chunks);
         if result.is_pending() {
             self.streams[key].receive.waker = Some(context.waker().clone());
             self.announce_stream(key);
@@ -45,37 +50,37 @@ impl Engine {
     pub(super) fn try_read(
         &mut self,
         key: StreamKey,
-        len: usize,
-        partial: &mut BytesMut,
-    ) -> Poll<Result<Option<Bytes>>> {
+        max_len: usize,
+        chunks: &mut Chunks,
+    ) -> Poll<Result<usize>> {
         let stream = &mut self.streams[key];
-        let connection_key = stream.connection;
-        let mut result = Err(ReadError::Blocked);
-        let (mut has_credit_to_send, mut read_len) = (false, 0);
-        if stream.receive.outcome.is_none()
-            && let Ok(mut chunks) =
+        let (state, connection_key) = (&mut stream.receive, stream.connection);
+        let (mut has_credit_to_send, mut len) = (false, 0);
+        if state.outcome.is_none()
+            && let Ok(mut reader) =
                 self.connections[connection_key].quic.recv_stream(stream.id).read(true)
         {
-            let previous_len = partial.len();
-            result = fill_from_chunks(&mut chunks, len, partial);
-            has_credit_to_send = chunks.finalize().should_transmit();
-            let filled_len = if matches!(result, Ok(Some(_))) { len } else { partial.len() };
-            read_len = filled_len - previous_len;
+            while len < max_len && !chunks.is_full() && state.outcome.is_none() {
+                match reader.next(max_len - len) {
+                    Ok(Some(chunk)) => {
+                        len += chunk.bytes.len();
+                        chunks.push(chunk.bytes);
+                    }
+                    Ok(None) => state.outcome = Some(Ok(())),
+                    Err(ReadError::Reset(code)) => {
+                        state.outcome = Some(Err(Error::Reset(code.into())))
+                    }
+                    Err(ReadError::Blocked) => break,
+                }
+            }
+            has_credit_to_send = reader.finalize().should_transmit();
         }
-        self.credit_unread(connection_key, read_len);
-        let state = &mut self.streams[key].receive;
-        match result {
-            Ok(None) => state.outcome = Some(Ok(())),
-            Err(ReadError::Reset(code)) => state.outcome = Some(Err(Error::Reset(code.into()))),
-            _ => {}
-        }
-        let poll = match (result, &state.outcome, &state.failure) {
-            (Ok(Some(data)), ..) => Poll::Ready(Ok(Some(data))),
-            (_, Some(Ok(())), _) if partial.is_empty() => Poll::Ready(Ok(None)),
-            (_, Some(Ok(())), _) => Poll::Ready(Err(Error::UnexpectedEnd)),
+        let poll = match (len, &state.outcome, &state.failure) {
+            (1.., ..) | (_, Some(Ok(())), _) => Poll::Ready(Ok(len)),
             (_, Some(Err(error)), _) | (_, None, Some(error)) => Poll::Ready(Err(error.clone())),
             (_, None, None) => Poll::Pending,
         };
+        self.credit_unread(connection_key, len);
         if has_credit_to_send {
             self.mark_dirty(connection_key);
         }
@@ -84,7 +89,7 @@ impl Engine {
 
     pub fn stop_receiving(&mut self, key: StreamKey, code: u64) {
         // If only the end of the stream is unread, consuming it saves a STOP_SENDING packet.
-        let _ = self.try_read(key, 1, &mut BytesMut::new());
+        let _ = self.try_read(key, 1, &mut Chunks::new());
         let stream = &mut self.streams[key];
         if stream.receive.outcome.is_some() {
             return;
@@ -97,21 +102,4 @@ impl Engine {
             self.mark_dirty(connection_key);
         }
     }
-}
-
-/// Returns `len` bytes, without a copy if one chunk has them all, or `None` at the end of the stream.
-fn fill_from_chunks(
-    chunks: &mut Chunks,
-    len: usize,
-    partial: &mut BytesMut,
-) -> Result<Option<Bytes>, ReadError> {
-    while partial.len() < len {
-        let Some(chunk) = chunks.next(len - partial.len())? else { return Ok(None) };
-        if chunk.bytes.len() == len {
-            return Ok(Some(chunk.bytes));
-        }
-        partial.reserve(len - partial.len());
-        partial.extend_from_slice(&chunk.bytes);
-    }
-    Ok(Some(std::mem::take(partial).freeze()))
 }

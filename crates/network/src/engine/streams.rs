@@ -8,7 +8,10 @@ use std::{
 use quinn_proto::{Dir, StreamEvent, StreamId, VarInt};
 
 use super::{
-    ConnectionKey, Engine, StreamKey, get_now, receiving::ReceiveState, sending::SendState, wake,
+    ConnectionKey, Engine, StreamKey, get_now,
+    receiving::{Chunks, ReceiveState},
+    sending::SendState,
+    wake,
 };
 use crate::{CANCELLED, Error, PeerDetails, PeerId, Result, TrafficClass};
 
@@ -243,9 +246,10 @@ impl Engine {
 
     fn read_kind(&mut self, key: StreamKey) {
         let peer = self.connections[self.streams[key].connection].peer;
-        match (self.try_read(key, 1, &mut Default::default()), peer) {
+        let mut chunks = Chunks::new();
+        match (self.try_read(key, 1, &mut chunks), peer) {
             (Poll::Pending, _) => {}
-            (Poll::Ready(Ok(Some(kind))), Some(peer)) => {
+            (Poll::Ready(Ok(1)), Some(peer)) => {
                 self.streams[key].is_awaiting_kind = false;
                 self.streams[key].unowned_deadline = None;
                 let is_validator = self.is_validator(&peer);
@@ -253,7 +257,7 @@ impl Engine {
                     key,
                     peer,
                     is_validator,
-                    kind: kind[0],
+                    kind: chunks[0][0],
                 });
                 self.accept_wakers.wake_all();
             }

@@ -4,10 +4,15 @@
 //! reports the number, and fails the decryption of a packet that quinn must not process yet. quinn
 //! only counts such a failure toward the cipher's integrity limit of at least 2^36.
 
-use std::{any::Any, sync::Arc};
+use std::{
+    any::Any,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::BytesMut;
-use parking_lot::Mutex;
 use quinn_proto::{
     ConnectError, ConnectionId, Side, TransportError,
     crypto::{
@@ -19,12 +24,14 @@ use quinn_proto::{
 
 /// Filters one connection's authenticated 1-RTT packets by their numbers.
 #[derive(Clone, Default)]
-pub(crate) struct PacketFilter(Arc<Mutex<FilterState>>);
+pub(crate) struct PacketFilter(Arc<FilterState>);
 
+/// The engine's lock orders all accesses, so relaxed loads and stores suffice.
 #[derive(Default)]
 struct FilterState {
-    max_number: u64,
-    authenticated_number: Option<u64>,
+    max_number: AtomicU64,
+    /// The successor of the authenticated packet's number, or 0 if there is none.
+    next_number: AtomicU64,
 }
 
 impl PacketFilter {
@@ -35,16 +42,16 @@ impl PacketFilter {
         max_number: u64,
         process_datagram: impl FnOnce(),
     ) -> Option<u64> {
-        self.0.lock().max_number = max_number;
+        self.0.max_number.store(max_number, Relaxed);
+        self.0.next_number.store(0, Relaxed);
         process_datagram();
-        self.0.lock().authenticated_number.take()
+        self.0.next_number.load(Relaxed).checked_sub(1)
     }
 
     /// Records the `number` of an authenticated packet, and fails if it exceeds the limit.
     pub(super) fn check_number(&self, number: u64) -> Result<(), CryptoError> {
-        let mut state = self.0.lock();
-        state.authenticated_number = Some(number);
-        if number <= state.max_number { Ok(()) } else { Err(CryptoError) }
+        self.0.next_number.store(number.saturating_add(1), Relaxed);
+        if number <= self.0.max_number.load(Relaxed) { Ok(()) } else { Err(CryptoError) }
     }
 
     pub fn wrap_crypto<T>(&self, inner: T) -> Filtered<T> {
