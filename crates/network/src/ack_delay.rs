@@ -4,10 +4,7 @@
 //! since they wait for the disk, so the acknowledgement would cost a packet and two wake-ups of its
 //! own. We advertise a larger `max_ack_delay` (RFC 9000, section 18.2) and run the timer late.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Buf;
 use quinn_proto::{
@@ -19,17 +16,9 @@ use quinn_proto::{
 
 /// Exceeds the real delay by a margin, so that a busy host does not cause retransmissions.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(350);
-/// Added to quinn's own 25 ms.
-const EXTRA_DELAY: Duration = Duration::from_millis(175);
-/// Delayed timers are rounded up to a multiple of this, so that connections share wake-ups.
-const GRANULARITY_NANOS: u128 = 50_000_000;
+/// Added to quinn's own 25 ms, on a connection that has nothing to send but acknowledgements.
+pub(crate) const EXTRA_ACK_DELAY: Duration = Duration::from_millis(150);
 const MAX_ACK_DELAY_ID: VarInt = VarInt::from_u32(0x0b);
-
-/// Returns when to run a timer of a connection that has nothing to send but acknowledgements.
-pub(crate) fn postpone_deadline(deadline: Instant, epoch: Instant) -> Instant {
-    let nanos = (deadline + EXTRA_DELAY - epoch).as_nanos().next_multiple_of(GRANULARITY_NANOS);
-    epoch + Duration::from_nanos_u128(nanos)
-}
 
 /// A TLS configuration whose sessions advertise [`MAX_ACK_DELAY`].
 pub(crate) struct WithAckDelay<T>(pub Arc<T>);

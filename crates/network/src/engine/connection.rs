@@ -7,7 +7,8 @@ use quinn::udp::RecvMeta;
 use quinn_proto::{ConnectionError, ConnectionHandle, Dir, StreamId, VarInt};
 
 use super::{
-    ConnectionKey, Engine, StreamKey, buffers::Account, liveness::Liveness, streams::encode_varint,
+    ConnectionKey, Engine, StreamKey, buffers::Account, deadlines::Deadline, liveness::Liveness,
+    streams::encode_varint,
 };
 use crate::{
     Error, PeerId,
@@ -53,7 +54,7 @@ pub(super) struct Connection {
     pub liveness: Liveness,
     pub is_dirty: bool,
     /// This connection's entry in the engine's deadlines.
-    pub deadline: Option<Instant>,
+    pub deadline: Option<Deadline>,
 }
 
 impl Connection {
@@ -170,15 +171,8 @@ impl Engine {
         let usage = self.get_usage(key);
         let connection = &mut self.connections[key];
         let is_drained = connection.quic.is_drained();
-        let deadline =
-            if is_drained { None } else { connection.get_deadline(usage, self.started_at) };
-        let previous = std::mem::replace(&mut connection.deadline, deadline);
-        if previous != deadline {
-            if let Some(previous) = previous {
-                self.deadlines.remove(&(previous, key));
-            }
-            self.deadlines.extend(deadline.map(|deadline| (deadline, key)));
-        }
+        let deadline = if is_drained { None } else { connection.get_deadline(usage) };
+        self.deadlines.replace_entry(key, &mut connection.deadline, deadline);
         if is_drained && connection.streams.is_empty() && !connection.is_dirty {
             self.connections.remove(key);
         }

@@ -118,7 +118,7 @@ impl Driver {
         let has_work = self.output.unsent.is_none() && !engine.dirty_connections.is_empty();
         let deadlines = [
             resume_at,
-            engine.deadlines.first().map(|(deadline, _)| *deadline),
+            engine.deadlines.get_wake_time(),
             engine.dialer.get_deadline(),
             engine.prober.get_deadline().filter(|_| !engine.is_closed),
         ];

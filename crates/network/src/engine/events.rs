@@ -121,12 +121,9 @@ impl Engine {
     /// Runs the timers of every connection whose deadline has passed.
     pub(super) fn handle_deadlines(&mut self, now: Instant) {
         self.expire_unowned_streams(now);
-        while let Some(&(deadline, key)) = self.deadlines.first()
-            && deadline <= now
-        {
-            self.deadlines.pop_first();
+        while let Some(key) = self.deadlines.find_due_connection(now) {
             let connection = &mut self.connections[key];
-            connection.deadline = None;
+            self.deadlines.replace_entry(key, &mut connection.deadline, None);
             let previous_address = connection.quic.remote_address();
             connection.quic.handle_timeout(now);
             self.process_feedback(key, now);

@@ -15,11 +15,12 @@ use tokio::sync::futures::OwnedNotified;
 use super::{
     ConnectionKey, Engine,
     connection::{CloseReason, Connection},
+    deadlines::Deadline,
     get_now,
 };
 use crate::{
     Error, PeerId,
-    ack_delay::{MAX_ACK_DELAY, postpone_deadline},
+    ack_delay::{EXTRA_ACK_DELAY, MAX_ACK_DELAY},
     congestion::Feedback,
 };
 
@@ -134,13 +135,14 @@ impl Connection {
     }
 
     /// Returns when the connection next needs attention.
-    pub fn get_deadline(&mut self, usage: Usage, epoch: Instant) -> Option<Instant> {
+    pub fn get_deadline(&mut self, usage: Usage) -> Option<Deadline> {
         let action_deadline = self.get_next_action(usage).map(|(deadline, _)| deadline);
         let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
-        let adjust = |at| if is_quiet { postpone_deadline(at, epoch) } else { at };
-        let quic_deadline = self.quic.poll_timeout().map(adjust);
+        let quic_deadline = self.quic.poll_timeout().map(|due_at| Deadline {
+            due_at: if is_quiet { due_at + EXTRA_ACK_DELAY } else { due_at },
+            is_deferrable: is_quiet,
+        });
         [
-            quic_deadline,
             action_deadline,
             self.reorder_buffer.get_deadline(),
             self.get_resume_time(),
@@ -148,7 +150,9 @@ impl Connection {
         ]
         .into_iter()
         .flatten()
-        .min()
+        .map(|due_at| Deadline { due_at, is_deferrable: false })
+        .chain(quic_deadline)
+        .min_by_key(Deadline::get_wake_time)
     }
 
     fn get_next_action(&self, usage: Usage) -> Option<(Instant, Action)> {

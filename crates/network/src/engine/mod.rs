@@ -6,6 +6,7 @@
 
 mod buffers;
 mod connection;
+mod deadlines;
 mod dialer;
 mod driver;
 mod events;
@@ -34,6 +35,7 @@ use slotmap::SlotMap;
 
 use self::{
     connection::{CloseReason, Connection},
+    deadlines::Deadlines,
     dialer::Dialer,
     liveness::Prober,
     peers::Peer,
@@ -51,14 +53,13 @@ pub(crate) struct Engine {
     settings: QuicSettings,
     quic: quinn_proto::Endpoint,
     is_ipv6: bool,
-    started_at: Instant,
     connections: SlotMap<ConnectionKey, Box<Connection>>,
     connection_keys: HashMap<ConnectionHandle, ConnectionKey>,
     /// Accepted connections that are still handshaking.
     incoming_handshake_count: usize,
     /// Connections that may have events, packets or a new deadline.
     dirty_connections: VecDeque<ConnectionKey>,
-    deadlines: BTreeSet<(Instant, ConnectionKey)>,
+    deadlines: Deadlines,
     /// Validators and dialed peers.
     peers: BTreeMap<ed25519::Public, Peer>,
     dialer: Dialer,
@@ -88,12 +89,11 @@ impl Engine {
         Self {
             quic: settings.build_endpoint(!socket.may_fragment()),
             is_ipv6: address.is_ipv6(),
-            started_at: now,
             connections: SlotMap::default(),
             connection_keys: HashMap::new(),
             incoming_handshake_count: 0,
             dirty_connections: VecDeque::new(),
-            deadlines: BTreeSet::new(),
+            deadlines: Deadlines::default(),
             peers: BTreeMap::new(),
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
             prober: Prober::new(settings.get_local_id(), now),

@@ -23,9 +23,7 @@ impl Engine {
         let connection = &mut self.connections[key];
         if connection.quic.remote_address() != previous_address {
             connection.send_ping(now);
-            if let Some(deadline) = connection.deadline.take() {
-                self.deadlines.remove(&(deadline, key));
-            }
+            self.deadlines.replace_entry(key, &mut connection.deadline, None);
         }
     }
 
