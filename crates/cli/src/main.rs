@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use coreguard_coding::{Allocator, configure_allocator};
+use coreguard_coding::{Allocator, configure_allocator, disable_retention};
 
 use crate::{
     commands::{
@@ -80,8 +80,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    configure_allocator();
     let Cli { command, json } = Cli::parse();
+    if matches!(command, Command::Submit(_)) {
+        disable_retention()
+    } else {
+        configure_allocator()
+    }
     let logger = logger::Logger::install(json);
     match run_command(command, json).and_then(|report| report.print(json)) {
         Ok(()) => ExitCode::SUCCESS,

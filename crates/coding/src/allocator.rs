@@ -28,6 +28,12 @@ pub fn configure_allocator() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NEVER);
 }
 
+/// Makes [`Allocator`] return freed blocks at once. A process that computes one package then does
+/// not pay for that at its exit. Call it before any thread starts.
+pub fn disable_retention() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+}
+
 fn is_retained(size: usize) -> bool {
     size >= MIN_RETAINED_SIZE
 }

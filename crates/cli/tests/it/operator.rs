@@ -1,6 +1,6 @@
 //! A network made by hand from secret keys, as an operator would make it.
 
-use std::net::UdpSocket;
+use std::{iter::repeat_with, net::UdpSocket};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -10,7 +10,7 @@ use crate::harness::{Process, Workspace, wait_until};
 #[test]
 fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let workspace = Workspace::new();
-    let sockets = [(); 6].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let sockets = [(); 6].map(|()| bind_fixed_port());
     let mut entries = Vec::new();
     for (index, socket) in sockets.iter().enumerate() {
         let address = socket.local_addr().unwrap();
@@ -79,11 +79,17 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
 
 /// Puts a new key at index 5 of the desired state, and starts its node.
 fn replace_last_validator(workspace: &Workspace, desired_state: &str, old_entry: &str) -> Process {
-    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = bind_fixed_port().local_addr().unwrap();
     let entry = workspace.run_text(&format!("keygen --output 6.key --address {address}"));
     workspace.write_file("desired.toml", desired_state.replace(old_entry, &entry));
     workspace.write_file("6.toml", format!("{}listen_address = '{address}'", format_config(6)));
     workspace.spawn_command("node --config 6.toml")
+}
+
+/// Binds a port below the ephemeral range. A client could take an ephemeral one before its node starts.
+fn bind_fixed_port() -> UdpSocket {
+    let mut ports = repeat_with(|| rand::random_range(2_000..10_000)).take(100);
+    ports.find_map(|port| UdpSocket::bind(("127.0.0.1", port)).ok()).unwrap()
 }
 
 fn format_config(index: usize) -> String {

@@ -90,7 +90,7 @@ pub enum EventKind {
 pub enum Lateness {
     /// The guarantor sends no statuses, or sends them late.
     Silent,
-    /// The guarantor has stayed in this stage for a third of a slot.
+    /// The guarantor has stayed in this stage for at least a third of a slot.
     Stalled(Stage),
 }
 

@@ -16,7 +16,7 @@ use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use coreguard_store::{Fault, FaultKind};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -275,5 +275,15 @@ fn work_is_not_anchored_again_if_its_signers_lose_their_disks_during_the_submiss
         }
         cluster.restart([first, second]).await;
         assert_eq!(submission.await.unwrap().unwrap().guarantee().package_hash(), package.hash());
+    });
+}
+
+#[test]
+fn ended_schedule_is_named_before_a_package_is_anchored() {
+    run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 9) }, async |cluster| {
+        cluster.wait_slots(cluster.parameters().epoch_slots).await;
+        let client = cluster.create_client();
+        let result = timeout(Duration::from_secs(60), client.wait_for_signable_slot(0)).await;
+        assert!(result.unwrap().unwrap_err().to_string().contains("the schedule ends"));
     });
 }

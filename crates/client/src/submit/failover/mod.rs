@@ -280,7 +280,11 @@ impl Failover {
         Timeouts {
             stage: self.stage_timeout,
             // Two guarantors that refine will sign, and the next group would repeat their work.
-            refine: self.stage_timeout * if refining.count() >= SIGNER_COUNT { 3 } else { 1 },
+            refine: self.stage_timeout.mul_f64(if refining.count() >= SIGNER_COUNT {
+                3.0
+            } else {
+                1.5
+            }),
             first_status: self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
         }
     }
