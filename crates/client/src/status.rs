@@ -60,7 +60,7 @@ pub struct NetworkStatus {
     pub epoch: Arc<Epoch>,
     /// Each validator's answer, by index.
     pub validators: Vec<Result<ValidatorStatus, RequestError>>,
-    /// The release that each validator says it runs, by index. Release 0.1.0 does not say.
+    /// The release that each validator says it runs, by index.
     pub versions: Vec<Option<String>>,
     /// The earlier holders of each index, newest first.
     pub replaced_validators: Vec<ReplacedValidator>,

@@ -5,6 +5,7 @@
 //! cursor's boundary. In between, *sampled* rounds ask a few validators, to find new packages early.
 
 mod cursor;
+mod order;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -14,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 pub use self::cursor::{Cursor, PackageFilter};
+use self::order::OrderedPackages;
 use crate::{Client, Error, listing::Listing};
 
 const ROUNDS_PER_SLOT: u32 = 24;
@@ -32,8 +34,8 @@ pub struct Follower {
     listed_end: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
-    /// Certified packages that have not been returned yet.
-    certified: BTreeMap<ListPosition, VerifiedGuarantee>,
+    /// A round runs only while this is empty.
+    certified: OrderedPackages,
     next_complete_round: Instant,
     /// Until then, a candidate may be in the middle of its scatter, so every round counts holders.
     scatter_deadline: Instant,
@@ -51,7 +53,7 @@ impl Client {
             listed_end: cursor.boundary.anchor_slot,
             cursor,
             candidates: BTreeMap::new(),
-            certified: BTreeMap::new(),
+            certified: OrderedPackages::default(),
             next_complete_round: Instant::now(),
             scatter_deadline: Instant::now(),
         })
@@ -120,16 +122,13 @@ impl Follower {
         }
     }
 
-    /// Returns the first certified package that matches the filter, and moves the cursor past it.
+    /// Returns the next certified package, and moves the cursor past it.
     fn pop_certified(&mut self) -> Option<VerifiedGuarantee> {
         let guarantee =
-            std::iter::from_fn(|| self.certified.pop_first()).find_map(|(position, guarantee)| {
-                self.cursor.mark_finished(position);
-                self.cursor.filter().is_match(&guarantee).then_some(guarantee)
-            });
+            self.certified.pop_next().inspect(|next| self.cursor.mark_finished(next.into()));
         let listed_end = ListPosition::from_slot(self.listed_end);
-        let next_position = self.certified.keys().next();
-        self.cursor.advance_to(next_position.map_or(listed_end, |&next| next.min(listed_end)));
+        let next_position = self.certified.get_lowest_position();
+        self.cursor.advance_to(next_position.map_or(listed_end, |next| next.min(listed_end)));
         guarantee
     }
 
@@ -183,9 +182,7 @@ impl Follower {
     }
 
     fn is_known(&self, position: &ListPosition) -> bool {
-        self.cursor.is_finished(position)
-            || self.candidates.contains_key(position)
-            || self.certified.contains_key(position)
+        self.cursor.is_finished(position) || self.candidates.contains_key(position)
     }
 
     async fn list_candidates(
@@ -212,10 +209,10 @@ impl Follower {
     /// their scatter has ended, and too few shards exist for repair.
     async fn check_candidates(&mut self) -> Result<(), Error> {
         let guarantees = Vec::from_iter(self.candidates.values().cloned());
-        let parameters = self.client.parameters();
+        let (parameters, mut confirmed) = (self.client.parameters(), Vec::new());
         for (position, count) in self.client.fetch_holder_counts(&guarantees).await? {
             if count.confirmed >= parameters.quorum() {
-                self.certified.extend(self.candidates.remove_entry(&position));
+                confirmed.push(position);
             } else if position.anchor_slot < self.listed_end
                 && count.possible < parameters.recovery_threshold()
             {
@@ -223,6 +220,12 @@ impl Follower {
                 self.cursor.mark_finished(position);
             }
         }
+        let guarantees = confirmed.iter().map(|position| self.candidates[position].clone());
+        let (selected, others): (Vec<_>, Vec<_>) =
+            guarantees.partition(|guarantee| self.cursor.filter().is_match(guarantee));
+        self.certified = OrderedPackages::fetch(&self.client, selected).await;
+        others.iter().for_each(|guarantee| self.cursor.mark_finished(guarantee.into()));
+        confirmed.iter().for_each(|position| _ = self.candidates.remove(position));
         Ok(())
     }
 }

@@ -5,7 +5,9 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig, Cursor, Error, Follower, PackageFilter};
-use coreguard_protocol::{ChainView, Public, Slot, WorkPackageHash, codec, messages::kind};
+use coreguard_protocol::{
+    ChainView, Public, SegmentTreeRoot, Slot, WorkPackageHash, codec, messages::kind,
+};
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
@@ -144,5 +146,23 @@ fn cursor_that_retention_has_overtaken_is_an_error() {
         cluster.wait_slots(12).await;
         let result = resume_from(cluster, follower.cursor()).next_package().await;
         assert!(matches!(result, Err(Error::ExpiredCursor { .. })));
+    });
+}
+
+#[test]
+fn packages_of_one_slot_follow_those_that_they_import_from() {
+    run(async |cluster| {
+        let mut packages = vec![certify_small(cluster, 0).await];
+        for index in 0..3 {
+            let root = SegmentTreeRoot::from(packages[index].exports.root());
+            let work = build_work(cluster, 10).import(root, 0);
+            packages.push(cluster.prepare(0, work));
+            certify(cluster, &packages[index + 1]).await;
+        }
+        assert!(!packages.is_sorted_by_key(|package| package.report.hash()));
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        for package in packages {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
     });
 }
