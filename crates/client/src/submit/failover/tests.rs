@@ -106,7 +106,7 @@ fn stage_without_advance_starts_the_next_guarantor_after_a_third_of_a_slot() {
 #[test]
 fn alternating_stages_do_not_count_as_advance() {
     let mut harness = Harness::new();
-    let stages = [Stage::Refining, Stage::Importing].repeat(5);
+    let stages = [Stage::Signed, Stage::Importing].repeat(5);
     let actions: Vec<_> =
         stages.into_iter().flat_map(|stage| harness.report_progress(0, stage, 0, 1)).collect();
     assert!(actions.contains(&start(1)));
