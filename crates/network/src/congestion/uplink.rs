@@ -175,7 +175,7 @@ impl Uplink {
             self.lossy_connections.clear();
         }
         // Once the window is in use, any loss with a queue counts. A slow peer alone uses little of it.
-        if !is_shared && !(round.has_queue() && self.charged_rate > self.rate / 2.0) {
+        if !(is_shared || round.has_queue() && self.charged_rate > self.rate / 2.0) {
             round.lost_bytes = 0;
         }
         let rate = if self.rate.is_finite() { self.rate } else { self.pacer.get_rate() };
@@ -199,7 +199,11 @@ impl Uplink {
         if round.has_queue()
             && round.min_delay > (previous_delay + DELAY_TOLERANCE).max(self.loss_delay / 2)
         {
-            self.rate = self.safe_rate.max(self.rate.min(self.charged_rate) * DECREASE_FACTOR);
+            // After the last batch, `charged_rate` falls to zero whatever the link carries.
+            let final_rate =
+                round.get_delivery_rate().filter(|_| round.ended_at > self.limited_period.end);
+            let used_rate = self.charged_rate.max(final_rate.unwrap_or_default());
+            self.rate = self.safe_rate.max(self.rate.min(used_rate) * DECREASE_FACTOR);
         }
     }
 
