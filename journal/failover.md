@@ -18,7 +18,7 @@ The options below were rejected by arithmetic. They were not built or measured.
 | Rotation | Healthy attempts continue; further ones go to the new group | Resubmitting everything below `Signed` at the boundary. The old group may sign for one more slot, so that would run each package in flight on six validators. The stall rule resubmits the ones that need it. |
 | Which fallback core | Probe the own group every 400 ms (CE 209) until there is a guarantee; if it is down, probe all fallback groups at once | Trying cores in turn: about 2.3 s per dead group, so the third core's turn starts 4.6 s into the slot. Falling back on elapsed time alone: a long refine would certify duplicates. |
 
-`submit_work` anchors again only if two guarantors of the only group contacted answer `AnchoredBeforeStart`, because then no pair has signed. `submit` never does, because another process may have sent the same bytes to an earlier group.
+Later changes are in `fallback.md`, and for anchoring again in `outcomes.md`.
 
 ## Measured
 One run of `scenarios/dead-groups.toml` scaled to 99 validators, 33 rollups, 32 crashed and 22 slots. It used a development build on one 32-core host that was shared and heavily loaded. The scenario's own size, 225 validators, was not part of this run.

@@ -36,6 +36,23 @@ its guarantors is down. An unknown import and a wrong extrinsic still fail withi
 A journalled package is anchored only once two guarantors answer that they sign, which costs one round trip. Otherwise a
 run against a stopped network, or with a clock an hour ahead, would leave an entry that blocks the next run until it expires.
 
+## Anchoring again after a restart
+Two `AnchoredBeforeStart` refusals were taken as proof that no pair had signed. If both signers lose their disks during the
+submission, they refuse a package that they have certified, and the simulation then published the block twice.
+
+| Option | Result |
+|---|---|
+| Look the package up first | The third guarantor may hold a guarantee that it has not scattered yet. |
+| Never anchor again before expiry | Chosen for `submit_resumable`, which must also withstand a guarantor that lies. A package in flight during a restart of all validators then takes 20 slots. |
+| Ask the group before every anchor | Costs each package a round trip, and leaves the same case open |
+| Require that both processes are older than the first attempt that may have been admitted (CE 249) | Chosen for `submit_work` |
+
+## The journal's cost
+A small `submit` of a development build once took 37 to 43 ms where 0.1.0 took 20 to 25. That was not reproduced, and 0.1.0
+was not run again. With release builds on a shared host, the median of 41 runs was 18 ms, and 15 to 17 ms with the journal on a
+tmpfs. A duplicate probe, a custody request in each probe and the fsync after the removal were not needed. Removing them
+changed nothing on loopback, and saves one round trip elsewhere.
+
 ## Measured
 In the simulation, with 9 validators, 100 ms slots, a 50 ms round trip and 150 packages in 1.5 s, the old client
 reported a failure for 2 packages that were guaranteed, and the new one for none.
