@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, messages::GuaranteeKey,
+    ChainView, Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, messages::GuaranteeKey,
 };
 use coreguard_recovery::Source;
-use coreguard_refine::{Refiner, compute_report};
+use coreguard_refine::{BuilderAuthorizer, Refiner, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error};
@@ -38,25 +38,20 @@ impl Client {
         if computed != guarantee.report_hash() {
             return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
         }
-        self.audit_authorization(guarantee)?;
+        self.audit_authorization(bundle.package())?;
         let unverified_dependencies = self.audit_dependencies(&bundle).await?;
         Ok(Audit { bundle, unverified_dependencies })
     }
 
     /// The guarantee's slot is not signed, so the roster of any slot in the signing window counts.
-    fn audit_authorization(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
-        let report = guarantee.report();
-        let window = self.parameters().get_signing_window(guarantee.anchor_slot());
-        let is_authorized =
-            window.filter_map(|slot| self.schedule.get_epoch_at(slot)).any(|epoch| {
-                let roster = epoch.roster();
-                roster.authorizers[usize::from(guarantee.core())].contains(&report.authorizer_hash)
-                    && report
-                        .results
-                        .iter()
-                        .all(|item| roster.code_hashes.contains(&item.code_hash))
-            });
-        if is_authorized { Ok(()) } else { Err(Error::Unauthorized(guarantee.package_hash())) }
+    fn audit_authorization(&self, package: &Package) -> Result<(), Error> {
+        let contents = package.contents();
+        let window = self.parameters().get_signing_window(package.anchor_slot());
+        let mut epochs = window.filter_map(|slot| self.schedule.get_epoch_at(slot));
+        let is_authorized = BuilderAuthorizer::parse(contents).is_ok_and(|authorizer| {
+            epochs.any(|epoch| authorizer.check_roster(epoch.roster(), contents).is_ok())
+        });
+        if is_authorized { Ok(()) } else { Err(Error::Unauthorized(package.hash())) }
     }
 
     /// Returns the dependencies that may have expired. A report takes its mappings from its

@@ -33,6 +33,8 @@ const MIN_FILE_EXTRINSIC_LEN: usize = 16 << 10;
 #[must_use]
 pub struct PackageBuilder {
     code_hash: CodeHash,
+    /// A PVM program, which becomes the last extrinsic.
+    blob: Option<Bytes>,
     payload: Vec<u8>,
     extrinsics: Vec<Bytes>,
     imports: Vec<ImportSpec>,
@@ -46,6 +48,7 @@ impl PackageBuilder {
     pub fn new(code_hash: CodeHash) -> Self {
         Self {
             code_hash,
+            blob: None,
             payload: Vec::new(),
             extrinsics: Vec::new(),
             imports: Vec::new(),
@@ -53,6 +56,13 @@ impl PackageBuilder {
             export_count: 0,
             refine_gas_limit: jam_types::max_refine_gas(),
         }
+    }
+
+    /// Starts a package that runs `blob`, a `.jam` file. The program reads each
+    /// [`extrinsic`](Self::extrinsic) by its index from 0, and `blob` itself follows them.
+    pub fn pvm(blob: Bytes) -> Self {
+        let code_hash = hash_many(&[&blob])[0].into();
+        Self { blob: Some(blob), ..Self::new(code_hash) }
     }
 
     /// Starts a package that exports `file`, which [`Client::fetch_file`](crate::Client::fetch_file)
@@ -76,6 +86,11 @@ impl PackageBuilder {
     /// Returns the length of the largest file that [`publish`](Self::publish) accepts.
     pub fn max_file_len() -> usize {
         jam_types::max_exports() as usize * SEGMENT_LEN
+    }
+
+    /// Returns the most bytes that the payload, the extrinsics and the imports may have together.
+    pub fn max_input_len() -> usize {
+        jam_types::max_input() as usize
     }
 
     /// Appends `bytes` to the payload.
@@ -115,7 +130,8 @@ impl PackageBuilder {
     }
 
     /// Checks every limit and hashes the extrinsics, which takes milliseconds for 12 MB.
-    pub fn build(self) -> Result<Work, PackageError> {
+    pub fn build(mut self) -> Result<Work, PackageError> {
+        self.extrinsics.extend(self.blob.take());
         self.check_field_ranges()?;
         let hashes = hash_many(&self.extrinsics.iter().map(Bytes::as_ref).collect::<Vec<_>>());
         let extrinsic_specs: Vec<_> = (hashes.into_iter().zip(&self.extrinsics))

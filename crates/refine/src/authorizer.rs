@@ -10,6 +10,8 @@ use coreguard_protocol::{
 use jam_std_common::{hash_encoded, hash_raw};
 use jam_types::{Authorization, Authorizer};
 
+use crate::{get_pvm_code_hash, is_pvm_item};
+
 /// The authorizer's configuration. Its token is `builder`'s signature over the rest of the package.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct BuilderAuthorizer {
@@ -50,8 +52,10 @@ impl BuilderAuthorizer {
         if !authorizers.is_some_and(|authorizers| authorizers.contains(&self.hash())) {
             return Err(Reason::Unauthorized);
         }
-        let is_active =
-            package.items.iter().all(|item| roster.code_hashes.contains(&item.code_hash));
+        let allows_pvm = roster.code_hashes.contains(&get_pvm_code_hash());
+        let is_active = package.items.iter().all(|item| {
+            roster.code_hashes.contains(&item.code_hash) || allows_pvm && is_pvm_item(item)
+        });
         if is_active { Ok(()) } else { Err(Reason::UnknownCode) }
     }
 

@@ -6,13 +6,15 @@
 mod authorizer;
 mod development;
 mod programs;
+mod pvm;
 mod refiner;
 mod report;
 
 pub use authorizer::BuilderAuthorizer;
 pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
-pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
+pub use pvm::{Pvm, PvmConfig, get_pvm_code_hash, is_pvm_item};
+pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, can_refine};
 pub use report::{
     ComputedReport, RefinedBundle, ReportError, compute_report, is_report_of, refine_bundle,
 };

@@ -1,16 +1,23 @@
 //! The interface between a validator and the programs that it runs.
 
-use coreguard_protocol::{CodeHash, SEGMENT_LEN};
+use coreguard_protocol::{CodeHash, SEGMENT_LEN, VerifiedBundle, WorkPackage};
 pub use jam_types::WorkError;
 use jam_types::WorkItem;
 
-/// Runs refine programs. Every guarantor and auditor must get the same output from the same input.
+use crate::is_pvm_item;
+
+/// Runs native programs. Every guarantor and auditor must get the same output from the same input.
 pub trait Refiner: Send + Sync + 'static {
     /// Returns whether this build has the program `code_hash`.
     fn has_program(&self, code_hash: &CodeHash) -> bool;
 
     /// Runs one work item. It may block its thread.
     fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure>;
+}
+
+/// Returns whether each item of `package` is PVM code or a native program of `refiner`.
+pub fn can_refine(refiner: &dyn Refiner, package: &WorkPackage) -> bool {
+    package.items.iter().all(|item| is_pvm_item(item) || refiner.has_program(&item.code_hash))
 }
 
 /// One work item and its data. It is only ever built from a `VerifiedBundle`.
@@ -25,6 +32,21 @@ pub struct ItemInput<'a> {
     pub extrinsics: Vec<&'a [u8]>,
     /// The item's imported segments, in order.
     pub imports: &'a [[u8; SEGMENT_LEN]],
+}
+
+impl<'a> ItemInput<'a> {
+    /// Returns the input of each work item of `bundle`.
+    pub(crate) fn split_bundle(bundle: &'a VerifiedBundle) -> Vec<Self> {
+        let package = bundle.package();
+        let (mut extrinsics, mut remaining_imports) = (bundle.extrinsics(), bundle.imports());
+        let inputs = package.contents().items.iter().map(|item| {
+            let imports;
+            (imports, remaining_imports) = remaining_imports.split_at(item.import_segments.len());
+            let extrinsics = extrinsics.by_ref().take(item.extrinsics.len()).collect();
+            Self { package, item, extrinsics, imports }
+        });
+        inputs.collect()
+    }
 }
 
 /// What a program did. It goes into the report, even if it is an error.

@@ -6,7 +6,9 @@ use coreguard_protocol::{Package, Reason, SEGMENT_LEN, VerifiedBundle, WorkRepor
 use jam_std_common::{WorkPackageSpec, hash_raw};
 use jam_types::{RefineLoad, WorkDigest, WorkItem};
 
-use crate::{BuilderAuthorizer, ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
+use crate::{
+    BuilderAuthorizer, ItemInput, ItemOutput, Pvm, RefineFailure, Refiner, WorkError, is_pvm_item,
+};
 
 /// Why no report was computed.
 #[derive(Debug, thiserror::Error)]
@@ -52,15 +54,15 @@ pub fn refine_bundle(
     let authorizer = BuilderAuthorizer::parse(package.contents())?;
     authorizer.verify_token(package.contents())?;
 
-    let (mut extrinsics, mut remaining_imports) = (bundle.extrinsics(), bundle.imports());
     let mut output_capacity = jam_types::max_report_elective_data() as usize;
     let (mut digests, mut exports) = (Vec::new(), Vec::new());
-    for item in &package.contents().items {
-        let imports;
-        (imports, remaining_imports) = remaining_imports.split_at(item.import_segments.len());
-        let extrinsics = extrinsics.by_ref().take(item.extrinsics.len()).collect();
-        let output = refiner.refine(&ItemInput { package, item, extrinsics, imports })?;
-        let (digest, item_exports) = summarize_item(item, output, &mut output_capacity);
+    for (index, input) in ItemInput::split_bundle(bundle).iter().enumerate() {
+        let output = if is_pvm_item(input.item) {
+            Pvm::get_shared().refine(bundle, index)?
+        } else {
+            refiner.refine(input)?
+        };
+        let (digest, item_exports) = summarize_item(input.item, output, &mut output_capacity);
         digests.push(digest);
         // Moving the first item's exports saves a 12 MB copy in the usual case of one item.
         if exports.is_empty() { exports = item_exports } else { exports.extend(item_exports) }

@@ -39,9 +39,18 @@ pub struct Args {
     /// The core to submit to
     #[arg(long)]
     core: CoreIndex,
-    /// The file to publish, of at most 12,607,488 bytes
-    #[arg(long, value_name = "FILE")]
-    file: PathBuf,
+    /// The file to publish, of at most 12,607,488 bytes; with --program, its extrinsic 0
+    #[arg(long, value_name = "FILE", required_unless_present = "program")]
+    file: Option<PathBuf>,
+    /// The PVM program to run, as `cargo jam-build` writes it
+    #[arg(long, value_name = "FILE.jam", requires = "export_count")]
+    program: Option<PathBuf>,
+    /// The file with the payload of --program
+    #[arg(long, value_name = "FILE", requires = "program")]
+    payload: Option<PathBuf>,
+    /// The exact number of segments that --program exports
+    #[arg(long, value_name = "COUNT", requires = "program")]
+    export_count: Option<usize>,
     /// Import a segment, or an inclusive range FIRST-LAST, of a segments root
     #[arg(long = "import", value_name = "ROOT:INDEX", value_parser = parse_import)]
     imports: Vec<Import>,
@@ -77,7 +86,7 @@ struct Import {
 
 pub fn run(args: Args, is_json: bool) -> Result<Report> {
     let (report, journal) =
-        run_until_shutdown(publish_file(args))?.context(INTERRUPTION_MESSAGE)?;
+        run_until_shutdown(submit_package(args))?.context(INTERRUPTION_MESSAGE)?;
     report.print(is_json)?;
     // Last, so that a run that is killed before it has printed its result is resumed.
     if let Err(error) = journal.remove() {
@@ -86,11 +95,13 @@ pub fn run(args: Args, is_json: bool) -> Result<Report> {
     Ok(Report::default())
 }
 
-async fn publish_file(args: Args) -> Result<(Report, Journal)> {
+async fn submit_package(args: Args) -> Result<(Report, Journal)> {
     let start_time = Instant::now();
-    check_output(&args.receipt, &[&args.network.network_file.path, &args.key, &args.file])?;
+    let inputs = [&args.file, &args.program, &args.payload].into_iter().flatten();
+    let inputs = inputs.chain([&args.network.network_file.path, &args.key]).map(PathBuf::as_path);
+    check_output(&args.receipt, &Vec::from_iter(inputs))?;
     let key = load_seed(&args.key)?.derive_signing_key();
-    let builder = PackageBuilder::publish(read_bytes(&args.file, PackageBuilder::max_file_len())?);
+    let builder = read_inputs(&args)?;
     let builder = add_imports(builder, &args.imports, |hash| RootIdentifier::Direct(hash.into()));
     let builder =
         add_imports(builder, &args.package_imports, |hash| RootIdentifier::Indirect(hash.into()));
@@ -105,12 +116,33 @@ async fn publish_file(args: Args) -> Result<(Report, Journal)> {
         write_output(&args.receipt, &receipt.to_receipt().to_bytes())
             .context("the package is certified; run the same command again to get its receipt")?;
         let guarantee = receipt.guarantee();
+        if !guarantee.is_successful() {
+            let results = guarantee.format_results().join(", ");
+            print_progress(format_args!("warning: the program failed with {results}"));
+        }
         let package = work.sign(client.network(), guarantee.core(), guarantee.anchor_slot(), &key);
         let report = Report::from_receipt(client.parameters(), &receipt)
             .with_package(Some(&Package::decode(&package.encoded)?));
         Ok((report.with("elapsed_ms", elapsed_ms), journal))
     };
     args.network.run_with_link_rate(args.link_mbit, task).await
+}
+
+fn read_inputs(args: &Args) -> Result<PackageBuilder> {
+    let Some(program) = &args.program else {
+        let file = args.file.as_ref().expect("--file is required without --program");
+        return Ok(PackageBuilder::publish(read_bytes(file, PackageBuilder::max_file_len())?));
+    };
+    let max_len = PackageBuilder::max_input_len();
+    let mut builder = PackageBuilder::pvm(read_bytes(program, max_len)?)
+        .export_count(args.export_count.expect("--program requires --export-count"));
+    if let Some(path) = &args.payload {
+        builder = builder.payload(&read_bytes(path, max_len)?);
+    }
+    if let Some(path) = &args.file {
+        builder = builder.extrinsic(read_bytes(path, max_len)?);
+    }
+    Ok(builder)
 }
 
 /// The default name depends on the work, so that other work may use the same `--receipt`.

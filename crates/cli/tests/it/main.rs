@@ -9,4 +9,5 @@ mod offline;
 mod operator;
 mod outcomes;
 mod process;
+mod programs;
 mod tickets;

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     is_weak_key,
     messages::MAX_RECORD_LIST_LEN,
 };
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::{BuilderAuthorizer, Program, get_pvm_code_hash};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay, serde_as};
 
@@ -17,15 +17,13 @@ use super::Target;
 
 /// A record that fits no message could be signed but never sent, and receipts embed several.
 const MAX_ROSTER_LEN: usize = MAX_RECORD_LIST_LEN / 8;
-const PROGRAM_NAMES: [(&str, Program); 2] =
-    [("compute", Program::Compute), ("publish", Program::Publish)];
 
 /// The contents of a desired-state TOML file.
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DesiredState {
-    /// The active programs. The default is the built-in ones.
+    /// The active programs. The default is the built-in ones and `pvm`.
     #[serde(default = "ProgramId::get_builtins")]
     pub programs: Vec<ProgramId>,
     /// The key that takes over from the running authority.
@@ -151,10 +149,18 @@ fn sort_unique<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items
 }
 
+fn list_named_programs() -> [(&'static str, CodeHash); 3] {
+    [
+        ("compute", Program::Compute.code_hash()),
+        ("publish", Program::Publish.code_hash()),
+        ("pvm", get_pvm_code_hash()),
+    ]
+}
+
 impl ProgramId {
-    /// Returns the IDs of the built-in programs.
+    /// Returns the IDs of the built-in programs, and `pvm`, which permits every PVM program.
     pub fn get_builtins() -> Vec<Self> {
-        Program::ALL.map(|program| Self(program.code_hash())).into()
+        list_named_programs().map(|(_, code_hash)| Self(code_hash)).into()
     }
 }
 
@@ -162,10 +168,10 @@ impl FromStr for ProgramId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match PROGRAM_NAMES.iter().find(|(name, _)| text.trim().eq_ignore_ascii_case(name)) {
-            Some((_, program)) => Ok(Self(program.code_hash())),
+        match list_named_programs().iter().find(|(name, _)| text.trim().eq_ignore_ascii_case(name)) {
+            Some(&(_, code_hash)) => Ok(Self(code_hash)),
             None => parse_hex(text).map(Self).map_err(|error| {
-                format!("program {text:?} is not \"compute\", \"publish\" or a code hash: {error}")
+                format!("program {text:?} is not \"compute\", \"publish\", \"pvm\" or a code hash: {error}")
             }),
         }
     }
@@ -173,7 +179,7 @@ impl FromStr for ProgramId {
 
 impl fmt::Display for ProgramId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match PROGRAM_NAMES.iter().find(|(_, program)| program.code_hash() == self.0) {
+        match list_named_programs().iter().find(|(_, code_hash)| *code_hash == self.0) {
             Some((name, _)) => formatter.write_str(name),
             None => formatter.write_str(&to_hex(&self.0)),
         }

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use coreguard_protocol::{Package, VerifiedReceipt, WorkReport, hex::to_hex};
-use coreguard_refine::{BuiltinRefiner, Refiner};
+use coreguard_refine::{BuiltinRefiner, Refiner, can_refine};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::FutureExt;
 use tokio::time::sleep;
@@ -15,7 +15,7 @@ use crate::{Client, Error, SignedPackage};
 #[derive(Clone)]
 pub enum ReportCheck {
     /// Fetches the imports and computes the report with this refiner. The default has the built-in
-    /// programs. A package with a program that the refiner lacks is not checked.
+    /// programs. A package with a native program that the refiner lacks is not checked.
     Compute(Arc<dyn Refiner>),
     /// Takes the expected report from this function, which may block.
     Expect(Arc<dyn Fn(&SignedPackage) -> WorkReport + Send + Sync>),
@@ -175,7 +175,5 @@ enum Expected {
 }
 
 fn lacks_program(refiner: &dyn Refiner, package: &SignedPackage) -> bool {
-    Package::decode(&package.encoded).is_ok_and(|package| {
-        package.contents().items.iter().any(|item| !refiner.has_program(&item.code_hash))
-    })
+    Package::decode(&package.encoded).is_ok_and(|package| !can_refine(refiner, package.contents()))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coreguard_protocol::{
     ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, PeerId, Public, Reason, Refusal, Slot,
 };
-use coreguard_refine::BuilderAuthorizer;
+use coreguard_refine::{BuilderAuthorizer, can_refine};
 use tokio::time::{Instant, sleep};
 
 use super::{Guarantor, handle::Job, job::JobState, rate_limit::Arrival, term::Term};
@@ -105,7 +105,7 @@ impl Guarantor {
         let contents = package.contents();
         authorizer.check_roster(term.epoch.roster(), contents)?;
         authorizer.verify_token(contents)?;
-        if !contents.items.iter().all(|item| self.refiner.has_program(&item.code_hash)) {
+        if !can_refine(&*self.refiner, contents) {
             return Err(Reason::UnknownCode);
         }
         Ok(())

@@ -1,0 +1,345 @@
+//! One run of a program, and its host calls. Each has the Gray Paper's name and order of checks.
+
+use std::collections::BTreeMap;
+
+use coreguard_protocol::{
+    SEGMENT_LEN,
+    codec::{self, Encode},
+};
+use jam_types::{FetchKind, PageOperation, SimpleResultCode as Code, gas_costs as cost};
+use polkavm::{
+    InterruptKind,
+    MemoryProtection::{self, Read, ReadWrite},
+    Module, ProgramCounter, RawInstance, Reg,
+};
+
+use super::{
+    MAX_HOST_CALL_COUNT, MAX_INNER_CODE_LEN, MAX_PAGE_COUNT, PAGE_LEN,
+    backend::Backend,
+    deadline::Deadline,
+    fetch::PackageData,
+    inner::{InnerMachine, Registers},
+    instance::{MemoryRange, run_metered},
+};
+use crate::{ItemOutput, RefineFailure, WorkError};
+
+const MAX_MACHINE_COUNT: u64 = 63;
+const FIRST_ACCESSIBLE_PAGE: u64 = 16;
+const ADDRESS_SPACE_PAGE_COUNT: u64 = (1 << 32) / PAGE_LEN;
+const MAX_LOG_MESSAGE_LEN: u32 = 1 << 10;
+
+/// Why a program ended without an output.
+enum Abort {
+    Program(WorkError),
+    Local(RefineFailure),
+}
+
+impl From<RefineFailure> for Abort {
+    fn from(failure: RefineFailure) -> Self {
+        Self::Local(failure)
+    }
+}
+
+const PANIC: Abort = Abort::Program(WorkError::Panic);
+const OUT_OF_GAS: Abort = Abort::Program(WorkError::OutOfGas);
+
+/// Registers 7 to 12.
+type Arguments = [u64; 6];
+/// The new value of register 7.
+type CallResult = Result<u64, Abort>;
+
+pub struct Host<'a> {
+    instance: RawInstance,
+    data: &'a PackageData<'a>,
+    interpreter: &'a Backend,
+    deadline: Deadline<'a>,
+    remaining_gas: u64,
+    exports: Vec<u8>,
+    machines: BTreeMap<u64, InnerMachine>,
+    inner_code_len: u64,
+}
+
+impl<'a> Host<'a> {
+    /// Performs the standard program initialization.
+    pub fn new(
+        module: &Module,
+        data: &'a PackageData<'a>,
+        interpreter: &'a Backend,
+        deadline: Deadline<'a>,
+    ) -> Result<Self, RefineFailure> {
+        let (item, arguments) = (data.get_input().item, data.encode_arguments());
+        let address = module.memory_map().aux_data_address();
+        let mut instance = module.instantiate()?;
+        instance.set_accessible_aux_size(arguments.len() as u32)?;
+        instance.write_memory(address, &arguments)?;
+        instance.set_host_side_aux_write_protect(true)?;
+        instance.prepare_call_untyped(ProgramCounter(0), &[address.into(), arguments.len() as u64]);
+        Ok(Self {
+            instance,
+            data,
+            interpreter,
+            deadline,
+            remaining_gas: item.refine_gas_limit,
+            exports: Vec::with_capacity(usize::from(item.export_count) * SEGMENT_LEN),
+            machines: BTreeMap::new(),
+            inner_code_len: 0,
+        })
+    }
+
+    pub fn run_program(mut self) -> Result<ItemOutput, RefineFailure> {
+        let result = self.run_until_halt();
+        let gas_used = self.data.get_input().item.refine_gas_limit - self.remaining_gas;
+        match result {
+            Ok(output) => Ok(ItemOutput { result: Ok(output), exports: self.exports, gas_used }),
+            Err(Abort::Program(error)) => Ok(ItemOutput::from_error(error, gas_used)),
+            Err(Abort::Local(failure)) => Err(failure),
+        }
+    }
+
+    fn run_until_halt(&mut self) -> Result<Vec<u8>, Abort> {
+        if self.count_pages() > MAX_PAGE_COUNT {
+            return Err(PANIC);
+        }
+        for _ in 0..=MAX_HOST_CALL_COUNT {
+            match run_metered(&mut self.instance, &mut self.remaining_gas, &mut self.deadline)? {
+                InterruptKind::Ecalli(index) => {
+                    let result = self.dispatch_call(index)?;
+                    self.instance.set_reg(Reg::A0, result);
+                }
+                InterruptKind::Finished => return Ok(self.read_output()?),
+                InterruptKind::NotEnoughGas => return Err(OUT_OF_GAS),
+                _ => return Err(PANIC),
+            }
+        }
+        self.remaining_gas = 0;
+        Err(OUT_OF_GAS)
+    }
+
+    /// One byte beyond a report's capacity suffices for `OutputOversize`.
+    fn read_output(&mut self) -> Result<Vec<u8>, RefineFailure> {
+        let [address, len, ..] = self.get_arguments();
+        let Ok(range) = self.check_range(address, len, Read) else { return Ok(Vec::new()) };
+        range.truncate(jam_types::max_report_elective_data() + 1).read(&mut self.instance)
+    }
+
+    fn get_arguments(&self) -> Arguments {
+        [Reg::A0, Reg::A1, Reg::A2, Reg::A3, Reg::A4, Reg::A5]
+            .map(|register| self.instance.reg(register))
+    }
+
+    fn check_range(
+        &self,
+        address: u64,
+        len: u64,
+        protection: MemoryProtection,
+    ) -> Result<MemoryRange, Abort> {
+        MemoryRange::new(&self.instance, address, len, protection).ok_or(PANIC)
+    }
+
+    fn read_memory(&mut self, address: u64, len: u64) -> Result<Vec<u8>, Abort> {
+        Ok(self.check_range(address, len, Read)?.read(&mut self.instance)?)
+    }
+
+    fn count_pages(&self) -> u64 {
+        let map = self.instance.module().memory_map();
+        let outer_len =
+            map.ro_data_size() + map.rw_data_size() + map.stack_size() + self.instance.heap_size();
+        let inner_count: u64 = self.machines.values().map(InnerMachine::count_pages).sum();
+        u64::from(outer_len) / PAGE_LEN + inner_count
+    }
+
+    fn charge_gas(&mut self, gas: u64) -> Result<(), Abort> {
+        let remaining_gas = self.remaining_gas.checked_sub(gas);
+        self.remaining_gas = remaining_gas.unwrap_or(0);
+        remaining_gas.map(drop).ok_or(OUT_OF_GAS)
+    }
+
+    fn charge_bytes(&mut self, base_gas: u64, gas_per_kib: u64, len: u64) -> Result<(), Abort> {
+        self.charge_gas(base_gas + gas_per_kib.saturating_mul(len).div_ceil(1 << 10))
+    }
+
+    fn dispatch_call(&mut self, index: u32) -> CallResult {
+        let arguments = self.get_arguments();
+        match index {
+            0 => self.charge_gas(cost::GAS).map(|()| self.remaining_gas),
+            1 => self.call_grow_heap(arguments),
+            2 => self.call_fetch(arguments),
+            7 => self.call_historical_lookup(arguments),
+            8 => self.call_export(arguments),
+            9 => self.call_machine(arguments),
+            10 => self.call_peek(arguments),
+            11 => self.call_poke(arguments),
+            12 => self.call_pages(arguments),
+            13 => self.call_invoke(arguments),
+            14 => self.call_expunge(arguments),
+            100 => self.call_log(arguments),
+            _ => self.call_unknown(),
+        }
+    }
+
+    fn call_unknown(&mut self) -> CallResult {
+        self.charge_gas(cost::UNKNOWN)?;
+        Code::HostCallInvalid.into()
+    }
+
+    /// JIP-1. The program cannot distinguish it from an unknown call.
+    fn call_log(&mut self, [level, _, _, address, len, _]: Arguments) -> CallResult {
+        if tracing::enabled!(tracing::Level::DEBUG)
+            && let Ok(range) = self.check_range(address, len, Read)
+        {
+            let bytes = range.truncate(MAX_LOG_MESSAGE_LEN).read(&mut self.instance)?;
+            tracing::debug!(level, text = ?String::from_utf8_lossy(&bytes), "PVM program log");
+        }
+        self.call_unknown()
+    }
+
+    fn call_grow_heap(&mut self, [end_page, ..]: Arguments) -> CallResult {
+        let heap_end = self.instance.module().memory_map().heap_base() + self.instance.heap_size();
+        let old_end_page = u64::from(heap_end) / PAGE_LEN;
+        let added_count = end_page.saturating_sub(old_end_page);
+        if added_count == 0 || added_count > MAX_PAGE_COUNT - self.count_pages() {
+            return self.charge_gas(cost::GROW_HEAP_BASE).map(|()| old_end_page);
+        }
+        // Unlike the other calls, this one leaves the gas unchanged if there is too little.
+        let gas = cost::GROW_HEAP_BASE + added_count * cost::GROW_HEAP_LINEAR;
+        self.remaining_gas = self.remaining_gas.checked_sub(gas).ok_or(OUT_OF_GAS)?;
+        match self.instance.sbrk((added_count * PAGE_LEN) as u32).map_err(RefineFailure::from)? {
+            Some(_) => Ok(end_page),
+            None => Err(RefineFailure(format!("cannot allocate {added_count} heap pages")).into()),
+        }
+    }
+
+    fn call_fetch(
+        &mut self,
+        [address, offset, max_len, kind, indices @ ..]: Arguments,
+    ) -> CallResult {
+        let Ok(kind) = FetchKind::try_from(kind) else {
+            self.charge_gas(cost::FETCH_UNKNOWN)?;
+            return Code::Nothing.into();
+        };
+        let index = kind as usize;
+        self.charge_bytes(cost::FETCH_BASE[index], cost::FETCH_LINEAR[index], max_len)?;
+        let Some(value) = self.data.get_value(kind, indices) else { return Code::Nothing.into() };
+        let suffix = &value[offset.min(value.len() as u64) as usize..];
+        let len = max_len.min(suffix.len() as u64);
+        let range = self.check_range(address, len, ReadWrite)?;
+        range.write(&mut self.instance, &suffix[..len as usize])?;
+        Ok(value.len() as u64)
+    }
+
+    /// There is no chain state, so no service has a preimage.
+    fn call_historical_lookup(&mut self, [_, hash_address, _, _, len, _]: Arguments) -> CallResult {
+        self.charge_bytes(cost::HIST_LOOKUP_BASE, cost::HIST_LOOKUP_LINEAR, len)?;
+        self.check_range(hash_address, 32, Read)?;
+        Code::Nothing.into()
+    }
+
+    fn call_export(&mut self, [address, len, ..]: Arguments) -> CallResult {
+        self.charge_gas(cost::EXPORT)?;
+        let mut segment = self.read_memory(address, len.min(SEGMENT_LEN as u64))?;
+        let index = self.data.get_export_offset() + (self.exports.len() / SEGMENT_LEN) as u64;
+        if index >= jam_types::max_exports().into() {
+            return Code::StorageFull.into();
+        }
+        segment.resize(SEGMENT_LEN, 0);
+        self.exports.extend(segment);
+        Ok(index)
+    }
+
+    fn call_machine(&mut self, [address, len, program_counter, ..]: Arguments) -> CallResult {
+        self.charge_bytes(cost::MACHINE_BASE, cost::MACHINE_LINEAR, len)?;
+        let free_handle = (0..MAX_MACHINE_COUNT).find(|handle| !self.machines.contains_key(handle));
+        let Some(handle) = free_handle else { return Code::StorageFull.into() };
+        let range = self.check_range(address, len, Read)?;
+        if self.inner_code_len + len > MAX_INNER_CODE_LEN {
+            return Code::StorageFull.into();
+        }
+        self.inner_code_len += len;
+        let code = range.read(&mut self.instance)?;
+        let Some(machine) = InnerMachine::new(self.interpreter, &code, program_counter)? else {
+            return Code::ActionInvalid.into();
+        };
+        self.machines.insert(handle, machine);
+        Ok(handle)
+    }
+
+    fn call_peek(&mut self, [handle, address, inner_address, len, ..]: Arguments) -> CallResult {
+        self.charge_bytes(cost::PEEK_BASE, cost::PEEK_LINEAR, len)?;
+        let target = self.check_range(address, len, ReadWrite)?;
+        match find_inner_range(&mut self.machines, handle, inner_address, len, Read) {
+            Ok((inner, source)) => target.write(&mut self.instance, &source.read(inner)?)?,
+            Err(code) => return code.into(),
+        }
+        Code::Ok.into()
+    }
+
+    fn call_poke(&mut self, [handle, address, inner_address, len, ..]: Arguments) -> CallResult {
+        self.charge_bytes(cost::POKE_BASE, cost::POKE_LINEAR, len)?;
+        let source = self.check_range(address, len, Read)?;
+        match find_inner_range(&mut self.machines, handle, inner_address, len, ReadWrite) {
+            Ok((inner, target)) => target.write(inner, &source.read(&mut self.instance)?)?,
+            Err(code) => return code.into(),
+        }
+        Code::Ok.into()
+    }
+
+    fn call_pages(&mut self, [handle, first_page, count, operation, ..]: Arguments) -> CallResult {
+        let operation = PageOperation::try_from(operation);
+        let (base_gas, gas_per_page) = match operation {
+            Ok(PageOperation::Free) => (cost::PAGES_FREE_BASE, cost::PAGES_FREE_LINEAR),
+            Ok(PageOperation::Alloc(_)) => (cost::PAGES_ALLOC_BASE, cost::PAGES_ALLOC_LINEAR),
+            Ok(PageOperation::SetMode(_)) => (cost::PAGES_SETMODE_BASE, cost::PAGES_SETMODE_LINEAR),
+            Err(()) => (cost::PAGES_INVALID, 0),
+        };
+        self.charge_gas(count.saturating_mul(gas_per_page).saturating_add(base_gas))?;
+        let free_count = MAX_PAGE_COUNT - self.count_pages();
+        let Some(machine) = self.machines.get_mut(&handle) else {
+            return Code::IndexUnknown.into();
+        };
+        let end_page = first_page.saturating_add(count);
+        let is_in_range =
+            first_page >= FIRST_ACCESSIBLE_PAGE && end_page < ADDRESS_SPACE_PAGE_COUNT;
+        let (Ok(operation), true) = (operation, is_in_range) else {
+            return Code::ActionInvalid.into();
+        };
+        machine.change_pages(first_page as u32..end_page as u32, operation, free_count)?.into()
+    }
+
+    fn call_invoke(&mut self, [handle, address, ..]: Arguments) -> CallResult {
+        type Frame = (u64, Registers);
+
+        self.charge_gas(cost::INVOKE)?;
+        let range = self.check_range(address, size_of::<Frame>() as u64, ReadWrite)?;
+        let (mut gas, mut registers): Frame =
+            codec::decode(&range.read(&mut self.instance)?).expect("the length is a frame's");
+        self.charge_gas(gas)?;
+        let Some(machine) = self.machines.get_mut(&handle) else {
+            return Code::IndexUnknown.into();
+        };
+        let (outcome, detail) = machine.resume(&mut gas, &mut registers, &mut self.deadline)?;
+        self.remaining_gas += gas;
+        range.write(&mut self.instance, &(gas, registers).encode())?;
+        if let Some(detail) = detail {
+            self.instance.set_reg(Reg::A1, detail);
+        }
+        Ok(outcome.into())
+    }
+
+    fn call_expunge(&mut self, [handle, ..]: Arguments) -> CallResult {
+        self.charge_gas(cost::EXPUNGE)?;
+        let machine = self.machines.remove(&handle);
+        Ok(machine.map_or(Code::IndexUnknown.into(), |machine| machine.get_program_counter()))
+    }
+}
+
+fn find_inner_range(
+    machines: &mut BTreeMap<u64, InnerMachine>,
+    handle: u64,
+    address: u64,
+    len: u64,
+    protection: MemoryProtection,
+) -> Result<(&mut RawInstance, MemoryRange), Code> {
+    let instance = &mut machines.get_mut(&handle).ok_or(Code::IndexUnknown)?.instance;
+    let range = MemoryRange::new(instance, address, len, protection).ok_or(Code::OutOfBounds)?;
+    Ok((instance, range))
+}

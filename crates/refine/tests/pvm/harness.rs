@@ -1,0 +1,119 @@
+//! Assembles programs, builds bundles and compares the two backends.
+
+use std::{sync::LazyLock, time::Duration};
+
+use coreguard_protocol::{ImportSpec, Mappings, Package, SigningKey, VerifiedBundle, WorkPackage};
+use coreguard_refine::{BuilderAuthorizer, ItemOutput, Pvm, PvmConfig};
+use jam_program_blob_common::ProgramBlob;
+use jam_std_common::{ImportData, build_encoded_bundle, hash_raw, import_proofs};
+use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, SEGMENT_LEN, Segment, WorkItem};
+use polkavm::{
+    ProgramParts,
+    program::{InstructionSetKind, assemble},
+};
+
+pub const CORE: u16 = 1;
+pub const SERVICE: u32 = 300;
+pub const GAS_LIMIT: u64 = 400_000_000;
+
+/// A work item. `blob` follows its `extrinsics`, and `imports` is split into segments.
+#[derive(Clone, Default)]
+pub struct Item {
+    pub blob: Vec<u8>,
+    pub payload: Vec<u8>,
+    pub extrinsics: Vec<Vec<u8>>,
+    pub imports: Vec<u8>,
+    pub export_count: u16,
+    pub gas_limit: u64,
+}
+
+impl Item {
+    pub fn new(blob: &[u8]) -> Self {
+        Self { blob: blob.into(), gas_limit: GAS_LIMIT, ..Self::default() }
+    }
+
+    pub fn from_parts(parts: &ProgramParts) -> Self {
+        Self::new(&ProgramBlob::from_pvm(parts, Default::default()).to_vec().unwrap())
+    }
+
+    pub fn from_source(source: &str) -> Self {
+        Self::from_parts(&assemble_parts(source))
+    }
+
+    fn list_extrinsics(&self) -> impl Iterator<Item = &[u8]> {
+        self.extrinsics.iter().chain([&self.blob]).map(Vec::as_slice)
+    }
+}
+
+/// Assembles `source`, in which a semicolon also ends a line.
+pub fn assemble_parts(source: &str) -> ProgramParts {
+    let bytes = assemble(Some(InstructionSetKind::JamV1), &source.replace(';', "\n")).unwrap();
+    ProgramParts::from_bytes(bytes.into()).unwrap()
+}
+
+/// Returns the code of an inner machine.
+pub fn assemble_code(source: &str) -> Vec<u8> {
+    assemble_parts(source).code_and_jump_table.to_vec()
+}
+
+fn build_work_item(item: &Item) -> (WorkItem, Vec<ImportData>) {
+    let segments = Vec::from_iter(item.imports.chunks(SEGMENT_LEN).map(Segment::padded));
+    let (proofs, root) = import_proofs(&segments);
+    let specs = (0..segments.len() as u16).map(|index| ImportSpec { root: root.into(), index });
+    let extrinsics = (item.list_extrinsics())
+        .map(|bytes| ExtrinsicSpec { hash: hash_raw(bytes).into(), len: bytes.len() as u32 });
+    let work_item = WorkItem {
+        service: SERVICE,
+        code_hash: hash_raw(&item.blob).into(),
+        refine_gas_limit: item.gas_limit,
+        accumulate_gas_limit: 0,
+        export_count: item.export_count,
+        payload: item.payload.clone().into(),
+        import_segments: Vec::from_iter(specs).try_into().unwrap(),
+        extrinsics: Vec::from_iter(extrinsics).try_into().unwrap(),
+    };
+    let imports = (segments.iter().zip(proofs))
+        .map(|(segment, proof)| ImportData { segment: segment.to_vec(), proof });
+    (work_item, imports.collect())
+}
+
+pub fn build_bundle(items: &[Item]) -> VerifiedBundle {
+    let (work_items, imports): (Vec<_>, Vec<_>) = items.iter().map(build_work_item).unzip();
+    let mut package = WorkPackage {
+        authorization: Default::default(),
+        auth_code_host: 0,
+        authorizer: Authorizer::any(),
+        context: RefineContext { prerequisites: Default::default(), ..RefineContext::largest() },
+        items: work_items.try_into().unwrap(),
+    };
+    BuilderAuthorizer::sign(&mut package, CORE, &SigningKey::new([7; 32]));
+    let extrinsics = Vec::from_iter(items.iter().flat_map(Item::list_extrinsics));
+    let (_, encoded) = build_encoded_bundle(&package, extrinsics, &imports);
+    VerifiedBundle::verify(Package::new(package).unwrap(), Mappings::new(), encoded.into()).unwrap()
+}
+
+/// Runs the last of `items` on both backends, which must agree.
+pub fn run_last_item(items: &[Item]) -> ItemOutput {
+    static BACKENDS: LazyLock<[Pvm; 2]> = LazyLock::new(|| {
+        let (soft_timeout, hard_timeout) = (Duration::MAX, Duration::MAX);
+        let backends = [true, false]
+            .map(|allows_recompiler| PvmConfig { allows_recompiler, soft_timeout, hard_timeout })
+            .map(Pvm::new);
+        if !backends[0].has_recompiler() {
+            assert!(std::env::var_os("REQUIRE_RECOMPILER").is_none(), "there is no recompiler");
+            eprintln!("warning: the recompiler is unavailable, so only the interpreter is tested");
+        }
+        backends
+    });
+    let bundle = build_bundle(items);
+    let [recompiled, interpreted] =
+        BACKENDS.each_ref().map(|pvm| pvm.refine(&bundle, items.len() - 1).unwrap());
+    assert_eq!(recompiled.gas_used, interpreted.gas_used);
+    assert_eq!(recompiled.result, interpreted.result);
+    assert!(recompiled.exports == interpreted.exports);
+    recompiled
+}
+
+pub fn run_item(item: Item) -> ItemOutput {
+    run_last_item(&[item])
+}

@@ -1,0 +1,8 @@
+//! PVM programs. Every case runs on the recompiler, where it is available, and on the interpreter.
+#![allow(clippy::unwrap_used)]
+
+mod faults;
+mod guests;
+mod harness;
+mod host_calls;
+mod seeded;
