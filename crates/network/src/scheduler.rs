@@ -67,7 +67,7 @@ impl<T> Scheduler<T> {
         position: &mut Position,
         queued_bytes: u64,
     ) {
-        if class == TrafficClass::Shards && !crate::congestion::is_variant("no-yield") {
+        if class == TrafficClass::Shards {
             self.remove(class, *position);
             position.turn = queued_bytes / SHARD_TURN_BYTES;
         }

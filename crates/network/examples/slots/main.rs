@@ -6,7 +6,6 @@
 mod cases;
 #[path = "../../tests/it/echo.rs"]
 mod echo;
-mod grants;
 #[path = "../../tests/it/stalls.rs"]
 mod stalls;
 
@@ -18,7 +17,7 @@ use coreguard_network::{
     Endpoint, EndpointConfig, Result, Role, TrafficClass,
     simulation::{Link, Network},
 };
-use echo::{Request, create_config, get_details};
+use echo::{Request, create_config, get_details, spawn_server};
 use futures::future::{join_all, try_join_all};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -136,7 +135,7 @@ fn start_endpoints(options: &Options, case: &Case) -> Result<Vec<Endpoint>> {
             network.share_link(hosts.iter().copied(), link);
         }
     }
-    endpoints.iter().for_each(grants::spawn_server);
+    endpoints.iter().for_each(spawn_server);
     Ok(endpoints)
 }
 
@@ -158,7 +157,7 @@ async fn send_package(
         let shard = Request::new(TrafficClass::Shards, SCATTER_LEN / third.len());
         third.iter().map(move |to| async move {
             if from.local_id() != to.local_id() {
-                grants::send_shard(from, to, shard).await?;
+                shard.send(from, &get_details(to)).await?;
             }
             Result::Ok(start.elapsed() - REFINE_TIME)
         })

@@ -38,10 +38,3 @@ pub(crate) struct Feedback {
     pub in_flight_bytes: u64,
     mtu: u64,
 }
-
-/// Returns whether `COREGUARD_VARIANT` contains `name`, for the comparison in the journal.
-pub(crate) fn is_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("COREGUARD_VARIANT").unwrap_or_default());
-    VARIANT.contains(name)
-}

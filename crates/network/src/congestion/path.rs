@@ -51,7 +51,6 @@ const MIN_FAN_IN_PACKETS: u64 = 8;
 pub(crate) struct Path(Arc<Mutex<PathState>>);
 
 struct PathState {
-    bbr: Option<Box<dyn Controller>>,
     /// The window's rate in bytes per second, once it differs from `link_rate`.
     rate: Option<f64>,
     link_rate: f64,
@@ -77,7 +76,6 @@ struct PathState {
 impl Path {
     pub fn new(link_rate: f64, now: Instant) -> Self {
         Self(Arc::new(Mutex::new(PathState {
-            bbr: None,
             rate: None,
             link_rate,
             window: Window::new(now),
@@ -126,9 +124,6 @@ impl Path {
     /// Returns the most packets that the next batch may have, given the node's `link_rate`.
     pub fn prepare_batch(&self, link_rate: f64, now: Instant) -> usize {
         let mut state = self.0.lock();
-        if state.bbr.is_some() {
-            return usize::MAX;
-        }
         state.link_rate = link_rate;
         if state.in_flight_bytes < state.mtu && state.burst.has_ended(now) {
             state.start_burst(now);
@@ -144,15 +139,12 @@ impl Path {
     /// Returns when sending may resume, or `None` if that needs an acknowledgement.
     pub fn get_resume_time(&self) -> Option<Instant> {
         let state = self.0.lock();
-        (state.bbr.is_some() || !state.is_window_full()).then(|| state.bucket.get_resume_time())
+        (!state.is_window_full()).then(|| state.bucket.get_resume_time())
     }
 
     /// Returns the most packets that quinn may transmit at once. Call it before each transmission.
     pub fn prepare_transmission(&self, now: Instant) -> usize {
         let mut state = self.0.lock();
-        if state.bbr.is_some() {
-            return usize::MAX;
-        }
         state.is_paced = state.bucket.is_empty(now + MAX_BATCH_DURATION);
         let max_packets = state.get_batch_packets() + MARGIN_PACKETS;
         // The last batch may exceed the window, and must leave room for small writes.
@@ -272,26 +264,16 @@ impl PathState {
 }
 
 impl ControllerFactory for Path {
-    fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
-        if super::is_variant("bbr") {
-            let mut config = quinn_proto::congestion::BbrConfig::default();
-            if super::is_variant("bbr-12mb") {
-                config.initial_window(12_000_000);
-            }
-            self.0.lock().bbr = Some(Arc::new(config).build(now, current_mtu));
-        }
+    fn build(self: Arc<Self>, _now: Instant, current_mtu: u16) -> Box<dyn Controller> {
         self.0.lock().mtu = current_mtu.into();
         self.clone_box()
     }
 }
 
 impl Controller for Path {
-    fn on_sent(&mut self, now: Instant, bytes: u64, last_packet_number: u64) {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
         let mut state = self.0.lock();
         state.has_probe = false;
-        if let Some(bbr) = &mut state.bbr {
-            return bbr.on_sent(now, bytes, last_packet_number);
-        }
         if bytes < MIN_DATA_BYTES {
             return;
         }
@@ -302,18 +284,8 @@ impl Controller for Path {
         state.bucket.consume_time(duration, now);
     }
 
-    fn on_ack(
-        &mut self,
-        now: Instant,
-        sent: Instant,
-        bytes: u64,
-        is_limited: bool,
-        estimator: &RttEstimator,
-    ) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let state = &mut *self.0.lock();
-        if let Some(bbr) = &mut state.bbr {
-            bbr.on_ack(now, sent, bytes, is_limited, estimator);
-        }
         let rtt = now.saturating_duration_since(sent);
         let min_rtt = state.min_rtt.map_or(rtt, |min_rtt| min_rtt.min(rtt));
         state.min_rtt = Some(min_rtt);
@@ -326,34 +298,16 @@ impl Controller for Path {
         feedback.acked_bytes += bytes;
     }
 
-    fn on_end_acks(
-        &mut self,
-        now: Instant,
-        in_flight: u64,
-        is_limited: bool,
-        largest: Option<u64>,
-    ) {
+    fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
         let state = &mut *self.0.lock();
-        if let Some(bbr) = &mut state.bbr {
-            bbr.on_end_acks(now, in_flight, is_limited, largest);
-        }
         state.in_flight_bytes = in_flight;
         if let Some(feedback) = &mut state.feedback {
             feedback.in_flight_bytes = in_flight;
         }
     }
 
-    fn on_congestion_event(
-        &mut self,
-        now: Instant,
-        sent: Instant,
-        is_persistent: bool,
-        lost_bytes: u64,
-    ) {
+    fn on_congestion_event(&mut self, _now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
         let mut state = self.0.lock();
-        if let Some(bbr) = &mut state.bbr {
-            bbr.on_congestion_event(now, sent, is_persistent, lost_bytes);
-        }
         state.in_flight_bytes = state.in_flight_bytes.saturating_sub(lost_bytes);
         let feedback = state.get_feedback(sent);
         feedback.lost_bytes += lost_bytes;
@@ -367,9 +321,6 @@ impl Controller for Path {
     /// Limits only what bypasses [`Path::prepare_batch`]: retransmissions and small writes.
     fn window(&self) -> u64 {
         let state = self.0.lock();
-        if let Some(bbr) = state.bbr.as_ref().filter(|_| !state.has_probe) {
-            return bbr.window();
-        }
         // quinn does not pace a window above `u32::MAX`.
         if state.is_blocked && !state.has_probe { 0 } else { 1 << 32 }
     }

@@ -165,9 +165,6 @@ impl Uplink {
     }
 
     fn adjust_window(&mut self, mut round: Round) {
-        if super::is_variant("no-window") {
-            return;
-        }
         if let Some(rate) = round.get_delivery_rate() {
             self.pacer.record_delivery_rate(rate);
         }

@@ -63,7 +63,7 @@ pub fn spawn_server(endpoint: &Endpoint) {
     });
 }
 
-pub async fn serve_request(Incoming { mut stream, .. }: Incoming) -> Result<()> {
+async fn serve_request(Incoming { mut stream, .. }: Incoming) -> Result<()> {
     let mut header = stream.receive(12).await?;
     let (reply_len, delay_ms) = (header.get_u32_le(), header.get_u32_le());
     stream.set_fan_in(header.get_u32_le() as usize);
