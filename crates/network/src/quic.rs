@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Exceeds the largest bundle, so that no transfer waits a round trip for credit.
-const STREAM_WINDOW_BYTES: u32 = 16 << 20;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// Leaves credit for other streams while the readers of two full streams are paused.
 const CONNECTION_WINDOW_BYTES: u32 = 3 * STREAM_WINDOW_BYTES;
 /// quinn allocates table entries for the whole limit, so it starts low and grows with use.

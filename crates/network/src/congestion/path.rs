@@ -27,7 +27,7 @@ use super::{
 /// Peers acknowledge two packets at once, and a single one late.
 const MIN_BATCH_PACKETS: u64 = 2;
 const MIN_WINDOW_PACKETS: u64 = 2 * MIN_BATCH_PACKETS;
-/// quinn closes a connection whose stream has over 1,024 gaps, which a larger window would risk.
+/// One bundle in Ethernet packets. It bounds what a receiver must hold behind a lost packet.
 const MAX_WINDOW_PACKETS: u64 = 8_192;
 /// How far quinn may exceed a batch.
 const MARGIN_PACKETS: u64 = 2;

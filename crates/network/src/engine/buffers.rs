@@ -18,7 +18,7 @@ const UNOWNED_STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Account {
     is_outsider: bool,
     /// An estimate of the stream data that quinn holds for this connection.
-    unread_bytes: usize,
+    pub unread_bytes: usize,
     /// Data of finished streams that their callers have dropped, and so no longer account for.
     undelivered_bytes: usize,
     /// Since when the sum of both is above zero.
@@ -106,10 +106,15 @@ impl Engine {
                 .filter(|(_, connection)| connection.account.is_outsider == is_outsider)
                 .max_by_key(|(_, connection)| connection.account.get_eviction_rank(now))
         {
-            self.clear_account(key);
-            self.discard_unread(key);
-            self.close_connection(key, CloseReason::OverLimit, now);
+            self.evict_connection(key, now);
         }
+    }
+
+    /// Closes a connection that buffers too much, and frees its data.
+    pub(super) fn evict_connection(&mut self, key: ConnectionKey, now: Instant) {
+        self.clear_account(key);
+        self.discard_unread(key);
+        self.close_connection(key, CloseReason::OverLimit, now);
     }
 
     /// Limits the time for which the stream may await its kind byte, or deliver after its release.

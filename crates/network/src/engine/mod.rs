@@ -14,6 +14,7 @@ mod liveness;
 mod output;
 mod outsiders;
 mod peers;
+mod reassembly;
 mod rebinding;
 mod receiving;
 mod sending;

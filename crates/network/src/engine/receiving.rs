@@ -6,12 +6,16 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 use quinn_proto::ReadError;
 
-use super::{Engine, StreamKey, streams::encode_varint, wake};
+use super::{Engine, StreamKey, get_now, reassembly::Reassembly, streams::encode_varint, wake};
 use crate::{Error, Result};
+
+/// A blocked stream enables its `Reassembly` if its connection has more unread bytes than this.
+const MAX_ORDERED_BYTES: usize = 768 << 10;
 
 #[derive(Default)]
 pub(super) struct ReceiveState {
     pub waker: Option<Waker>,
+    pub reassembly: Reassembly,
     /// How the direction ended. quinn reports that only once.
     outcome: Option<Result<()>>,
     /// The error to report once the data that has arrived is used up.
@@ -55,25 +59,31 @@ impl Engine {
     ) -> Poll<Result<usize>> {
         let stream = &mut self.streams[key];
         let (state, connection_key) = (&mut stream.receive, stream.connection);
-        let (mut has_credit_to_send, mut len) = (false, 0);
-        if state.outcome.is_none()
-            && let Ok(mut reader) =
-                self.connections[connection_key].quic.recv_stream(stream.id).read(true)
-        {
+        let (mut has_credit_to_send, mut is_over_limit, mut len) = (false, false, 0);
+        if state.outcome.is_none() {
+            let connection = &mut *self.connections[connection_key];
+            let mut quic_stream = connection.quic.recv_stream(stream.id);
+            let mut reader = quic_stream.read(!state.reassembly.is_enabled).ok();
+            let mut read_quic = |len| reader.as_mut().ok_or(ReadError::Blocked)?.next(len);
             while len < max_len && !chunks.is_full() && state.outcome.is_none() {
-                match reader.next(max_len - len) {
+                match state.reassembly.read_chunk(&mut read_quic, max_len - len) {
                     Ok(Some(chunk)) => {
-                        len += chunk.bytes.len();
-                        chunks.push(chunk.bytes);
+                        len += chunk.len();
+                        chunks.push(chunk);
                     }
                     Ok(None) => state.outcome = Some(Ok(())),
                     Err(ReadError::Reset(code)) => {
                         state.outcome = Some(Err(Error::Reset(code.into())))
                     }
-                    Err(ReadError::Blocked) => break,
+                    Err(ReadError::Blocked) => {
+                        state.reassembly.is_enabled |=
+                            connection.account.unread_bytes > MAX_ORDERED_BYTES;
+                        is_over_limit = state.reassembly.is_over_limit();
+                        break;
+                    }
                 }
             }
-            has_credit_to_send = reader.finalize().should_transmit();
+            has_credit_to_send = reader.is_some_and(|reader| reader.finalize().should_transmit());
         }
         let poll = match (len, &state.outcome, &state.failure) {
             (1.., ..) | (_, Some(Ok(())), _) => Poll::Ready(Ok(len)),
@@ -81,7 +91,9 @@ impl Engine {
             (_, None, None) => Poll::Pending,
         };
         self.credit_unread(connection_key, len);
-        if has_credit_to_send {
+        if is_over_limit {
+            self.evict_connection(connection_key, get_now());
+        } else if has_credit_to_send {
             self.mark_dirty(connection_key);
         }
         poll
@@ -95,6 +107,7 @@ impl Engine {
             return;
         }
         stream.receive.outcome = Some(Err(Error::StreamClosed));
+        stream.receive.reassembly.discard_chunks();
         wake(&mut stream.receive.waker);
         let connection_key = stream.connection;
         let quic = &mut self.connections[connection_key].quic;

@@ -168,6 +168,7 @@ impl Engine {
     /// Frees the received data of all the connection's streams.
     pub(super) fn discard_unread(&mut self, connection_key: ConnectionKey) {
         for (_, key) in self.connections[connection_key].streams.clone() {
+            self.streams[key].receive.reassembly.discard_chunks();
             let id = self.streams[key].id;
             // Fails only for a stream that holds no data any more.
             let _ = self.connections[connection_key].quic.recv_stream(id).stop(VarInt::default());

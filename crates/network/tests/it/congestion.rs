@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use coreguard_network::{Endpoint, Role, TrafficClass, get_transfer_time};
-use futures::future::join_all;
-use tokio::time::sleep;
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    echo::{Request, create_config, spawn_server},
+    echo::{KIND, MAX_LEN, Request, create_config, get_details, spawn_server},
     fixtures::*,
     simulation::{Link, Network},
     stalls::StallingSocket,
@@ -190,4 +190,26 @@ async fn slow_outsiders_do_not_reduce_the_rate_of_the_node() {
     let (time, _) = measure_slot(&servers, &peers, 6_000_000).await;
     // A handshake, a round trip, and 100 ms on the link.
     assert!(time < millis(160), "{time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_survives_the_loss_of_every_other_packet_at_a_distant_receiver() {
+    let network = Network::new(1);
+    let [sender, receiver] = [0, 1].map(|index| start_host(&network, index, Role::Validator));
+    network.set_link(1, Link { mbit: 250, delay: millis(190), ..Link::default() });
+    let mut message = vec![0; 12_000_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut message);
+    let mut stream =
+        sender.open(&get_details(&receiver), KIND, TrafficClass::Critical).await.unwrap();
+    let send_message = async {
+        stream.send(message.clone()).await.unwrap();
+        stream.finish();
+    };
+    let receive_message = async {
+        let mut stream = receiver.accept().await.unwrap().stream;
+        assert!(stream.receive(MAX_LEN).await.unwrap() == message);
+        stream.receive_end().await.unwrap();
+    };
+    // 400 ms on the link, and a round trip of 200 ms.
+    timeout(millis(900), join(send_message, receive_message)).await.unwrap();
 }
