@@ -6,6 +6,8 @@ use coreguard_protocol::{Parameters, SCATTER_SLOTS};
 
 /// How long a stream waits for the job that it names, which another stream may be about to create.
 pub const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a former lead waits for one guarantor of the next group to admit a slow upload.
+pub const FORWARDING_ADMISSION_TIMEOUT: Duration = Duration::from_millis(1_250);
 /// The time between two `Status::Progress` messages of a new job.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the time between the last check of a signature and its departure from the process.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use coreguard_network::{SendHalf, TrafficClass};
 use coreguard_protocol::{
     Certificate, Reason, Refusal, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, Status},
+    messages::{MAX_SMALL_MESSAGE_LEN, Stage, Status},
 };
 use tokio::time::{sleep, timeout_at};
 
@@ -84,11 +84,15 @@ async fn report_progress_during<T>(
 ) -> Result<T, RequestError> {
     let mut work = std::pin::pin!(work);
     loop {
+        // A backlog of old jobs must not multiply the number of messages. During an upload, however,
+        // silence would make the builder start a second one on the same link.
+        let is_uploading = job.get_progress().stage == Stage::Receiving
+            && job.read(JobState::get_source_count) > 0;
+        let backoff = if is_uploading { Duration::ZERO } else { job.get_age() / 8 };
         tokio::select! {
             biased;
             output = &mut work => return Ok(output),
-            // A backlog of old jobs must not multiply the number of messages.
-            () = sleep(PROGRESS_INTERVAL.max(job.get_age() / 8)) => {
+            () = sleep(PROGRESS_INTERVAL.max(backoff)) => {
                 sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?;
             }
         }

@@ -24,9 +24,9 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 /// Round trips to the nearest other guarantor: a handshake, the request and one retransmission.
 const FIRST_STATUS_ROUND_TRIPS: u32 = 3;
-/// An upload's rate is judged only after this time and QUIC's slow start.
+/// An upload's rate is judged only after this time, and the round trips in which a window grows.
 const MIN_UPLOAD_SAMPLE_TIME: Duration = Duration::from_millis(450);
-const SLOW_START_ROUND_TRIPS: u32 = 8;
+const SLOW_START_ROUND_TRIPS: u32 = 10;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 /// One guarantor may lie, and two refusals leave no pair that could sign.
 const DECISIVE_REFUSAL_COUNT: usize = 2;
@@ -392,7 +392,7 @@ impl Attempt {
         // A guarantor resolves imports before it reads, so only an upload in motion has a rate.
         if self.progress.stage != Stage::Receiving
             || !(1..received_len).contains(&self.progress.count)
-            || age < MIN_UPLOAD_SAMPLE_TIME + self.round_trip_time * SLOW_START_ROUND_TRIPS
+            || age <= MIN_UPLOAD_SAMPLE_TIME.max(self.round_trip_time * SLOW_START_ROUND_TRIPS)
         {
             return None;
         }

@@ -130,6 +130,11 @@ impl Feed {
         matches!(&*self.content.borrow(), Content::Arriving(prefix) if prefix.bytes().len() < self.max_end)
     }
 
+    /// Returns whether the source has delivered some of the unread bytes, but not all.
+    pub fn is_partial(&self) -> bool {
+        self.is_arriving() && self.content.borrow().bytes().len() > self.offset
+    }
+
     /// Returns the next part, or `None` after the last. Fails if the source was abandoned.
     pub async fn read_part(&mut self) -> Result<Option<Bytes>, Reason> {
         let read = |content: &Content, start, end| match content {

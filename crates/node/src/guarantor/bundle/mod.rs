@@ -3,6 +3,7 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `upload` | Reads a builder's upload |
+//! | `forwarding` | Passes an upload that outlasts the rotation on to the next group |
 //! | `sharing` | Sends the package and that upload to the co-guarantors |
 //! | `shares` | Reads such a share |
 //! | `chaining` | Passes a long share from one co-guarantor to the other |
@@ -13,6 +14,7 @@
 
 mod chaining;
 mod feed;
+mod forwarding;
 mod imports;
 mod resolution;
 mod shares;

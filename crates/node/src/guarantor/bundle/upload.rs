@@ -7,6 +7,7 @@ use coreguard_protocol::{
     CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, ProvenSegment, Reason, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, kind},
 };
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{
@@ -31,18 +32,21 @@ impl Guarantor {
         let (core, package, mappings) = receive_header(request).await?;
         let job = self.admit(core, package, Origin::Builder).await?;
         let Request { peer, kind, sender, receiver, .. } = request;
-        let upload = self.receive_upload(&job, *peer, receiver, mappings);
+        let extrinsics = Mutex::new(None);
+        let upload = self.receive_upload(&job, *peer, receiver, mappings, &extrinsics);
         if *kind != kind::SUBMIT_AND_WATCH {
             upload.await?;
             sender.finish();
             return Ok(());
         }
         sender.set_class(TrafficClass::Critical);
-        tokio::select! {
+        let (next_lead, received) = tokio::select! {
             biased;
-            Err(error) = upload => Err(error),
-            result = self.report_status(&job, sender) => result,
-        }
+            Err(error) = upload => return Err(error),
+            result = self.report_status(&job, sender) => return result,
+            Some(forwarding) = self.prepare_forwarding(&job, &extrinsics) => forwarding,
+        };
+        self.forward_upload(&job, request, next_lead, received).await
     }
 
     async fn receive_upload(
@@ -51,6 +55,7 @@ impl Guarantor {
         sender: PeerId,
         receiver: &mut ReceiveHalf,
         mappings: Option<Mappings>,
+        extrinsics: &Mutex<Option<Feed>>,
     ) -> Result<(), RequestError> {
         let source_count = job.read(JobState::get_source_count);
         if source_count >= MAX_SOURCE_COUNT {
@@ -58,22 +63,24 @@ impl Guarantor {
                 .retry_after(self.chain.timing.overload_retry_delay)
                 .into());
         }
-        if !self
-            .race_source(job, sender, self.build_bundle(job, receiver, mappings, source_count == 0))
-            .await?
-        {
+        // The feed must not keep the bundle allocated.
+        let _guard = scopeguard::guard((), |()| *extrinsics.lock() = None);
+        let bundle = self.build_bundle(job, receiver, mappings, source_count == 0, extrinsics);
+        if !self.race_source(job, sender, bundle).await? {
             receiver.stop(CANCELLED);
         }
         Ok(())
     }
 
-    /// `builder_mappings` is present if the builder sends the imports too (CE 146).
+    /// `builder_mappings` is present if the builder sends the imports too (CE 146). It sets
+    /// `extrinsics` to the feed of this upload.
     async fn build_bundle(
         self: &Arc<Self>,
         job: &Arc<Job>,
         receiver: &mut ReceiveHalf,
         builder_mappings: Option<Mappings>,
         is_only_source: bool,
+        extrinsics: &Mutex<Option<Feed>>,
     ) -> Result<(), RequestError> {
         if is_only_source {
             supersede_shares(job);
@@ -89,6 +96,7 @@ impl Guarantor {
             let feed = writer.subscribe(get_max_source_len(job, &importers));
             self.share(job, mappings, importers, feed);
         }
+        *extrinsics.lock() = Some(writer.subscribe(job.package.imports_offset()));
         completion.run_beside(receive_messages(job, &writer, receiver, has_imports)).await?;
         let bundle = completion.finish(writer).await?;
         self.retain_imports(job);
