@@ -26,6 +26,7 @@ mod custody;
 mod distribution;
 mod environment;
 mod events;
+mod experiment;
 mod guarantor;
 mod limits;
 mod node;
