@@ -26,7 +26,6 @@ mod custody;
 mod distribution;
 mod environment;
 mod events;
-mod experiment;
 mod guarantor;
 mod limits;
 mod node;

@@ -171,10 +171,7 @@ impl Node {
             transfers: Default::default(),
         };
 
-        let cpu_queue = Arc::new(CpuQueue::new(
-            get_cpu_count() * crate::experiment::get_value(&chain, "refines", 1) as usize,
-            chain.timing,
-        ));
+        let cpu_queue = Arc::new(CpuQueue::new(get_cpu_count(), chain.timing));
         let assurer =
             Assurer::new(chain.clone(), custody.clone(), signer.clone(), cpu_queue.clone());
         let guarantor = Guarantor {

@@ -55,25 +55,13 @@ impl Distributor {
         if shard_len < MIN_EARLY_SHARD_LEN || task.collector.borrow().has_quorum() {
             return;
         }
-        // 0: nothing early; 1: everything after refine; 2: both parts as they exist; 3: bundle shards only.
-        match (crate::experiment::get_value(&self.chain, "early", 1), segment_shards) {
-            (0, _) | (1, None) | (3, Some(_)) => return,
-            _ => {}
-        }
         let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };
         let age_ms = task.admission_instant.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
         let header = codec::encode(&EarlyShardHeader { package: task.package, age_ms });
-        for target in list_targets(
-            parameters,
-            task.package.core,
-            task.group,
-            task.own_index,
-            None,
-            task.wave_percent,
-        ) {
+        for target in list_targets(parameters, task.package.core, task.group, task.own_index, None)
+        {
             let validator = target.validators.start;
             if validator == task.own_index
-                || task.collector.borrow().contains(validator)
                 || !target.is_assigned(task.group_view.borrow().get_presence(target.owner))
             {
                 continue;

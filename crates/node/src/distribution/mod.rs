@@ -47,7 +47,6 @@ pub struct ScatterTask<'a, G> {
     pub own_index: ValIndex,
     /// When the scatter fails if it has no quorum.
     pub deadline: Instant,
-    pub wave_percent: usize,
     pub group_view: watch::Receiver<G>,
     pub collector: &'a Collector,
     pub early_pushes: early::EarlyPushes,

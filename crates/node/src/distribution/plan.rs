@@ -26,10 +26,6 @@ const MAX_TAKEOVER_ROUND: u32 = 10;
 const BACKUP_RETRY_FACTOR: u32 = 4;
 
 pub struct ScatterPlan {
-    pub reserve_percent: usize,
-    pub min_round: Duration,
-    pub cancels: bool,
-    pub surplus_delay: Duration,
     quorum: usize,
     timing: Timing,
     /// The time between a relay's rounds, if the shards are relayed.
@@ -102,10 +98,6 @@ impl ScatterPlan {
             start,
             targets: targets.into_iter().map(to_state).collect(),
             median_instant: None,
-            reserve_percent: 0,
-            min_round: Duration::ZERO,
-            cancels: false,
-            surplus_delay: Duration::ZERO,
             quorum_instant: None,
         }
     }
@@ -120,26 +112,12 @@ impl ScatterPlan {
         for (index, state) in self.targets.iter().enumerate() {
             match (state.is_in_flight, state.count_unassured()) {
                 (true, 0) => actions.obsolete_targets.push(index),
-                (true, _)
-                    if self.cancels
-                        && state.target.duty != Duty::Own
-                        && self.quorum_instant == Some(now) =>
-                {
-                    actions.obsolete_targets.push(index)
-                }
                 (true, _) | (false, 0) => {}
                 (false, _) => {
                     let presence = view.get_presence(state.target.owner);
                     match self.get_ready_instant(state, presence) {
                         Some(instant) if instant <= now => {
-                            let reserve_end = self.targets.len() / 3
-                                + 2 * (self.targets.len() * self.reserve_percent).div_ceil(100);
-                            let is_reserve = self.quorum_instant.is_none()
-                                && presence == Presence::Unsigned
-                                && self.median_instant.is_some()
-                                && state.target.duty == Duty::FirstBackup
-                                && index < reserve_end;
-                            let is_takeover = !state.target.is_assigned(presence) && !is_reserve;
+                            let is_takeover = !state.target.is_assigned(presence);
                             ready.push((is_takeover, state.attempt_count, presence, index));
                         }
                         instant => actions.limit_timeout(instant),
@@ -214,11 +192,7 @@ impl ScatterPlan {
         let not_before = match self.quorum_instant {
             // Those validators will pull their shards when they are back.
             Some(_) if is_served => return None,
-            Some(instant) => {
-                instant
-                    + self.surplus_delay
-                    + (timing.backup_delay + (instant - self.start)) * duty as u32
-            }
+            Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
             None if is_served && duty != Duty::Own => self.start + timing.slot / 2,
             None => self.start,
         };
@@ -249,7 +223,7 @@ impl ScatterPlan {
             return (usize::MAX, None);
         }
         let Some(median_instant) = self.median_instant else { return (0, None) };
-        let round_duration = (median_instant - self.start).max(self.min_round)
+        let round_duration = median_instant - self.start
             + self.timing.forward_delay
             + self.relay_interval.unwrap_or_default() / 2;
         let round = ((now - self.start).as_nanos() / round_duration.as_nanos()) as u32;
@@ -328,7 +302,6 @@ mod tests {
             GROUP,
             own_index,
             is_relayed.then(|| Rows::new(&parameters)),
-            100,
         );
         ScatterPlan::new(
             parameters.quorum(),

@@ -116,15 +116,7 @@ impl Assurer {
             timeout(self.chain.timing.early_shard_timeout, receive_shard).await??;
         let guarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
         if let Some(admission_instant) = admission_instant {
-            self.cpu_queue
-                .yield_to_older_packages(
-                    admission_instant - Duration::from_secs(20)
-                        + Duration::from_millis(
-                            (20_000 + crate::experiment::get_value(&self.chain, "hold", -20_000))
-                                as u64,
-                        ),
-                )
-                .await;
+            self.cpu_queue.yield_to_older_packages(admission_instant).await;
         }
         let arrival = Arrival::from_unverified(guarantee, Some(shard));
         let assurance = self.assure(arrival.with_hashed_bundle_shard(hashed)).await?;

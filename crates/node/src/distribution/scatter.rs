@@ -60,22 +60,9 @@ impl Distributor {
         let start = Instant::now();
         let relay_interval = get_relay_interval(parameters, self.shard_relay, &guarantee);
         let rows = relay_interval.map(|_| Rows::new(parameters));
-        let targets =
-            list_targets(parameters, package.core, group, own_index, rows, task.wave_percent);
+        let targets = list_targets(parameters, package.core, group, own_index, rows);
         let mut plan =
             ScatterPlan::new(parameters.quorum(), timing, targets, relay_interval, start);
-        plan.reserve_percent = crate::experiment::get_value(&self.chain, "reserve", 5) as usize;
-        plan.surplus_delay = std::time::Duration::from_millis(crate::experiment::get_value(
-            &self.chain,
-            "surplus",
-            1500,
-        ) as u64);
-        let third_len = guarantee.get_commitment(parameters).get_shard_len()
-            * usize::from(parameters.core_count());
-        plan.min_round =
-            coreguard_network::get_transfer_time(third_len / 2, self.endpoint.get_send_rate_mbit())
-                * crate::experiment::get_value(&self.chain, "round", 1) as u32;
-        plan.cancels = crate::experiment::get_value(&self.chain, "cancel", 1) == 1;
         let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();

@@ -40,7 +40,6 @@ pub fn list_targets(
     group: Group,
     own_index: ValIndex,
     rows: Option<Rows>,
-    wave_percent: usize,
 ) -> Vec<Target> {
     // A group keeps its thirds for a whole epoch, so its pushes use connections that are warm.
     // Without relays, each guarantor's own shard is the first of its third.
@@ -72,9 +71,5 @@ pub fn list_targets(
     targets.sort_by_key(|target| target.duty);
     // A takeover starts where the owner will arrive last.
     targets.chunk_by_mut(|left, right| left.duty == right.duty).skip(1).for_each(<[_]>::reverse);
-    let own_count = targets.partition_point(|target| target.duty == Duty::Own);
-    targets[own_count * wave_percent / 100..own_count]
-        .iter_mut()
-        .for_each(|target| target.duty = Duty::FirstBackup);
     targets
 }

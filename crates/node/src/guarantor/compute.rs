@@ -62,9 +62,7 @@ impl Guarantor {
         });
         let send_bundle_shards = async {
             // Assurers receive their own cores' bundles at about this time, and for about as long.
-            let delay = job.get_age().min(self.chain.timing.max_early_delay)
-                * crate::experiment::get_value(&self.chain, "delay", 100) as u32
-                / 100;
+            let delay = job.get_age().min(self.chain.timing.max_early_delay);
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
             self.distributor.send_early(scatter_task, &shards, None);
             pending().await
@@ -75,11 +73,6 @@ impl Guarantor {
             result = refine => result.map_err(RequestError::from_local)?,
         };
         let bundle_shards = bundle_shards.await;
-        let wave = crate::experiment::get_value(&self.chain, "wave", 100);
-        let is_third = job.read(|state| state.guarantee().is_some());
-        scatter_task.wave_percent =
-            if is_third { crate::experiment::get_value(&self.chain, "third", wave) } else { wave }
-                as usize;
         self.distributor.send_early(scatter_task, &bundle_shards, Some(&segment_shards));
 
         let job = job.clone();

@@ -154,7 +154,6 @@ impl Job {
             group: self.term.group,
             own_index: self.term.own_index,
             deadline: self.deadline,
-            wave_percent: 100,
             group_view: self.state.subscribe(),
             collector: &self.collector,
             early_pushes: Default::default(),

@@ -202,7 +202,6 @@ impl GroupView for JobState {
     fn get_presence(&self, guarantor: ValIndex) -> Presence {
         match self.shares.get(&guarantor) {
             Some(ShareState::Failed(_)) => Presence::Absent,
-            _ if guarantor == self.own_index && self.signatures.len() < 3 => Presence::Unsigned,
             _ if self.signatures.contains_key(&guarantor) => Presence::Signed,
             _ => Presence::Unsigned,
         }
