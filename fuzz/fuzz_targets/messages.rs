@@ -50,7 +50,7 @@ fn check(data: &[u8]) -> Option<()> {
         16 => _ = decode::<ProxyReport>(data),
         17 => _ = decode::<Vec<(ValIndex, ShardParts)>>(data),
         18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
-        19 => _ = decode::<EarlyShardHeader>(data)?.package.get_part_lens(schedule.parameters()),
+        19 => _ = decode::<EarlyShardHeader>(data)?.get_part_lens(schedule.parameters()),
         _ => _ = decode::<LotteryStatus>(data),
     }
     Some(())

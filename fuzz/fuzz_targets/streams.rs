@@ -73,7 +73,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let segment_shards_request = [shard_request.clone(), vec![0_u16, 2].encode()].concat();
     let (package_hash, report_hash) = (package.hash().encode(), guarantee.report_hash().encode());
     let spec = &guarantee.report().package_spec;
-    let early_header = (spec.hash, core, spec.len, spec.exports_count, 0_u16).encode();
+    let early_header = (spec.hash, core, spec.len, spec.exports_count).encode();
     let requests: [(&[u8], &[&[u8]]); _] = [
         (
             &[kind::PUSH_SHARD_EARLY],

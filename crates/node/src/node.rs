@@ -171,9 +171,7 @@ impl Node {
             transfers: Default::default(),
         };
 
-        let cpu_queue = Arc::new(CpuQueue::new(get_cpu_count(), chain.timing));
-        let assurer =
-            Assurer::new(chain.clone(), custody.clone(), signer.clone(), cpu_queue.clone());
+        let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
         let guarantor = Guarantor {
             chain: chain.clone(),
             custody: custody.clone(),
@@ -189,7 +187,7 @@ impl Node {
             endpoint: endpoint.clone(),
             recovery: recovery.clone(),
             refiner,
-            cpu_queue,
+            cpu_queue: CpuQueue::new(get_cpu_count(), chain.timing),
             load: load.clone(),
             settings: settings.clone(),
             events: events.clone(),

@@ -49,8 +49,6 @@ pub struct Timing {
     pub max_cpu_turn: Duration,
     /// The age at which a package that newer ones overtake counts as starved.
     pub max_cpu_wait: Duration,
-    /// How long a shard may wait for a refine on the same CPU.
-    pub max_shard_delay: Duration,
     /// How long a guarantor that has not begun to refine leaves a guaranteed package to its signers.
     pub standby_delay: Duration,
 
@@ -91,7 +89,6 @@ impl Timing {
 
             max_cpu_turn: slot / 2,
             max_cpu_wait: slot * 2,
-            max_shard_delay: slot / 8,
             standby_delay: slot / 3,
 
             max_early_delay: slot / 12,
@@ -114,8 +111,8 @@ impl Timing {
     }
 
     fn assert_relations(&self) {
-        // A package that waits for one turn, and whose shards wait too, can still meet its slot.
-        assert!(self.max_cpu_turn + self.max_shard_delay < self.slot);
+        // A package that waits for one turn can still meet its slot.
+        assert!(self.max_cpu_turn < self.slot);
         assert!(self.max_cpu_turn < self.early_shard_timeout);
         assert!(self.forward_interval < self.forward_delay);
         // The second backup pushes, and retries through another relay, before the scatter ends.

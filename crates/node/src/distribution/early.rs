@@ -16,8 +16,17 @@ use futures::FutureExt;
 
 use super::{Distributor, GroupView, ScatterTask, targets::list_targets};
 
-/// A shorter shard takes less time on the wire than its two extra messages take on the CPUs.
-const MIN_EARLY_SHARD_LEN: usize = 8 << 10;
+/// Fewer bytes take less time on the wire than their extra message takes on the CPUs.
+const MIN_EARLY_LEN: usize = 8 << 10;
+/// Shorter messages take as much CPU time from refine as they save on the wire, and lengthen the
+/// tail. See `journal/early-scatter.md`.
+const MIN_EARLY_LEN_BESIDE_REFINE: usize = 512 << 10;
+
+/// The shards that exist at one point of a report's computation.
+pub enum EarlyShards<'a> {
+    DuringRefine { bundle_shards: &'a BundleShards, has_spare_cpu: bool },
+    AfterRefine(&'a BundleShards, &'a SegmentShards),
+}
 
 /// The pushes of one package that have begun. Dropping it makes the assurers discard their bytes.
 #[derive(Default)]
@@ -44,24 +53,33 @@ impl EarlyPushes {
 impl Distributor {
     /// Queues the rows that `task.early_pushes` still lacks, for the assurers that this guarantor
     /// serves first. Any failure only means that the assurer gets its whole shard later.
-    pub fn send_early(
-        &self,
-        task: &mut ScatterTask<'_, impl GroupView>,
-        bundle_shards: &BundleShards,
-        segment_shards: Option<&SegmentShards>,
-    ) {
+    pub fn send_early(&self, task: &mut ScatterTask<'_, impl GroupView>, shards: EarlyShards<'_>) {
         let parameters = self.chain.parameters();
-        let shard_len: usize = task.package.get_part_lens(parameters).into_iter().flatten().sum();
-        if shard_len < MIN_EARLY_SHARD_LEN || task.collector.borrow().has_quorum() {
+        let Some([bundle_shard_len, segment_shards_len]) = task.header.get_part_lens(parameters)
+        else {
+            return;
+        };
+        let (bundle_shards, segment_shards, is_worthwhile) = match shards {
+            EarlyShards::DuringRefine { bundle_shards, has_spare_cpu } => {
+                let min_len =
+                    if has_spare_cpu { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
+                (bundle_shards, None, bundle_shard_len >= min_len)
+            }
+            EarlyShards::AfterRefine(bundle_shards, segment_shards) => (
+                bundle_shards,
+                Some(segment_shards),
+                bundle_shard_len + segment_shards_len >= MIN_EARLY_LEN,
+            ),
+        };
+        if !is_worthwhile || task.collector.borrow().has_quorum() {
             return;
         }
         let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };
-        let age_ms = task.admission_instant.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
-        let header = codec::encode(&EarlyShardHeader { package: task.package, age_ms });
-        for target in list_targets(parameters, task.package.core, task.group, task.own_index, None)
-        {
+        let header = codec::encode(&task.header);
+        for target in list_targets(parameters, task.header.core, task.group, task.own_index, None) {
             let validator = target.validators.start;
             if validator == task.own_index
+                || task.collector.borrow().contains(validator)
                 || !target.is_assigned(task.group_view.borrow().get_presence(target.owner))
             {
                 continue;
@@ -71,7 +89,7 @@ impl Distributor {
             let Some(mut push) = push.or_else(|| self.begin_push(&assurer, header.clone())) else {
                 continue;
             };
-            let index = parameters.get_shard_index(task.package.core, validator);
+            let index = parameters.get_shard_index(task.header.core, validator);
             let rows = [
                 bundle_shards.get_row(index),
                 segment_shards.and_then(|shards| shards.get_row(index)),

@@ -21,11 +21,12 @@ mod targets;
 use std::sync::Arc;
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{Group, ValIndex, messages::EarlyPackage};
+use coreguard_protocol::{Group, ValIndex, messages::EarlyShardHeader};
 use tokio::{sync::watch, time::Instant};
 
 pub use self::{
     collector::{Collector, Provenance},
+    early::EarlyShards,
     receive::Assurer,
 };
 use crate::{ShardRelay, chain::Chain, limits::LoadMonitor, supervisor::Supervisor};
@@ -41,8 +42,7 @@ pub struct Distributor {
 
 /// One guarantor's part in the distribution of one package.
 pub struct ScatterTask<'a, G> {
-    pub package: EarlyPackage,
-    pub admission_instant: Instant,
+    pub header: EarlyShardHeader,
     pub group: Group,
     pub own_index: ValIndex,
     /// When the scatter fails if it has no quorum.

@@ -1,8 +1,9 @@
 //! Which shard to push when: a state machine without I/O.
 //!
 //! Each guarantor pushes its own third at once, and half the third of an absent co-guarantor. Two
-//! thirds are one assurance short of the quorum, so a guarantor whose third is done takes over
-//! enough of the others' to reach it. After the quorum, it takes over whatever stays unassured.
+//! thirds are one assurance short of the quorum, so it continues with a reserve from the third of a
+//! co-guarantor that has not signed. If the quorum is still overdue, it takes over enough of the
+//! other thirds to reach it, and after the quorum whatever stays unassured.
 //!
 //! A slow network must not cause more traffic, or overload would sustain itself. So a takeover is
 //! timed by how long the own third took, retries back off and draw on the node's `RetryBudget`, and a
@@ -30,6 +31,9 @@ pub struct ScatterPlan {
     timing: Timing,
     /// The time between a relay's rounds, if the shards are relayed.
     relay_interval: Option<Duration>,
+    /// The transfer time of half a third. Early shards can answer sooner, but a co-guarantor that
+    /// signed later still needs it.
+    min_median_time: Duration,
     start: Instant,
     targets: Vec<TargetState>,
     /// When half of the own third had answered, which measures how long a healthy third takes.
@@ -81,6 +85,7 @@ impl ScatterPlan {
         timing: Timing,
         targets: Vec<Target>,
         relay_interval: Option<Duration>,
+        third_transfer_time: Duration,
         start: Instant,
     ) -> Self {
         let to_state = |target| TargetState {
@@ -95,6 +100,7 @@ impl ScatterPlan {
             quorum,
             timing,
             relay_interval,
+            min_median_time: third_transfer_time / 2,
             start,
             targets: targets.into_iter().map(to_state).collect(),
             median_instant: None,
@@ -108,6 +114,7 @@ impl ScatterPlan {
 
     pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Actions {
         self.observe(now, view);
+        let (round_count, next_round) = self.count_rounds(now);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         for (index, state) in self.targets.iter().enumerate() {
             match (state.is_in_flight, state.count_unassured()) {
@@ -117,7 +124,9 @@ impl ScatterPlan {
                     let presence = view.get_presence(state.target.owner);
                     match self.get_ready_instant(state, presence) {
                         Some(instant) if instant <= now => {
-                            let is_takeover = !state.target.is_assigned(presence);
+                            let needs_reserve = round_count > 0 && presence == Presence::Unsigned;
+                            let is_takeover = !(state.target.is_assigned(presence)
+                                || state.target.is_reserve && needs_reserve);
                             ready.push((is_takeover, state.attempt_count, presence, index));
                         }
                         instant => actions.limit_timeout(instant),
@@ -125,7 +134,7 @@ impl ScatterPlan {
                 }
             }
         }
-        let (mut takeover_count, next_round) = self.get_takeover_allowance(now, view);
+        let mut takeover_count = self.get_takeover_allowance(round_count, view);
         if takeover_count == 0 && ready.iter().any(|&(is_takeover, ..)| is_takeover) {
             ready.retain(|&(is_takeover, ..)| !is_takeover);
             actions.limit_timeout(next_round);
@@ -212,28 +221,28 @@ impl ScatterPlan {
         }
     }
 
-    /// Returns how many more shards of other thirds may be in flight, and when that number grows.
-    fn get_takeover_allowance(
-        &self,
-        now: Instant,
-        view: &impl ScatterView,
-    ) -> (usize, Option<Instant>) {
-        let deficit = self.quorum.saturating_sub(view.get_assured_count());
-        if deficit == 0 {
-            return (usize::MAX, None);
-        }
+    /// Returns the number of rounds that have ended, and when the next one will.
+    fn count_rounds(&self, now: Instant) -> (u32, Option<Instant>) {
         let Some(median_instant) = self.median_instant else { return (0, None) };
-        let round_duration = median_instant - self.start
+        let round_duration = self.min_median_time.max(median_instant - self.start)
             + self.timing.forward_delay
             + self.relay_interval.unwrap_or_default() / 2;
-        let round = ((now - self.start).as_nanos() / round_duration.as_nanos()) as u32;
+        let round_count = ((now - self.start).as_nanos() / round_duration.as_nanos()) as u32;
+        (round_count, Some(self.start + round_duration * (round_count + 1)))
+    }
+
+    /// Returns how many more shards of other thirds may be in flight.
+    fn get_takeover_allowance(&self, round_count: u32, view: &impl ScatterView) -> usize {
+        let deficit = self.quorum.saturating_sub(view.get_assured_count());
+        if deficit == 0 {
+            return usize::MAX;
+        }
+        let Some(overdue_count) = round_count.checked_sub(2) else { return 0 };
         // The other healthy guarantor covers the other half of the deficit.
-        let allowance = (round.checked_sub(2))
-            .map_or(0, |overdue| (deficit.div_ceil(2) + 1) << overdue.min(MAX_TAKEOVER_ROUND));
+        let allowance = (deficit.div_ceil(2) + 1) << overdue_count.min(MAX_TAKEOVER_ROUND);
         let takeovers = (self.targets.iter())
             .filter(|state| state.target.duty != Duty::Own && state.is_in_flight);
-        let in_flight_count = takeovers.map(TargetState::count_unassured).sum();
-        (allowance.saturating_sub(in_flight_count), Some(self.start + round_duration * (round + 1)))
+        allowance.saturating_sub(takeovers.map(TargetState::count_unassured).sum())
     }
 }
 
@@ -308,6 +317,7 @@ mod tests {
             timing,
             targets,
             is_relayed.then_some(Duration::ZERO),
+            Duration::ZERO,
             start,
         )
     }
@@ -386,7 +396,7 @@ mod tests {
 
     #[test]
     fn absent_guarantor_delays_the_quorum_by_one_takeover_and_duplicates_nothing() {
-        assert_eq!(simulate(&GROUP[..2], false, |_| false), (3 * LATENCY + 2 * TICK, 1_023, 1_023));
+        assert_eq!(simulate(&GROUP[..2], false, |_| false), (2 * LATENCY + TICK, 1_023, 1_023));
     }
 
     #[test]

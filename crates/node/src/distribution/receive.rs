@@ -1,6 +1,6 @@
 //! The assurer: receives a shard, has custody make it durable, and only then signs that it holds it.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use coreguard_coding::{HashedBundleShard, Shard};
@@ -13,12 +13,12 @@ use coreguard_protocol::{
     },
 };
 use coreguard_runtime::{Pool, get_cpu_count, run_blocking};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::{
     chain::Chain,
     custody::{Arrival, Custody, Origin},
-    limits::{CpuQueue, MemoryBudget, PeerTurns},
+    limits::{MemoryBudget, PeerTurns},
     request::{Request, RequestError},
     signer::Signer,
 };
@@ -34,7 +34,6 @@ pub struct Assurer {
     chain: Arc<Chain>,
     custody: Arc<Custody>,
     signer: Arc<Signer>,
-    cpu_queue: Arc<CpuQueue>,
     shard_memory: MemoryBudget,
     early_memory: MemoryBudget,
     /// A batch has hundreds of signatures to verify, in little memory.
@@ -42,19 +41,14 @@ pub struct Assurer {
 }
 
 impl Assurer {
-    pub fn new(
-        chain: Arc<Chain>,
-        custody: Arc<Custody>,
-        signer: Arc<Signer>,
-        cpu_queue: Arc<CpuQueue>,
-    ) -> Arc<Self> {
+    pub fn new(chain: Arc<Chain>, custody: Arc<Custody>, signer: Arc<Signer>) -> Arc<Self> {
         let [shard_memory, early_memory] = [SHARD_MEMORY_BYTES, EARLY_MEMORY_BYTES]
             .map(|bytes| MemoryBudget::for_validators(bytes, chain.parameters()));
         Arc::new(Self {
             chain,
             custody,
             signer,
-            cpu_queue,
+
             shard_memory,
             early_memory,
             batch_turns: PeerTurns::default(),
@@ -91,13 +85,12 @@ impl Assurer {
     /// Serves CE 241. The early bytes exist only in this call, so nothing can serve or store them
     /// before `assure` has verified them.
     pub async fn handle_early_push(&self, request: &mut Request) -> Result<(), RequestError> {
-        let EarlyShardHeader { package, age_ms } = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let admission_instant = Instant::now().checked_sub(Duration::from_millis(age_ms.into()));
-        if !self.is_current_guarantor(&request.peer.0, package.core) {
+        let header: EarlyShardHeader = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        if !self.is_current_guarantor(&request.peer.0, header.core) {
             return Err(Reason::Forbidden.into());
         }
         let [bundle_shard_len, segment_shards_len] =
-            package.get_part_lens(self.chain.parameters()).ok_or(Reason::Oversize)?;
+            header.get_part_lens(self.chain.parameters()).ok_or(Reason::Oversize)?;
         let _memory =
             (self.early_memory.try_acquire(request.peer, bundle_shard_len + segment_shards_len))
                 .ok_or(Reason::Overloaded)?;
@@ -115,9 +108,6 @@ impl Assurer {
         let (shard, hashed) =
             timeout(self.chain.timing.early_shard_timeout, receive_shard).await??;
         let guarantee = request.receive_last(MAX_GUARANTEE_LEN).await?;
-        if let Some(admission_instant) = admission_instant {
-            self.cpu_queue.yield_to_older_packages(admission_instant).await;
-        }
         let arrival = Arrival::from_unverified(guarantee, Some(shard));
         let assurance = self.assure(arrival.with_hashed_bundle_shard(hashed)).await?;
         request.reply(&assurance).await

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
-use coreguard_network::TrafficClass;
+use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{Reason, ValIndex, VerifiedGuarantee};
 use futures::{FutureExt, StreamExt, future::abortable, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
@@ -55,14 +55,23 @@ impl Distributor {
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
     ) -> Result<(), Reason> {
-        let ScatterTask { package, group, own_index, mut group_view, collector, .. } = task;
+        let ScatterTask { header, group, own_index, mut group_view, collector, .. } = task;
         let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
         let start = Instant::now();
         let relay_interval = get_relay_interval(parameters, self.shard_relay, &guarantee);
         let rows = relay_interval.map(|_| Rows::new(parameters));
-        let targets = list_targets(parameters, package.core, group, own_index, rows);
-        let mut plan =
-            ScatterPlan::new(parameters.quorum(), timing, targets, relay_interval, start);
+        let targets = list_targets(parameters, header.core, group, own_index, rows);
+        let third_len = guarantee.get_commitment(parameters).get_shard_len()
+            * usize::from(parameters.validator_count / 3);
+        let transfer_time = get_transfer_time(third_len, self.endpoint.get_send_rate_mbit());
+        let mut plan = ScatterPlan::new(
+            parameters.quorum(),
+            timing,
+            targets,
+            relay_interval,
+            transfer_time,
+            start,
+        );
         let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();

@@ -7,12 +7,17 @@ use coreguard_protocol::{CoreIndex, Group, Parameters, ValIndex};
 use super::Presence;
 use crate::relay::Rows;
 
+/// Two thirds and two reserves reach the quorum without their slowest eighth.
+const RESERVE_DIVISOR: usize = 20;
+
 /// What one push covers: a row if shards are relayed, otherwise one validator.
 pub struct Target {
     pub validators: Range<ValIndex>,
     /// The guarantor in whose third it lies.
     pub owner: ValIndex,
     pub duty: Duty,
+    /// Whether it is among the first targets that this guarantor takes over from `owner`.
+    pub is_reserve: bool,
 }
 
 /// This guarantor's rank among the three that can push to a target.
@@ -65,11 +70,18 @@ pub fn list_targets(
                 index if index == first_backup => Duty::FirstBackup,
                 _ => Duty::SecondBackup,
             };
-            Target { validators, owner, duty }
+            Target { validators, owner, duty, is_reserve: false }
         })
         .collect();
     targets.sort_by_key(|target| target.duty);
     // A takeover starts where the owner will arrive last.
     targets.chunk_by_mut(|left, right| left.duty == right.duty).skip(1).for_each(<[_]>::reverse);
+    // The two owners alternate.
+    let reserve_count = 2 * targets.len().div_ceil(RESERVE_DIVISOR);
+    let backups = targets.iter_mut().filter(|target| target.duty == Duty::FirstBackup);
+    for target in backups.take(reserve_count) {
+        // A late owner needs its downlink for the bundle.
+        target.is_reserve = target.validators != (target.owner..target.owner + 1);
+    }
     targets
 }

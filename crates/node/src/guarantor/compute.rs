@@ -10,7 +10,12 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::{Guarantor, handle::Job, job::JobState};
-use crate::{Milestone, distribution::ScatterTask, limits::CpuClaim, request::RequestError};
+use crate::{
+    Milestone,
+    distribution::{EarlyShards, ScatterTask},
+    limits::CpuClaim,
+    request::RequestError,
+};
 
 impl Guarantor {
     /// Waits for the job's turn on a CPU. Returns `None` if the co-guarantors have meanwhile made
@@ -64,7 +69,9 @@ impl Guarantor {
             // Assurers receive their own cores' bundles at about this time, and for about as long.
             let delay = job.get_age().min(self.chain.timing.max_early_delay);
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
-            self.distributor.send_early(scatter_task, &shards, None);
+            let has_spare_cpu = self.cpu_queue.has_spare_cpu();
+            let shards = EarlyShards::DuringRefine { bundle_shards: &shards, has_spare_cpu };
+            self.distributor.send_early(scatter_task, shards);
             pending().await
         };
         let (refined, segment_shards, exports) = tokio::select! {
@@ -73,7 +80,8 @@ impl Guarantor {
             result = refine => result.map_err(RequestError::from_local)?,
         };
         let bundle_shards = bundle_shards.await;
-        self.distributor.send_early(scatter_task, &bundle_shards, Some(&segment_shards));
+        let shards = EarlyShards::AfterRefine(&bundle_shards, &segment_shards);
+        self.distributor.send_early(scatter_task, shards);
 
         let job = job.clone();
         let commit = move || {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use coreguard_protocol::{
     CoreIndex, Package, Reason, Refusal, SignedMessage, ValIndex, VerifiedBundle,
     VerifiedGuarantee, get_guarantee_message,
-    messages::{EarlyPackage, Progress, ReportSignature},
+    messages::{EarlyShardHeader, Progress, ReportSignature},
 };
 use coreguard_runtime::get_thread_cpu_time;
 use parking_lot::Mutex;
@@ -144,13 +144,12 @@ impl Job {
 
     pub fn to_scatter_task(&self, bundle: &VerifiedBundle) -> ScatterTask<'_, JobState> {
         ScatterTask {
-            package: EarlyPackage {
-                hash: self.package.hash(),
+            header: EarlyShardHeader {
+                package_hash: self.package.hash(),
                 core: self.core,
                 bundle_len: bundle.encoded().len() as u32,
                 export_count: self.package.export_count() as u16,
             },
-            admission_instant: self.admission_instant,
             group: self.term.group,
             own_index: self.term.own_index,
             deadline: self.deadline,

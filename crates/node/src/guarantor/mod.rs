@@ -59,7 +59,7 @@ pub struct Guarantor {
     pub endpoint: Endpoint,
     pub recovery: Recovery,
     pub refiner: Arc<dyn Refiner>,
-    pub cpu_queue: Arc<CpuQueue>,
+    pub cpu_queue: CpuQueue,
     pub load: Arc<LoadMonitor>,
     pub settings: Arc<Settings>,
     pub events: EventSender,

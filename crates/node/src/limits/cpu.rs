@@ -3,19 +3,18 @@
 //! Refines that share a CPU all finish late, so each runs to completion. A guarantee needs two of
 //! three validators, so all three must choose the same package next.
 
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 
 use coreguard_protocol::{Slot, WorkPackageHash};
 use tokio::{
     sync::watch,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use crate::timing::Timing;
 
 pub struct CpuQueue {
     queue: watch::Sender<Queue>,
-    max_shard_delay: Duration,
 }
 
 /// A package's request for one CPU.
@@ -28,8 +27,7 @@ pub struct CpuClaim {
 
 impl CpuQueue {
     pub fn new(cpu_count: usize, timing: Timing) -> Self {
-        let queue = watch::Sender::new(Queue::new(cpu_count, timing));
-        Self { queue, max_shard_delay: timing.max_shard_delay }
+        Self { queue: watch::Sender::new(Queue::new(cpu_count, timing)) }
     }
 
     /// Waits for a CPU, and holds it until the guard is dropped or `max_cpu_turn` has passed.
@@ -48,15 +46,10 @@ impl CpuQueue {
         }
     }
 
-    /// Waits, for at most `max_shard_delay`, while every CPU computes a package that was admitted
-    /// before `admission_instant`.
-    ///
-    /// A certificate can do without a third of its assurers, and the shard of a newer package finds
-    /// only those still computing that are late.
-    pub async fn yield_to_older_packages(&self, admission_instant: Instant) {
-        let mut receiver = self.queue.subscribe();
-        let free_cpu = receiver.wait_for(|queue| !queue.is_full_of_older(admission_instant));
-        let _ = timeout(self.max_shard_delay, free_cpu).await;
+    /// Returns whether some CPU computes no package.
+    pub fn has_spare_cpu(&self) -> bool {
+        let queue = self.queue.borrow();
+        queue.running.len() < queue.cpu_count
     }
 }
 
@@ -111,16 +104,12 @@ impl Queue {
         self.waiting.retain(|&other| other != claim);
         self.running.retain(|&(other, _)| other != claim);
     }
-
-    fn is_full_of_older(&self, admission_instant: Instant) -> bool {
-        let older =
-            self.running.iter().filter(|(claim, _)| claim.admission_instant < admission_instant);
-        older.count() == self.cpu_count
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use coreguard_protocol::Parameters;
     use futures::future::join_all;
     use tokio::time::sleep;
@@ -171,20 +160,5 @@ mod tests {
         packages.extend((0..40).map(|index| (u64::from(index) * 500, 2 + index, 1)));
         let wait_seconds = get_timing().max_cpu_wait.as_secs();
         assert_eq!(list_starts(1, &packages).await[..2], [wait_seconds + 1, wait_seconds + 3]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn shard_waits_only_for_older_packages_on_every_cpu_and_for_a_bounded_time() {
-        let max_delay = get_timing().max_shard_delay;
-        for (cpu_count, shard_age_seconds, expected) in
-            [(1, 0, max_delay), (1, 2, Duration::ZERO), (2, 0, Duration::ZERO)]
-        {
-            let queue = CpuQueue::new(cpu_count, get_timing());
-            let _turn = queue.acquire(build_claim(5, 0)).await;
-            sleep(SECOND).await;
-            let arrival = Instant::now();
-            queue.yield_to_older_packages(arrival - SECOND * shard_age_seconds).await;
-            assert_eq!(arrival.elapsed(), expected);
-        }
     }
 }

@@ -43,17 +43,17 @@ impl From<ShardParts> for Shard {
     }
 }
 
-/// What a guarantor knows about a package's shards before refine.
+/// The first message of CE 241. It only bounds the early bytes; the guarantee says what they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[allow(missing_docs)]
-pub struct EarlyPackage {
-    pub hash: WorkPackageHash,
+pub struct EarlyShardHeader {
+    pub package_hash: WorkPackageHash,
     pub core: CoreIndex,
     pub bundle_len: u32,
     pub export_count: u16,
 }
 
-impl EarlyPackage {
+impl EarlyShardHeader {
     /// Returns the lengths of one validator's bundle shard and segment shards, or `None` if the
     /// package exceeds the Gray Paper's limits.
     pub fn get_part_lens(&self, parameters: &Parameters) -> Option<[usize; 2]> {
@@ -64,15 +64,6 @@ impl EarlyPackage {
             && u32::from(self.export_count) <= jam_types::max_exports())
         .then(|| [code.bundle_shard_len(bundle_len), commitment.get_segment_shards_len()])
     }
-}
-
-/// The first message of CE 241.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct EarlyShardHeader {
-    /// Bounds the early bytes. Only the guarantee decides what they are shards of.
-    pub package: EarlyPackage,
-    /// The time since the sender admitted the package, by which a busy assurer orders its work.
-    pub age_ms: u16,
 }
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.

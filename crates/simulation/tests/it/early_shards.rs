@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coreguard_network::{MessageContext, Stream};
 use coreguard_protocol::{
     Reason, codec,
-    messages::{EarlyPackage, EarlyShardHeader, kind},
+    messages::{EarlyShardHeader, kind},
 };
 use coreguard_recovery::find_refusal;
 use coreguard_simulation::{
@@ -38,7 +38,7 @@ fn prepare_slow(cluster: &mut Cluster) -> (Arc<TestPackage>, MessageLog) {
             Some(message)
         }));
     }
-    let work = build_work(cluster, 100_000);
+    let work = build_work(cluster, 2_200_000);
     (cluster.prepare(0, work), log)
 }
 
@@ -57,15 +57,14 @@ fn list_sent(log: &MessageLog, stream_kind: u8, index: usize) -> (Vec<Instant>, 
 /// Returns the messages of CE 241 that precede the justification.
 fn build_early_messages(cluster: &Cluster, package: &TestPackage, host: HostIndex) -> Vec<Bytes> {
     let spec = &package.report.package_spec;
-    let early = EarlyPackage {
-        hash: spec.hash,
+    let header = EarlyShardHeader {
+        package_hash: spec.hash,
         core: 0,
         bundle_len: spec.len,
         export_count: spec.exports_count,
     };
     let shard = package.shards.get_shard(cluster.parameters().get_shard_index(0, host)).unwrap();
-    let header = codec::encode(&EarlyShardHeader { package: early, age_ms: 0 });
-    vec![header, shard.bundle_shard, shard.segment_shards]
+    vec![codec::encode(&header), shard.bundle_shard, shard.segment_shards]
 }
 
 async fn receive_refusal(stream: &mut Stream) -> Reason {
@@ -129,12 +128,12 @@ fn early_bytes_without_a_guarantee_are_not_served_and_are_bounded_in_size_and_ti
         let (start, mut stream) = (Instant::now(), open(messages.clone()).await);
 
         let mut header: EarlyShardHeader = codec::decode(&messages[0]).unwrap();
-        header.package.bundle_len = u32::MAX;
+        header.bundle_len = u32::MAX;
         assert_eq!(
             receive_refusal(&mut open(vec![codec::encode(&header)]).await).await,
             Reason::Oversize
         );
-        header.package.bundle_len = 13_000_000;
+        header.bundle_len = 13_000_000;
         let mut large_streams = Vec::new();
         for _ in 0..20 {
             large_streams.push(open(vec![codec::encode(&header)]).await);

@@ -4,7 +4,7 @@ use coreguard_coding::Shard;
 use coreguard_network::{Stream, TrafficClass};
 use coreguard_protocol::{
     ChainView, ValIndex, VerifiedGuarantee, codec,
-    messages::{EarlyPackage, EarlyShardHeader, MAX_SMALL_MESSAGE_LEN, kind},
+    messages::{EarlyShardHeader, MAX_SMALL_MESSAGE_LEN, kind},
 };
 use tokio::time::{Instant, sleep};
 
@@ -43,13 +43,10 @@ impl StandIns {
             is_reachable().then_some(())?;
             let spec = &guarantee.report().package_spec;
             let header = EarlyShardHeader {
-                package: EarlyPackage {
-                    hash: spec.hash,
-                    core,
-                    bundle_len: spec.len,
-                    export_count: spec.exports_count,
-                },
-                age_ms: (get_timestamp().saturating_sub(start_time) / 1_000) as u16,
+                package_hash: spec.hash,
+                core,
+                bundle_len: spec.len,
+                export_count: spec.exports_count,
             };
             let mut stream = open(kind::PUSH_SHARD_EARLY).await.ok()?;
             stream.set_dormant(true);
