@@ -8,10 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use coreguard_coding::{BundleShards, SegmentShards};
 use coreguard_network::{Stream, TrafficClass};
-use coreguard_protocol::{
-    ChainView, PeerDetails, Public, codec,
-    messages::{EarlyShardHeader, kind},
-};
+use coreguard_protocol::{ChainView, PeerDetails, Public, codec, messages::kind};
 use futures::FutureExt;
 
 use super::{Distributor, GroupView, ScatterTask, targets::list_targets};

@@ -45,7 +45,8 @@ impl Guarantor {
             .package_memory
             .acquire_local(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
             .await;
-        let Some(cpu_turn) = timeout_at(job.release_deadline, self.acquire_cpu(job)).await? else {
+        let cpu_turn = timeout_at(job.release_deadline, self.acquire_cpu(job)).await;
+        let Some(cpu_turn) = cpu_turn.map_err(|_| Reason::NotAssigned)? else {
             return Ok(());
         };
         let mut scatter_task = job.to_scatter_task(&bundle);
