@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] submits packages with failover and reads them back. It trusts no validator: each
 //! guarantee, certificate, bundle and segment is verified before it is returned.
-//! `examples/rollup.rs` is a complete rollup, and [`authority`] keeps a network's schedule signed.
+//! `examples/rollup` is a complete rollup, and [`authority`] keeps a network's schedule signed.
 //!
 //! With `coreguard devnet --dir devnet` running:
 //!

@@ -1,6 +1,6 @@
 //! The example rollup, interrupted at its critical points.
 
-#[path = "../../examples/rollup.rs"]
+#[path = "../../examples/rollup/main.rs"]
 #[expect(dead_code, reason = "the example's main function is not called")]
 mod example;
 
@@ -8,7 +8,7 @@ use std::fs;
 
 use coreguard_client::Source;
 use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot, hex::to_hex};
-use example::{Args, build_block, run_rollup};
+use example::{Args, run_rollup, sequencer::build_block, state::SUPPLY};
 
 use crate::cluster::{Cluster, get_builder_key, get_builder_seed, get_parameters};
 
@@ -23,7 +23,8 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
     let args = Args {
         bootstrap_peers: Vec::new(),
         network,
-        key,
+        key: Some(key),
+        follow: None,
         core: 1,
         directory: directory.clone(),
         block_count: 0,
@@ -48,12 +49,13 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
     }
     // A long crash after a block was anchored but before it was sent.
     let parent = read_receipt(2).guarantee.report;
-    let work = build_block(3, Some(parent.package_spec.exports_root)).unwrap();
+    let (state, state_root) = (run_until(3).await.unwrap(), parent.package_spec.exports_root);
+    let (work, _) = build_block(&get_builder_key(), &state, Some(state_root)).unwrap();
     let unsent = work.sign(client.network(), 1, parent.context.anchor_slot, &get_builder_key());
     let journal =
         format!("coreguard-journal 1\n1 {} {}\n", unsent.anchor_slot, to_hex(&unsent.hash()));
     fs::write(directory.join("block-3.journal"), journal).unwrap();
-    run_until(4).await.unwrap();
+    let state = run_until(4).await.unwrap();
 
     let guarantees = client.list_guarantees(1, 0..Slot::MAX).await.unwrap();
     assert_eq!(guarantees.len(), 4);
@@ -71,4 +73,12 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
         );
         parent_root = Some(RootIdentifier::Direct(guarantee.segments_root()));
     }
+
+    // The follower stops halfway, and resumes.
+    let (follow, directory) = (Some(get_builder_key().public()), root.join("follower"));
+    let args = Args { key: None, follow, directory, ..args };
+    assert_eq!(run_rollup(Args { block_count: 2, ..args.clone() }).await.unwrap().height, 2);
+    assert_eq!(run_rollup(Args { block_count: 4, ..args }).await.unwrap(), state);
+    assert_eq!(state.get_account(&state.issuer).balance, SUPPLY - 4 * 1_024);
+    assert_eq!(state.accounts.values().map(|account| account.balance).sum::<u64>(), SUPPLY);
 }

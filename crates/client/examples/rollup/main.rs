@@ -1,0 +1,80 @@
+//! A token ledger on stock validators: a sequencer, and a follower that needs only its public key.
+//!
+//! Each block is a package that runs `programs/ledger`, imports its parent's state and exports the
+//! new one. Run both against `coreguard devnet --dir devnet`, and kill them at any time:
+//!
+//! ```sh
+//! cargo run -p coreguard-client --example rollup -- \
+//!     --network devnet/network.json --key devnet/builder.key --core 0 --dir rollup --blocks 20
+//! cargo run -p coreguard-client --example rollup -- \
+//!     --network devnet/network.json --follow PUBLIC_KEY --core 0 --dir follower --blocks 20
+//! ```
+
+mod checkpoint;
+mod follower;
+pub mod sequencer;
+#[path = "../../../../programs/ledger/src/state.rs"]
+pub mod state;
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use coreguard_client::{Client, ClientConfig};
+use coreguard_protocol::{CoreIndex, Network, PeerDetails, Public, Seed, hex::parse_hex};
+
+use self::{follower::run_follower, sequencer::run_sequencer, state::State};
+
+/// `programs/build` writes this file.
+const LEDGER_PROGRAM: &[u8] = include_bytes!("../../../../programs/blobs/ledger.jam");
+
+/// A token ledger whose state passes from block to block through exports and imports.
+#[derive(Clone, Parser)]
+pub struct Args {
+    /// The network's network.json
+    #[arg(long)]
+    pub network: PathBuf,
+    /// A current validator, if those in network.json were replaced
+    #[arg(long = "bootstrap-peer", value_name = "ID@IP:PORT")]
+    pub bootstrap_peers: Vec<PeerDetails>,
+    /// Run the sequencer, with this builder key file
+    #[arg(long, required_unless_present = "follow", conflicts_with = "follow")]
+    pub key: Option<PathBuf>,
+    /// Run a follower of the sequencer that has this Ed25519 public key
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_hex::<Public>)]
+    pub follow: Option<Public>,
+    /// The rollup's core
+    #[arg(long)]
+    pub core: CoreIndex,
+    /// Where the checkpoint and the receipts are kept
+    #[arg(long = "dir")]
+    pub directory: PathBuf,
+    /// Stop once the ledger has this many blocks, counting earlier runs
+    #[arg(long = "blocks", default_value_t = u64::MAX)]
+    pub block_count: u64,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    run_rollup(Args::parse()).await.map(drop)
+}
+
+/// Returns the state after `args.block_count` blocks.
+pub async fn run_rollup(args: Args) -> Result<State> {
+    let network_json = fs::read_to_string(&args.network).context("cannot read --network")?;
+    let config = ClientConfig::bind(Network::from_json(&network_json)?)?;
+    let bootstrap_peers = args.bootstrap_peers.clone();
+    let client = Client::new(ClientConfig { bootstrap_peers, ..config })?;
+
+    fs::create_dir_all(&args.directory)?;
+    let lock = fs::File::open(&args.directory)?;
+    lock.try_lock().context("another process is using --dir")?;
+    let result = if let Some(path) = &args.key {
+        let seed: Seed = fs::read_to_string(path).context("cannot read --key")?.parse()?;
+        run_sequencer(&args, &client, &seed.derive_signing_key()).await
+    } else {
+        run_follower(&args, &client, args.follow.context("pass --key or --follow")?).await
+    };
+    client.close().await;
+    result
+}
