@@ -13,7 +13,7 @@ mod report;
 pub use authorizer::BuilderAuthorizer;
 pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
-pub use pvm::{Pvm, PvmConfig, get_pvm_code_hash, is_pvm_item};
+pub use pvm::{Pvm, PvmConfig, PvmMode, get_pvm_code_hash, is_pvm_item};
 pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, can_refine};
 pub use report::{
     ComputedReport, RefinedBundle, ReportError, compute_report, is_report_of, refine_bundle,

@@ -6,13 +6,13 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use polkavm::{
     BackendKind, CacheModel, Config, CorePinning, CostModelKind, Engine, GasMeteringKind, Module,
-    ModuleConfig, ProgramBlob, ProgramCounter, ProgramParts,
+    ModuleConfig, ProgramBlob, ProgramParts,
     program::{ISA_JamV1, InstructionSetKind},
 };
 
 use crate::{RefineFailure, WorkError};
 
-const CACHE_CAPACITY: usize = 128 << 20;
+const CACHE_CAPACITY: usize = 64 << 20;
 /// Each of a module's four shared-memory regions is padded to whole pages.
 const MODULE_OVERHEAD_LEN: usize = 20 << 10;
 const NATIVE_JUMP_TABLE_ENTRY_LEN: usize = 16;
@@ -33,15 +33,6 @@ impl Backend {
         config.set_allow_dynamic_paging(kind == BackendKind::Interpreter);
         config.set_imperfect_logger_filtering_workaround(true);
         Ok(Self { engine: Engine::new(&config)?, cache: Mutex::new(Cache::new(CACHE_CAPACITY)) })
-    }
-
-    /// Runs one `trap` instruction, because a system can allow an engine and refuse its sandbox.
-    pub fn probe_sandbox(&self) -> Result<(), RefineFailure> {
-        let blob = parse_code(&[0, 0, 1, 0, 1]).expect("the code is valid");
-        let mut instance = self.compile_blob(blob, &mut ModuleConfig::new())?.instantiate()?;
-        instance.set_next_program_counter(ProgramCounter(0));
-        instance.run()?;
-        Ok(())
     }
 
     /// Returns the module of a `.jam` file with the hash `code_hash`, or the error for the report.

@@ -1,6 +1,6 @@
 //! One run of a program, and its host calls. Each has the Gray Paper's name and order of checks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem, time::Instant};
 
 use coreguard_protocol::{
     SEGMENT_LEN,
@@ -19,7 +19,8 @@ use super::{
     deadline::Deadline,
     fetch::PackageData,
     inner::{InnerMachine, Registers},
-    instance::{MemoryRange, run_metered},
+    instance::{MemoryRange, run_slice},
+    tiering::Usage,
 };
 use crate::{ItemOutput, RefineFailure, WorkError};
 
@@ -52,8 +53,9 @@ pub struct Host<'a> {
     instance: RawInstance,
     data: &'a PackageData<'a>,
     interpreter: &'a Backend,
-    deadline: Deadline<'a>,
+    pub usage: Usage,
     remaining_gas: u64,
+    call_count: u32,
     exports: Vec<u8>,
     machines: BTreeMap<u64, InnerMachine>,
     inner_code_len: u64,
@@ -65,7 +67,6 @@ impl<'a> Host<'a> {
         module: &Module,
         data: &'a PackageData<'a>,
         interpreter: &'a Backend,
-        deadline: Deadline<'a>,
     ) -> Result<Self, RefineFailure> {
         let (item, arguments) = (data.get_input().item, data.encode_arguments());
         let address = module.memory_map().aux_data_address();
@@ -78,41 +79,54 @@ impl<'a> Host<'a> {
             instance,
             data,
             interpreter,
-            deadline,
+            usage: Usage::default(),
             remaining_gas: item.refine_gas_limit,
+            call_count: 0,
             exports: Vec::with_capacity(usize::from(item.export_count) * SEGMENT_LEN),
             machines: BTreeMap::new(),
             inner_code_len: 0,
         })
     }
 
-    pub fn run_program(mut self) -> Result<ItemOutput, RefineFailure> {
-        let result = self.run_until_halt();
-        let gas_used = self.data.get_input().item.refine_gas_limit - self.remaining_gas;
-        match result {
-            Ok(output) => Ok(ItemOutput { result: Ok(output), exports: self.exports, gas_used }),
-            Err(Abort::Program(error)) => Ok(ItemOutput::from_error(error, gas_used)),
-            Err(Abort::Local(failure)) => Err(failure),
+    /// Runs the program to its end, or returns `None` once `should_pause` is true.
+    pub fn run_until(
+        &mut self,
+        deadline: &mut Deadline<'_>,
+        should_pause: impl Fn(Usage) -> bool,
+    ) -> Result<Option<ItemOutput>, RefineFailure> {
+        while !should_pause(self.usage) {
+            let (result, exports) = match self.run_step(deadline) {
+                Ok(None) => continue,
+                Ok(Some(output)) => (Ok(output), mem::take(&mut self.exports)),
+                Err(Abort::Program(error)) => (Err(error), Vec::new()),
+                Err(Abort::Local(failure)) => return Err(failure),
+            };
+            let gas_used = self.data.get_input().item.refine_gas_limit - self.remaining_gas;
+            return Ok(Some(ItemOutput { result, exports, gas_used }));
         }
+        Ok(None)
     }
 
-    fn run_until_halt(&mut self) -> Result<Vec<u8>, Abort> {
-        if self.count_pages() > MAX_PAGE_COUNT {
+    /// Runs up to one slice of gas and one host call. Returns the output if the program halts.
+    fn run_step(&mut self, deadline: &mut Deadline<'_>) -> Result<Option<Vec<u8>>, Abort> {
+        if self.usage.gas == 0 && self.count_pages() > MAX_PAGE_COUNT {
             return Err(PANIC);
         }
-        for _ in 0..=MAX_HOST_CALL_COUNT {
-            match run_metered(&mut self.instance, &mut self.remaining_gas, &mut self.deadline)? {
-                InterruptKind::Ecalli(index) => {
-                    let result = self.dispatch_call(index)?;
-                    self.instance.set_reg(Reg::A0, result);
-                }
-                InterruptKind::Finished => return Ok(self.read_output()?),
-                InterruptKind::NotEnoughGas => return Err(OUT_OF_GAS),
-                _ => return Err(PANIC),
+        let (start, start_gas) = (Instant::now(), self.remaining_gas);
+        let interrupt = run_slice(&mut self.instance, &mut self.remaining_gas, deadline)?;
+        self.usage.time += start.elapsed();
+        self.usage.gas += start_gas - self.remaining_gas;
+        match interrupt {
+            None => {}
+            Some(InterruptKind::Ecalli(index)) => {
+                let result = self.dispatch_call(index, deadline)?;
+                self.instance.set_reg(Reg::A0, result);
             }
+            Some(InterruptKind::Finished) => return Ok(Some(self.read_output()?)),
+            Some(InterruptKind::NotEnoughGas) => return Err(OUT_OF_GAS),
+            Some(_) => return Err(PANIC),
         }
-        self.remaining_gas = 0;
-        Err(OUT_OF_GAS)
+        Ok(None)
     }
 
     /// One byte beyond a report's capacity suffices for `OutputOversize`.
@@ -158,7 +172,12 @@ impl<'a> Host<'a> {
         self.charge_gas(base_gas + gas_per_kib.saturating_mul(len).div_ceil(1 << 10))
     }
 
-    fn dispatch_call(&mut self, index: u32) -> CallResult {
+    fn dispatch_call(&mut self, index: u32, deadline: &mut Deadline<'_>) -> CallResult {
+        self.call_count += 1;
+        if self.call_count > MAX_HOST_CALL_COUNT {
+            self.remaining_gas = 0;
+            return Err(OUT_OF_GAS);
+        }
         let arguments = self.get_arguments();
         match index {
             0 => self.charge_gas(cost::GAS).map(|()| self.remaining_gas),
@@ -170,7 +189,7 @@ impl<'a> Host<'a> {
             10 => self.call_peek(arguments),
             11 => self.call_poke(arguments),
             12 => self.call_pages(arguments),
-            13 => self.call_invoke(arguments),
+            13 => self.call_invoke(arguments, deadline),
             14 => self.call_expunge(arguments),
             100 => self.call_log(arguments),
             _ => self.call_unknown(),
@@ -305,7 +324,11 @@ impl<'a> Host<'a> {
         machine.change_pages(first_page as u32..end_page as u32, operation, free_count)?.into()
     }
 
-    fn call_invoke(&mut self, [handle, address, ..]: Arguments) -> CallResult {
+    fn call_invoke(
+        &mut self,
+        [handle, address, ..]: Arguments,
+        deadline: &mut Deadline<'_>,
+    ) -> CallResult {
         type Frame = (u64, Registers);
 
         self.charge_gas(cost::INVOKE)?;
@@ -316,7 +339,7 @@ impl<'a> Host<'a> {
         let Some(machine) = self.machines.get_mut(&handle) else {
             return Code::IndexUnknown.into();
         };
-        let (outcome, detail) = machine.resume(&mut gas, &mut registers, &mut self.deadline)?;
+        let (outcome, detail) = machine.resume(&mut gas, &mut registers, deadline)?;
         self.remaining_gas += gas;
         range.write(&mut self.instance, &(gas, registers).encode())?;
         if let Some(detail) = detail {

@@ -11,7 +11,7 @@ use polkavm::{InterruptKind, MemoryProtection, ModuleConfig, ProgramCounter, Raw
 use super::{
     backend::{Backend, parse_code},
     deadline::Deadline,
-    instance::run_metered,
+    instance::run_slice,
 };
 use crate::RefineFailure;
 
@@ -102,7 +102,11 @@ impl InnerMachine {
         if self.is_restarting {
             *gas += instance.module().calculate_gas_cost_for(ProgramCounter(0)).unwrap_or(0) as u64;
         }
-        let interrupt = run_metered(instance, gas, deadline)?;
+        let interrupt = loop {
+            if let Some(interrupt) = run_slice(instance, gas, deadline)? {
+                break interrupt;
+            }
+        };
         *registers = Reg::ALL.map(|register| instance.reg(register));
         self.is_restarting = matches!(interrupt, InterruptKind::Finished | InterruptKind::Trap);
         if self.is_restarting {

@@ -5,8 +5,9 @@ use polkavm::{InterruptKind, MemoryProtection, RawInstance};
 use super::deadline::Deadline;
 use crate::RefineFailure;
 
-/// The gas between two checks of the deadline: about 5 ms recompiled and 100 ms interpreted.
-const GAS_SLICE: u64 = 1 << 24;
+/// The gas between two checks of the time. Either slice takes about 40 ms.
+const INTERPRETED_GAS_SLICE: u64 = 1 << 22;
+const RECOMPILED_GAS_SLICE: u64 = 1 << 27;
 
 /// A range of a machine's memory that was accessible when it was created.
 #[derive(Clone, Copy)]
@@ -42,26 +43,34 @@ impl MemoryRange {
     }
 }
 
-/// Runs `instance` until it is interrupted, and subtracts what it used from `gas`.
+/// Runs `instance` on one slice of `gas`, and subtracts what it used. Returns `None` if the slice
+/// ended before any other interrupt.
 ///
-/// The instance gets its gas in slices. It is not charged for a basic block that it cannot pay for,
-/// and resumes at that block, so the slices have no effect on the result.
-pub fn run_metered(
+/// An instance is not charged for a basic block that it cannot pay for, and resumes at that block,
+/// so the slices have no effect on the result.
+pub fn run_slice(
     instance: &mut RawInstance,
     gas: &mut u64,
     deadline: &mut Deadline<'_>,
-) -> Result<InterruptKind, RefineFailure> {
-    let mut unused_gas = 0;
+) -> Result<Option<InterruptKind>, RefineFailure> {
+    let is_recompiled = instance.module().machine_code().is_some();
+    let mut max_slice = if is_recompiled { RECOMPILED_GAS_SLICE } else { INTERPRETED_GAS_SLICE };
     loop {
         deadline.check_timeout()?;
-        let slice = (unused_gas + GAS_SLICE).min(*gas);
+        let slice = max_slice.min(*gas);
         let withheld_gas = *gas - slice;
         instance.set_gas(slice as i64);
         let interrupt = instance.run()?;
-        unused_gas = instance.gas().try_into().expect("synchronous metering never overdraws");
+        let unused_gas =
+            u64::try_from(instance.gas()).expect("synchronous metering never overdraws");
         *gas = withheld_gas + unused_gas;
         if interrupt != InterruptKind::NotEnoughGas || withheld_gas == 0 {
-            return Ok(interrupt);
+            return Ok(Some(interrupt));
         }
+        if unused_gas < slice {
+            return Ok(None);
+        }
+        // The next basic block costs more than `slice`.
+        max_slice *= 2;
     }
 }

@@ -8,6 +8,7 @@ mod fetch;
 mod host;
 mod inner;
 mod instance;
+mod tiering;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -21,7 +22,9 @@ use jam_types::WorkItem;
 use parking_lot::Mutex;
 use polkavm::{BackendKind, Config};
 
-use self::{backend::Backend, deadline::Deadline, fetch::PackageData, host::Host};
+use self::{
+    backend::Backend, deadline::Deadline, fetch::PackageData, host::Host, tiering::run_tiered,
+};
 use crate::{ItemOutput, Program, RefineFailure};
 
 // The next three limits are not in the Gray Paper. They determine reports, so a change to one needs
@@ -49,11 +52,22 @@ pub fn is_pvm_item(item: &WorkItem) -> bool {
         && Program::from_code_hash(&item.code_hash).is_none()
 }
 
+/// Which backend runs programs. Where the recompiler is unavailable, the interpreter does.
+#[derive(Clone, Copy, Debug)]
+pub enum PvmMode {
+    /// The interpreter for this long, and then whichever backend is faster.
+    Tiered(Duration),
+    /// The recompiler. It is slow unless each program has two free CPUs.
+    Recompiler,
+    /// The interpreter.
+    Interpreter,
+}
+
 /// The local settings of a [`Pvm`]. None of them changes a report.
 #[derive(Clone, Copy, Debug)]
 pub struct PvmConfig {
-    /// Whether to use the recompiler where it is available.
-    pub allows_recompiler: bool,
+    /// The choice of backend.
+    pub mode: PvmMode,
     /// Only one program at a time may run for longer than this.
     pub soft_timeout: Duration,
     /// No program may run for longer than this.
@@ -63,7 +77,7 @@ pub struct PvmConfig {
 impl Default for PvmConfig {
     fn default() -> Self {
         Self {
-            allows_recompiler: true,
+            mode: PvmMode::Tiered(Duration::from_millis(100)),
             soft_timeout: Duration::from_secs(6),
             hard_timeout: Duration::from_secs(60),
         }
@@ -73,16 +87,16 @@ impl Default for PvmConfig {
 /// Runs PVM programs. [`compute_report`](crate::compute_report) uses one per process.
 pub struct Pvm {
     config: PvmConfig,
-    recompiler: Option<Backend>,
+    recompiler: LazyLock<Option<Backend>>,
     interpreter: Backend,
     /// Held by the program that has exceeded `soft_timeout`.
     overrun_lock: Mutex<()>,
 }
 
 impl Pvm {
-    /// Starts the engines. `POLKAVM_BACKEND=interpreter` in the environment disables the recompiler.
+    /// The recompiler starts at its first use, unless `POLKAVM_BACKEND` is `interpreter`.
     pub fn new(config: PvmConfig) -> Self {
-        let recompiler = config.allows_recompiler.then(start_recompiler).flatten();
+        let recompiler = LazyLock::new(start_recompiler as fn() -> _);
         let interpreter = Backend::new(BackendKind::Interpreter)
             .expect("the interpreter needs nothing from the operating system");
         Self { config, recompiler, interpreter, overrun_lock: Mutex::new(()) }
@@ -93,7 +107,7 @@ impl Pvm {
         &SHARED
     }
 
-    /// Returns whether programs are compiled to native code.
+    /// Returns whether the recompiler is available.
     pub fn has_recompiler(&self) -> bool {
         self.recompiler.is_some()
     }
@@ -105,19 +119,32 @@ impl Pvm {
         item_index: usize,
     ) -> Result<ItemOutput, RefineFailure> {
         let data = PackageData::new(bundle, item_index)?;
-        let run_program = || {
-            let deadline = Deadline::start(self.config, &self.overrun_lock);
-            let backend = self.recompiler.as_ref().unwrap_or(&self.interpreter);
-            let input = data.get_input();
-            let blob = input.extrinsics.last().copied().unwrap_or_default();
-            match backend.load_program(input.item.code_hash, blob)? {
-                Ok(module) => Host::new(&module, &data, &self.interpreter, deadline)?.run_program(),
-                Err(error) => Ok(ItemOutput::from_error(error, 0)),
-            }
-        };
         // A builder chooses the code that `polkavm` decodes, and must not be able to end a validator.
-        catch_unwind(AssertUnwindSafe(run_program))
+        catch_unwind(AssertUnwindSafe(|| self.run_program(&data)))
             .unwrap_or_else(|_| Err(RefineFailure("the PVM engine panicked".into())))
+    }
+
+    fn run_program(&self, data: &PackageData<'_>) -> Result<ItemOutput, RefineFailure> {
+        let deadline = &mut Deadline::start(self.config, &self.overrun_lock);
+        let input = data.get_input();
+        let blob = input.extrinsics.last().copied().unwrap_or_default();
+        let start_host = |module| Host::new(&module, data, &self.interpreter);
+        let interpreted = match self.interpreter.load_program(input.item.code_hash, blob)? {
+            Ok(module) => start_host(module)?,
+            Err(error) => return Ok(ItemOutput::from_error(error, 0)),
+        };
+        let start_recompiled = || {
+            let Some(recompiler) = &*self.recompiler else { return Ok(None) };
+            recompiler.load_program(input.item.code_hash, blob)?.ok().map(start_host).transpose()
+        };
+        let mut host = match self.config.mode {
+            PvmMode::Tiered(budget) => {
+                return run_tiered(interpreted, start_recompiled, budget, deadline);
+            }
+            PvmMode::Recompiler => start_recompiled()?.unwrap_or(interpreted),
+            PvmMode::Interpreter => interpreted,
+        };
+        Ok(host.run_until(deadline, |_| false)?.expect("the program is never paused"))
     }
 }
 
@@ -125,8 +152,7 @@ fn start_recompiler() -> Option<Backend> {
     if Config::from_env().is_ok_and(|config| config.backend() == Some(BackendKind::Interpreter)) {
         return None;
     }
-    let result = Backend::new(BackendKind::Compiler)
-        .and_then(|backend| backend.probe_sandbox().map(|()| backend));
+    let result = Backend::new(BackendKind::Compiler);
     if let Err(RefineFailure(error)) = &result {
         tracing::warn!(error, "the PVM recompiler is unavailable; using the slower interpreter");
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use coreguard_coding::Code;
 use coreguard_protocol::{Reason, development::build_roster};
 use coreguard_refine::{
-    BuilderAuthorizer, BuiltinRefiner, Program, Pvm, PvmConfig, WorkError::*, compute_report,
-    get_pvm_code_hash, is_pvm_item,
+    BuilderAuthorizer, BuiltinRefiner, Program, Pvm, PvmConfig, PvmMode, WorkError::*,
+    compute_report, get_pvm_code_hash, is_pvm_item,
 };
 
 use crate::harness::{GAS_LIMIT, Item, assemble_parts, build_bundle, run_item};
@@ -25,8 +25,14 @@ fn endless_loops_run_out_of_gas() {
 }
 
 #[test]
+fn basic_block_may_cost_more_than_a_slice_of_gas() {
+    let output = run_item(Item::from_source(&("a1 = a1 %u a1;".repeat(200_000) + "ret")));
+    assert!(output.result == Ok(vec![]) && output.gas_used >= 200_000 * 60, "{output:?}");
+}
+
+#[test]
 fn host_call_count_is_limited() {
-    let pvm = Pvm::new(PvmConfig { allows_recompiler: false, ..Default::default() });
+    let pvm = Pvm::new(PvmConfig { mode: PvmMode::Interpreter, ..Default::default() });
     for (call_count, expected) in [(1 << 20, Ok(vec![])), ((1 << 20) + 1, Err(OutOfGas))] {
         let source =
             format!("@loop:; ecalli 0; s0 = s0 + 1; jump @loop if s0 != {call_count}; ret");

@@ -3,10 +3,11 @@
 use std::{sync::LazyLock, time::Duration};
 
 use coreguard_protocol::{ImportSpec, Mappings, Package, SigningKey, VerifiedBundle, WorkPackage};
-use coreguard_refine::{BuilderAuthorizer, ItemOutput, Pvm, PvmConfig};
+use coreguard_refine::{BuilderAuthorizer, ItemOutput, Pvm, PvmConfig, PvmMode::*};
 use jam_program_blob_common::ProgramBlob;
 use jam_std_common::{ImportData, build_encoded_bundle, hash_raw, import_proofs};
 use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, SEGMENT_LEN, Segment, WorkItem};
+use parking_lot::Mutex;
 use polkavm::{
     ProgramParts,
     program::{InstructionSetKind, assemble},
@@ -92,26 +93,27 @@ pub fn build_bundle(items: &[Item]) -> VerifiedBundle {
     VerifiedBundle::verify(Package::new(package).unwrap(), Mappings::new(), encoded.into()).unwrap()
 }
 
-/// Runs the last of `items` on both backends, which must agree.
+/// Runs the last of `items` in every mode. All must agree.
 pub fn run_last_item(items: &[Item]) -> ItemOutput {
-    static BACKENDS: LazyLock<[Pvm; 2]> = LazyLock::new(|| {
+    // The recompiler needs two CPUs, so tests take turns.
+    static MACHINES: LazyLock<Mutex<[Pvm; 3]>> = LazyLock::new(|| {
         let (soft_timeout, hard_timeout) = (Duration::MAX, Duration::MAX);
-        let backends = [true, false]
-            .map(|allows_recompiler| PvmConfig { allows_recompiler, soft_timeout, hard_timeout })
-            .map(Pvm::new);
-        if !backends[0].has_recompiler() {
+        let machines = [Recompiler, Tiered(Duration::from_millis(1)), Interpreter]
+            .map(|mode| Pvm::new(PvmConfig { mode, soft_timeout, hard_timeout }));
+        if !machines[0].has_recompiler() {
             assert!(std::env::var_os("REQUIRE_RECOMPILER").is_none(), "there is no recompiler");
             eprintln!("warning: the recompiler is unavailable, so only the interpreter is tested");
         }
-        backends
+        Mutex::new(machines)
     });
     let bundle = build_bundle(items);
-    let [recompiled, interpreted] =
-        BACKENDS.each_ref().map(|pvm| pvm.refine(&bundle, items.len() - 1).unwrap());
-    assert_eq!(recompiled.gas_used, interpreted.gas_used);
-    assert_eq!(recompiled.result, interpreted.result);
-    assert!(recompiled.exports == interpreted.exports);
-    recompiled
+    let [others @ .., expected] =
+        MACHINES.lock().each_ref().map(|pvm| pvm.refine(&bundle, items.len() - 1).unwrap());
+    for output in others {
+        assert_eq!((&output.result, output.gas_used), (&expected.result, expected.gas_used));
+        assert!(output.exports == expected.exports);
+    }
+    expected
 }
 
 pub fn run_item(item: Item) -> ItemOutput {

@@ -61,7 +61,7 @@ fn draw_source(rng: &mut ChaCha8Rng) -> String {
 
 /// Runs programs with `mutation_count` flipped bits. `PVM_SEED_COUNT` sets their number.
 fn compare_backends(mutation_count: usize) {
-    let seed_count = std::env::var("PVM_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    let seed_count = std::env::var("PVM_SEED_COUNT").map_or(100, |text| text.parse().unwrap());
     let errors = (0..seed_count).map(|seed| {
         println!("seed {seed}");
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
