@@ -11,15 +11,15 @@ use std::{
 
 use bytes::BytesMut;
 use parking_lot::{Mutex, MutexGuard};
-use quinn::{AsyncUdpSocket, udp::RecvMeta};
+use quinn::{
+    AsyncUdpSocket, UdpPoller,
+    udp::{self, RecvMeta},
+};
 use quinn_proto::Transmit;
 use tokio::time::{Sleep, sleep_until};
 use tokio_util::sync::DropGuard;
 
-use super::{
-    ConnectionKey, Engine, EngineHandle, get_now,
-    output::{Output, try_write},
-};
+use super::{ConnectionKey, Engine, EngineHandle, get_now};
 
 /// The most that one system call carries with segmentation offload, less IP and UDP headers.
 const MAX_BATCH_BYTES: usize = 65_000;
@@ -30,11 +30,12 @@ const WORK_LIMIT_BYTES: usize = 512 << 10;
 
 struct Driver {
     socket: Arc<dyn AsyncUdpSocket>,
-    output: Output,
+    poller: Pin<Box<dyn UdpPoller>>,
     timer: Pin<Box<Sleep>>,
     receive_buffers: Vec<u8>,
-    /// Copies of the filled `receive_buffers`, which quinn decrypts in place and keeps.
-    received_batches: Vec<BytesMut>,
+    send_buffer: Vec<u8>,
+    /// A batch in `send_buffer` that the socket has not accepted yet.
+    unsent: Option<Transmit>,
 }
 
 /// Fails all callers if the driver ends for any reason, including the shutdown of its runtime.
@@ -56,17 +57,16 @@ pub(crate) fn run_driver(
     async move {
         let (_guard, engine) = (guard, engine);
         let mut driver = Driver {
-            output: Output::new(&socket),
+            poller: socket.clone().create_io_poller(),
             socket,
             timer: Box::pin(sleep_until(get_now().into())),
             receive_buffers: vec![0; RECEIVE_BUFFER_LEN * RECEIVE_BUFFER_COUNT],
-            received_batches: Vec::new(),
+            send_buffer: Vec::new(),
+            unsent: None,
         };
         if let Err(error) = poll_fn(|context| driver.poll(context, &mut engine.0.lock())).await {
             tracing::error!(%error, "the UDP socket failed; closing the endpoint");
         }
-        drop(engine);
-        driver.output.close().await;
     }
 }
 
@@ -115,7 +115,7 @@ impl Driver {
             // Handshakes that just completed have freed their slots.
             engine.start_due_dials(now);
         }
-        let has_work = self.output.unsent.is_none() && !engine.dirty_connections.is_empty();
+        let has_work = self.unsent.is_none() && !engine.dirty_connections.is_empty();
         let deadlines = [
             resume_at,
             engine.deadlines.get_wake_time(),
@@ -161,26 +161,20 @@ impl Driver {
         let mut received_bytes = 0;
         while received_bytes < WORK_LIMIT_BYTES {
             let poll = run_unlocked(context, engine, |context| {
-                self.socket.poll_recv(context, &mut buffers, &mut metas).map_ok(|count| {
-                    let batches = metas.iter().zip(&buffers).take(count);
-                    self.received_batches
-                        .extend(batches.map(|(meta, buffer)| buffer[..meta.len].into()));
-                })
+                self.socket.poll_recv(context, &mut buffers, &mut metas)
             });
-            match poll {
+            let count = match poll {
                 Poll::Pending => return Ok(true),
                 // Some platforms report an ICMP error for an earlier datagram this way.
-                Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => {}
+                Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => 0,
                 Poll::Ready(result) => result?,
-            }
+            };
             let now = get_now();
-            for ((meta, buffer), mut batch) in
-                metas.iter().zip(&buffers).zip(self.received_batches.drain(..))
-            {
+            for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
                 received_bytes += meta.len + 64;
                 engine.stats.received_bytes += meta.len as u64;
-
+                let mut batch = BytesMut::from(&buffer[..meta.len]);
                 for original in buffer[..meta.len].chunks(meta.stride.max(1)) {
                     let datagram = batch.split_to(original.len());
                     let mut reply = Vec::new();
@@ -188,7 +182,7 @@ impl Driver {
                         engine.handle_datagram(meta, datagram, original, &mut reply, now)
                     {
                         // The peer repeats its datagram if this stateless reply is dropped.
-                        let _ = try_write(&*self.socket, &transmit, &reply);
+                        let _ = self.socket.try_send(&describe_transmit(&transmit, &reply));
                     }
                 }
             }
@@ -204,7 +198,7 @@ impl Driver {
         engine: &mut MutexGuard<Engine>,
         now: Instant,
     ) -> Poll<io::Result<Option<Instant>>> {
-        ready!(run_unlocked(context, engine, |context| self.output.poll_flush(context)))?;
+        ready!(self.flush(context, engine))?;
         let work_limit = engine.stats.sent_bytes + WORK_LIMIT_BYTES as u64;
         while engine.stats.sent_bytes < work_limit {
             if let Some(&key) = engine.dirty_connections.front() {
@@ -234,8 +228,8 @@ impl Driver {
             let max_packets = engine.connections[key].path.prepare_transmission(now);
             let quic = &mut engine.connections[key].quic;
             let batch_packets = self.get_batch_packets(quic.current_mtu()).min(max_packets);
-            self.output.buffer.clear();
-            let Some(transmit) = quic.poll_transmit(now, batch_packets, &mut self.output.buffer)
+            self.send_buffer.clear();
+            let Some(transmit) = quic.poll_transmit(now, batch_packets, &mut self.send_buffer)
             else {
                 break;
             };
@@ -246,10 +240,10 @@ impl Driver {
                 let size = transmit.segment_size.unwrap_or(transmit.size);
                 let copy = Transmit { destination, size, segment_size: None, ..transmit };
                 // The next probe is copied too, so an error costs only time.
-                let _ = try_write(&*self.socket, &copy, &self.output.buffer);
+                let _ = self.socket.try_send(&describe_transmit(&copy, &self.send_buffer));
             }
-            self.output.unsent = Some(transmit);
-            ready!(run_unlocked(context, engine, |context| self.output.poll_flush(context)))?;
+            self.unsent = Some(transmit);
+            ready!(self.flush(context, engine))?;
         }
         // `poll_transmit` can end a connection, as it does after an oversized Retry token.
         if engine.connections[key].quic.is_drained() {
@@ -262,7 +256,36 @@ impl Driver {
         Poll::Ready(Ok(()))
     }
 
+    fn flush(
+        &mut self,
+        context: &mut Context,
+        engine: &mut MutexGuard<Engine>,
+    ) -> Poll<io::Result<()>> {
+        while let Some(transmit) = &self.unsent {
+            let transmit = describe_transmit(transmit, &self.send_buffer);
+            match run_unlocked(context, engine, |_| self.socket.try_send(&transmit)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    ready!(self.poller.as_mut().poll_writable(context))?;
+                }
+                // Any other error concerns one destination, and QUIC treats it as packet loss.
+                _ => self.unsent = None,
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
     fn get_batch_packets(&self, mtu: u16) -> usize {
         (MAX_BATCH_BYTES / usize::from(mtu)).min(self.socket.max_transmit_segments())
+    }
+}
+
+fn describe_transmit<'a>(transmit: &Transmit, buffer: &'a [u8]) -> udp::Transmit<'a> {
+    udp::Transmit {
+        destination: transmit.destination,
+        // The congestion controller does not react to ECN marks, so packets must not ask for them.
+        ecn: None,
+        contents: &buffer[..transmit.size],
+        segment_size: transmit.segment_size,
+        src_ip: transmit.src_ip,
     }
 }

@@ -11,7 +11,6 @@ mod dialer;
 mod driver;
 mod events;
 mod liveness;
-mod output;
 mod outsiders;
 mod peers;
 mod reassembly;

@@ -2,8 +2,9 @@
 
 use coreguard_network::{Endpoint, EndpointConfig, Error, Role, TrafficClass, bind_socket};
 use futures::future::try_join_all;
+use tokio::task::JoinSet;
 
-use crate::echo::{Request, create_config, get_details, spawn_server};
+use crate::echo::{KIND, MAX_LEN, Request, create_config, get_details, spawn_server};
 
 fn bind_endpoint(config: EndpointConfig) -> Result<Endpoint, Error> {
     Endpoint::new(config, bind_socket(([127, 0, 0, 1], 0).into()).expect("a free port exists"))
@@ -40,6 +41,31 @@ async fn loopback_uses_large_datagrams_and_close_releases_the_port() {
     assert!(server.accept().await.is_none());
     assert_eq!(server.connect(&get_details(&client)).await, Err(Error::Closed));
     bind_socket(server.local_address()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn streams_on_several_threads_echo_their_data_intact() {
+    let server = bind_endpoint(create_config(0, Role::Validator)).unwrap();
+    let client = bind_endpoint(create_config(1, Role::Builder)).unwrap();
+    let mut tasks = JoinSet::new();
+    for index in 0..200 {
+        let (server, client, details) = (server.clone(), client.clone(), get_details(&server));
+        tasks.spawn(async move {
+            let mut stream = server.accept().await.unwrap().stream;
+            let message = stream.receive(MAX_LEN).await.unwrap();
+            stream.send(message).await.unwrap();
+            stream.finish();
+        });
+        tasks.spawn(async move {
+            let expected: Vec<u8> = (0..=index).cycle().take(997 * usize::from(index)).collect();
+            let mut stream = client.open(&details, KIND, TrafficClass::Critical).await.unwrap();
+            stream.send(expected.clone()).await.unwrap();
+            stream.finish();
+            assert!(stream.receive(MAX_LEN).await.unwrap() == expected);
+        });
+    }
+    tasks.join_all().await;
+    tokio::join!(client.close(), server.close());
 }
 
 #[tokio::test]
