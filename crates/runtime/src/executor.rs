@@ -35,10 +35,13 @@ pub fn build_executor(thread_count: NonZero<usize>) -> io::Result<Runtime> {
         return builder.enable_all().build();
     }
     let limiter = Mutex::new(WakeLimiter::new(get_max_wake_interval()));
-    // Sleeping outside `epoll` keeps events from waking the thread.
+    // Sleeping outside `epoll` keeps events from waking the thread, unless they unpark it.
     let sleep_before_parking = move || {
         let mut limiter = limiter.lock().expect("record_wake_up does not panic");
-        thread::sleep(limiter.record_wake_up(Instant::now(), get_process_cpu_time));
+        let delay = limiter.record_wake_up(Instant::now(), get_process_cpu_time);
+        if !delay.is_zero() {
+            thread::park_timeout(delay);
+        }
     };
     Builder::new_current_thread().on_thread_park(sleep_before_parking).enable_all().build()
 }
@@ -75,7 +78,10 @@ impl WakeLimiter {
             self.update_interval(now, get_cpu_time());
         }
         self.wake_up_count += 1;
-        self.rate_limiter.reserve(now, self.interval) - now
+        // A sleep that ended early must not lengthen the next one.
+        let delay = self.rate_limiter.get_delay(now).min(self.interval);
+        self.rate_limiter.force_charge(now + delay, self.interval);
+        delay
     }
 
     fn update_interval(&mut self, now: Instant, cpu_time: Duration) {
@@ -107,6 +113,15 @@ mod tests {
     fn interval_follows_the_cpu_utilization() {
         let delays = [0.01, 0.25, 0.5, 1.0].map(|utilization| get_max_delay_us(100, utilization));
         assert_eq!(delays, [0, 1_900, 3_900, 3_900]);
+    }
+
+    #[test]
+    fn interrupted_sleeps_do_not_accumulate() {
+        let (mut limiter, start) = (WakeLimiter::new(MAX_WAKE_INTERVAL), Instant::now());
+        let delays = (0..1_000)
+            .map(Duration::from_micros)
+            .map(|elapsed| limiter.record_wake_up(start + elapsed, || elapsed));
+        assert_eq!(delays.max(), Some(MAX_WAKE_INTERVAL));
     }
 
     #[test]

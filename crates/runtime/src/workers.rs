@@ -2,7 +2,10 @@
 
 use std::{cell::Cell, num::NonZero, panic, sync::LazyLock, thread, time::Duration};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::oneshot,
+};
 
 /// Each pool has its own threads, so a long job never queues ahead of a short one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,10 +63,20 @@ pub async fn run_blocking<T: Send + 'static>(
         Pool::Background => &BACKGROUND,
         Pool::Idle => &IDLE,
     };
-    runtime
-        .spawn_blocking(job)
-        .await
-        .unwrap_or_else(|error| panic::resume_unwind(error.into_panic()))
+    // The result of an urgent job ends the executor's sleep between wake-ups.
+    let caller = matches!(pool, Pool::Short | Pool::Long).then(thread::current);
+    let (sender, receiver) = oneshot::channel();
+    let task = runtime.spawn_blocking(move || {
+        if sender.send(job()).is_ok()
+            && let Some(caller) = caller
+        {
+            caller.unpark();
+        }
+    });
+    if let Ok(output) = receiver.await {
+        return output;
+    }
+    panic::resume_unwind(task.await.expect_err("only a panic drops the sender").into_panic())
 }
 
 /// Returns the number of CPUs that this process may use. It is 1 under inline execution, so that a
@@ -127,6 +140,12 @@ mod tests {
         let long_job = run_blocking(Pool::Long, move || receiver.recv().unwrap());
         let short_job = run_blocking(Pool::Short, move || sender.send(7).unwrap());
         assert_eq!(tokio::join!(long_job, short_job).0, 7);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "job failed")]
+    async fn panic_of_a_job_resumes_in_the_caller() {
+        run_blocking(Pool::Short, || panic!("job failed")).await
     }
 
     #[tokio::test]
