@@ -3,6 +3,7 @@
 //! Sizes are UDP payload sizes. See `journal/network-cpu.md`.
 
 use std::{
+    collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
@@ -18,44 +19,71 @@ pub(crate) const MTU_RANGE: RangeInclusive<u16> = 1_200..=16_000;
 const ETHERNET_MTU: u16 = 1_452;
 /// quinn mistakes burst loss for a black hole, and uses the minimum size for this long.
 const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
+const MAX_SUBNET_COUNT: usize = 4_096;
 
-/// Sets the initial datagram size for `remote`, and how far discovery may raise it.
-pub(crate) fn configure_mtu(
-    transport: &mut TransportConfig,
-    config: &EndpointConfig,
-    remote: SocketAddr,
-) {
-    let (initial_mtu, max_mtu) = select_mtu_range(config, remote, get_route_mtu).into_inner();
-    let mut discovery = MtuDiscoveryConfig::default();
-    discovery.upper_bound(max_mtu).black_hole_cooldown(BLACK_HOLE_COOLDOWN);
-    if max_mtu > 2 * ETHERNET_MTU {
-        // Probes only the middle and the top of the range. An exact binary search would send
-        // 140 KB to each peer.
-        discovery.minimum_change((max_mtu - MTU_RANGE.start()) / 3);
+/// The size that discovery last found toward each private subnet.
+///
+/// Hosts of one subnet share their MTU, so further connections start with that size. Probing all
+/// 1,022 paths would send 25 MB after each start.
+#[derive(Default)]
+pub(crate) struct MtuCache(HashMap<IpAddr, u16>);
+
+impl MtuCache {
+    /// Notes that a probe or a black hole has changed the size toward `remote`.
+    pub fn record_mtu(&mut self, remote: SocketAddr, mtu: u16) {
+        if self.0.len() == MAX_SUBNET_COUNT {
+            self.0.clear();
+        }
+        self.0.extend(find_private_subnet(remote).map(|subnet| (subnet, mtu)));
     }
-    transport.initial_mtu(initial_mtu).mtu_discovery_config(Some(discovery));
+
+    /// Sets the initial datagram size for `remote`, and how far discovery may raise it.
+    pub fn configure_transport(
+        &self,
+        transport: &mut TransportConfig,
+        config: &EndpointConfig,
+        remote: SocketAddr,
+    ) {
+        let (initial_mtu, max_mtu) = self.select_range(config, remote, get_route_mtu).into_inner();
+        let mut discovery = MtuDiscoveryConfig::default();
+        discovery.upper_bound(max_mtu).black_hole_cooldown(BLACK_HOLE_COOLDOWN);
+        if max_mtu > 2 * ETHERNET_MTU {
+            // Probes only the middle and the top of the range. An exact search would send 140 KB.
+            discovery.minimum_change((max_mtu - MTU_RANGE.start()) / 3);
+        }
+        transport.initial_mtu(initial_mtu).mtu_discovery_config(Some(discovery));
+    }
+
+    fn select_range(
+        &self,
+        config: &EndpointConfig,
+        remote: SocketAddr,
+        get_route_mtu: impl Fn(SocketAddr) -> io::Result<u16>,
+    ) -> RangeInclusive<u16> {
+        let ip = remote.ip().to_canonical();
+        if ip.is_loopback() {
+            return config.loopback_mtu..=config.loopback_mtu;
+        }
+        // The Internet carries no jumbo frames, whatever the first hop does.
+        let subnet = find_private_subnet(remote);
+        let route_mtu = subnet.and_then(|_| get_route_mtu((ip, remote.port()).into()).ok());
+        let max_mtu = route_mtu.unwrap_or(ETHERNET_MTU).min(config.max_mtu).max(config.mtu);
+        let cached_mtu = subnet.and_then(|subnet| self.0.get(&subnet).copied());
+        cached_mtu.unwrap_or_default().clamp(config.mtu, max_mtu)..=max_mtu
+    }
 }
 
-fn select_mtu_range(
-    config: &EndpointConfig,
-    remote: SocketAddr,
-    get_route_mtu: impl Fn(SocketAddr) -> io::Result<u16>,
-) -> RangeInclusive<u16> {
-    let ip = remote.ip().to_canonical();
-    if ip.is_loopback() {
-        return config.loopback_mtu..=config.loopback_mtu;
-    }
-    // The Internet carries no jumbo frames, whatever the first hop does.
-    let route_mtu = is_private(ip).then(|| get_route_mtu((ip, remote.port()).into()).ok());
-    let max_mtu = route_mtu.flatten().unwrap_or(ETHERNET_MTU).min(config.max_mtu);
-    config.mtu..=max_mtu.max(config.mtu)
-}
-
-fn is_private(ip: IpAddr) -> bool {
-    match ip {
+/// Returns the /24 or /64 prefix of a private address.
+fn find_private_subnet(remote: SocketAddr) -> Option<IpAddr> {
+    match remote.ip().to_canonical() {
         // Overlay networks use the shared address space of RFC 6598.
-        IpAddr::V4(ip) => ip.is_private() || matches!(ip.octets(), [100, 64..128, ..]),
-        IpAddr::V6(ip) => ip.is_unique_local(),
+        IpAddr::V4(ip) if ip.is_private() || matches!(ip.octets(), [100, 64..128, ..]) => {
+            Some(IpAddr::V4((ip.to_bits() & u32::MAX << 8).into()))
+        }
+        IpAddr::V6(ip) if ip.is_unique_local() => {
+            Some(IpAddr::V6((ip.to_bits() & u128::MAX << 64).into()))
+        }
+        _ => None,
     }
 }
 
@@ -83,9 +111,20 @@ mod tests {
     use crate::Role;
 
     #[test]
-    fn only_private_addresses_follow_the_route() {
+    fn only_private_addresses_follow_the_route_and_their_subnet() {
         let config = EndpointConfig::new([0; 32], [0; 32], Role::Validator);
+        let mut cache = MtuCache::default();
+        for (remote, mtu) in [
+            ("10.0.1.1:1", 16_000),
+            ("203.0.113.1:1", 1_452),
+            ("10.0.2.1:1", 8_972),
+            ("10.0.2.2:1", 1_200),
+        ] {
+            cache.record_mtu(remote.parse().unwrap(), mtu);
+        }
         for (remote, route_mtu, expected) in [
+            ("10.0.1.2:1", Some(8_972), 8_972..=8_972),
+            ("10.0.2.1:1", Some(8_972), 1_232..=8_972),
             ("10.0.0.1:1", Some(8_972), 1_232..=8_972),
             ("[::ffff:10.0.0.1]:1", Some(59_972), 1_232..=16_000),
             ("[fd00::1]:1", Some(1_352), 1_232..=1_352),
@@ -95,7 +134,10 @@ mod tests {
             ("127.0.0.1:1", None, 16_000..=16_000),
         ] {
             let get_route_mtu = |_| route_mtu.ok_or(io::ErrorKind::Unsupported.into());
-            assert_eq!(select_mtu_range(&config, remote.parse().unwrap(), get_route_mtu), expected);
+            assert_eq!(
+                cache.select_range(&config, remote.parse().unwrap(), get_route_mtu),
+                expected
+            );
         }
     }
 

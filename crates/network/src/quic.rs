@@ -11,7 +11,7 @@ use ring::hmac;
 use crate::{
     EndpointConfig, Error, PeerId, Result, Role,
     congestion::Path,
-    mtu::{MTU_RANGE, configure_mtu},
+    mtu::{MTU_RANGE, MtuCache},
     reordering::PacketFilter,
     tls::Tls,
 };
@@ -28,6 +28,7 @@ pub(crate) struct QuicSettings {
     config: EndpointConfig,
     tls: Tls,
     server: ServerConfig,
+    pub mtu_cache: MtuCache,
 }
 
 impl QuicSettings {
@@ -46,7 +47,7 @@ impl QuicSettings {
         }
         let tls = Tls::new(&config).map_err(Error::from_setup)?;
         let server = ServerConfig::with_crypto(tls.server.clone());
-        Ok(Self { config, tls, server })
+        Ok(Self { config, tls, server, mtu_cache: MtuCache::default() })
     }
 
     pub fn get_config(&self) -> &EndpointConfig {
@@ -122,7 +123,7 @@ impl QuicSettings {
             .send_window(CONNECTION_WINDOW_BYTES.into())
             .send_fairness(false)
             .congestion_controller_factory(Arc::new(path.clone()));
-        configure_mtu(&mut transport, &self.config, remote);
+        self.mtu_cache.configure_transport(&mut transport, &self.config, remote);
         Arc::new(transport)
     }
 }

@@ -116,6 +116,8 @@ struct State {
     source_ports: BTreeMap<(SocketAddr, SocketAddr), u16>,
     rng: ChaCha8Rng,
     sequence: u64,
+    /// The largest UDP payload that is delivered.
+    mtu: usize,
 }
 
 /// The simulated network.
@@ -138,6 +140,7 @@ impl Network {
             source_ports: BTreeMap::new(),
             rng,
             sequence: 0,
+            mtu: usize::MAX,
         })))
     }
 
@@ -202,6 +205,11 @@ impl Network {
         }
     }
 
+    /// Drops all datagrams with more than `mtu` bytes of UDP payload.
+    pub fn set_mtu(&self, mtu: usize) {
+        self.0.lock().mtu = mtu;
+    }
+
     /// Changes the link of host `index`.
     pub fn set_link(&self, index: u16, link: Link) {
         self.0.lock().hosts.entry(get_address(index)).and_modify(|host| host.link = link);
@@ -229,7 +237,7 @@ impl Socket {
         let is_port_open =
             destination == to || state.source_ports.get(&(to, from)) == Some(&destination.port());
         let receiver = state.hosts.get_mut(&to).filter(|_| is_port_open)?;
-        let is_cut = state.cuts.contains(&(from, to));
+        let is_cut = data.len() > state.mtu || state.cuts.contains(&(from, to));
         if !is_cut && !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
             state.sequence += 1;
             let jitter_share = if link.jitter.is_zero() { 0.0 } else { state.rng.random() };

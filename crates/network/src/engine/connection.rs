@@ -36,6 +36,8 @@ pub(super) struct Connection {
     pub quic: quinn_proto::Connection,
     pub handle: ConnectionHandle,
     pub path: Path,
+    /// The datagram size when the connection's events were last handled.
+    pub previous_mtu: u16,
     pub reorder_buffer: ReorderBuffer<(RecvMeta, Vec<u8>)>,
     /// Known from the start for a dial, and after the handshake otherwise.
     pub peer: Option<PeerId>,
@@ -96,6 +98,7 @@ impl Engine {
     ) -> ConnectionKey {
         let key = self.connections.insert(Box::new(Connection {
             liveness: Liveness::new(now),
+            previous_mtu: quic.current_mtu(),
             stream_limit: quic.max_concurrent_streams(Dir::Bi),
             quic,
             handle,

@@ -147,6 +147,10 @@ impl Engine {
             }
         }
         let connection = &mut self.connections[key];
+        let mtu = connection.quic.current_mtu();
+        if std::mem::replace(&mut connection.previous_mtu, mtu) != mtu {
+            self.settings.mtu_cache.record_mtu(connection.quic.remote_address(), mtu);
+        }
         while let Some(event) = connection.quic.poll_endpoint_events() {
             // quinn reuses the handle of a drained connection, so it must be released only once.
             if self.connection_keys.get(&connection.handle) != Some(&key) {

@@ -6,6 +6,7 @@ mod echo;
 mod failures;
 mod fixtures;
 mod handshakes;
+mod mtu;
 mod outsiders;
 mod rebinding;
 mod reordering;
