@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     feed::{Feed, FeedWriter, receive_part},
-    sharing::{is_still_read, wait_until_supplied},
+    sharing::{CHAIN_CLASS, is_still_read, wait_until_supplied},
 };
 use crate::{
     guarantor::{Guarantor, handle::Job},
@@ -79,7 +79,7 @@ impl Guarantor {
                     endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
                 let (mut sender, _replies) = stream.split();
                 sender.send(codec::encode(&job.package.hash())).await?;
-                guarantor.send_parts(&mut sender, feed).await
+                guarantor.send_parts(&mut sender, feed, CHAIN_CLASS).await
             };
             tokio::select! {
                 biased;
@@ -128,7 +128,8 @@ impl Guarantor {
         let send = async {
             let mut feed = direct.lock().await;
             feed.offset = offset as usize;
-            self.send_parts(&mut request.sender, feed.clone()).await
+            // It passes the share to the middle, which may read everything and forward nothing.
+            self.send_parts(&mut request.sender, feed.clone(), TrafficClass::Critical).await
         };
         timeout_at(job.release_deadline, send).await?
     }

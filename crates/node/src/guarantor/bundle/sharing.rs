@@ -26,6 +26,8 @@ use crate::{
 
 /// Below this length a second copy from the lead costs less than the extra hop of a chain.
 const MIN_CHAINED_LEN: usize = 2 << 20;
+/// In `Critical`, a chain would hold back replies to other cores' imports until its upload ends.
+pub const CHAIN_CLASS: TrafficClass = TrafficClass::Shards;
 
 /// What follows the first messages of a share.
 enum Body {
@@ -89,22 +91,18 @@ impl Guarantor {
         Arc::strong_count(&self.state.long_share_token) > 1
     }
 
-    /// Sends each part of `feed` as a message, and finishes the stream.
+    /// Sends each part of `feed` as a message, and finishes the stream. A long feed has
+    /// `arriving_class` until all of it has arrived, and then passes the shards of its own package.
     pub(super) async fn send_parts(
         &self,
         sender: &mut SendHalf,
         mut feed: Feed,
+        arriving_class: TrafficClass,
     ) -> Result<(), RequestError> {
         let token = is_long(&feed).then(|| self.state.long_share_token.clone());
         while let Some(part) = feed.read_part().await? {
-            // Replies to other cores' imports pass the share until all of it has arrived. From then
-            // on, it passes the shards of its own package.
             let is_yielding = token.is_some() && feed.is_arriving();
-            sender.set_class(if is_yielding {
-                TrafficClass::Shards
-            } else {
-                TrafficClass::Critical
-            });
+            sender.set_class(if is_yielding { arriving_class } else { TrafficClass::Critical });
             if !is_still_read(sender.send(part).await)? {
                 return Ok(());
             }
@@ -168,7 +166,7 @@ impl Guarantor {
             }
             match body {
                 Body::Empty => sender.finish(),
-                Body::Parts(feed) => self.send_parts(&mut sender, feed).await?,
+                Body::Parts(feed) => self.send_parts(&mut sender, feed, CHAIN_CLASS).await?,
                 Body::Lens(feed) => announce_lens(job, receiver, &mut sender, feed).await?,
             }
             Ok::<_, RequestError>(())
