@@ -181,6 +181,10 @@ impl NamedFile {
         self.file.sync().with_path(&self.path)
     }
 
+    pub fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        self.file.prefetch_range(range);
+    }
+
     pub fn evict_range(&self, range: std::ops::Range<u64>) {
         self.file.evict_range(range);
     }

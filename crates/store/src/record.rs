@@ -18,11 +18,13 @@ use crate::{Entry, Error, Hash, Record, ShardData, StoredRecord};
 /// The encoded shard index of a record without a shard.
 pub const NO_SHARD: u16 = u16::MAX;
 const SEGMENT_BLOCK_LEN: usize = 1024;
+/// Prefetching this many unused blocks costs less than another request to the disk.
+const MAX_PREFETCHED_GAP: usize = 64;
 const CHECKSUM_LEN: usize = 4;
 const FIXED_FIELDS_LEN: usize = 4 * 32 + 4 + 2 + 2 + 1 + 4 * 4;
 const MAX_RECORD_LEN: usize = frame::MAX_BODY_LEN;
 /// Enough for most heads, so that one read returns them.
-const HEAD_READ_LEN: usize = 1536;
+pub const HEAD_READ_LEN: usize = 1536;
 
 /// The fields of a head that describe the blocks after it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -273,20 +275,45 @@ impl<'a> BlockReader<'a> {
         })
     }
 
+    /// Returns the blocks of the segment shards at `indices`, joined across up to `max_gap` others.
+    fn list_block_ranges(
+        &self,
+        indices: &[u16],
+        max_gap: usize,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let shard_len = self.layout.segment_shard_len;
+        (indices.iter().map(move |&index| usize::from(index) * shard_len).sorted_unstable())
+            .map(move |start| {
+                start / SEGMENT_BLOCK_LEN..(start + shard_len).div_ceil(SEGMENT_BLOCK_LEN)
+            })
+            .coalesce(
+                move |a, b| {
+                    if b.start <= a.end + max_gap { Ok(a.start..b.end) } else { Err((a, b)) }
+                },
+            )
+    }
+
+    /// Starts the disk reads that [`Self::read_segment_shards`] would wait for one by one.
+    pub fn prefetch_segment_shards(&self, indices: &[u16]) {
+        let get_offset = |count| {
+            self.offset
+                + (self.layout.get_first_block_len() + self.layout.get_segment_blocks_len(count))
+                    as u64
+        };
+        for blocks in self.list_block_ranges(indices, MAX_PREFETCHED_GAP) {
+            self.file.prefetch_range(get_offset(blocks.start)..get_offset(blocks.end));
+        }
+    }
+
     /// Concatenates the segment shards at `indices`, which are in range, with one read for each
     /// sequence of adjacent blocks.
     pub fn read_segment_shards(&self, indices: &[u16]) -> Option<Vec<u8>> {
         let shard_len = self.layout.segment_shard_len;
         let starts = indices.iter().map(|&index| usize::from(index) * shard_len);
-        let block_ranges = starts
-            .clone()
-            .sorted_unstable()
-            .map(|start| start / SEGMENT_BLOCK_LEN..(start + shard_len).div_ceil(SEGMENT_BLOCK_LEN))
-            .coalesce(|a, b| if b.start <= a.end { Ok(a.start..b.end) } else { Err((a, b)) });
         let mut content = Vec::new();
         // For each read: its offset among the segment shards, and its offset in `content`.
         let mut extents = Vec::new();
-        for blocks in block_ranges {
+        for blocks in self.list_block_ranges(indices, 0) {
             extents.push((blocks.start * SEGMENT_BLOCK_LEN, content.len()));
             self.read_segment_blocks(blocks, &mut content)?;
         }

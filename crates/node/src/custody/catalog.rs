@@ -8,7 +8,8 @@ use coreguard_protocol::{
     Reason, Slot, VerifiedGuarantee, WorkReportHash,
     messages::{
         GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, ListSpan, MAX_GUARANTEES_PER_KEY,
-        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, ShardRequest, SurveyRequest,
+        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SegmentShardsRequest,
+        ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
@@ -73,6 +74,23 @@ impl Catalog {
             }
         }
         Err(Reason::NotFound.into())
+    }
+
+    /// Returns the record of each of `parts`, and starts to read their segment shards. The disk
+    /// thus serves them all at once, in two steps.
+    pub fn find_segment_shards(
+        &self,
+        parts: &[SegmentShardsRequest],
+    ) -> Vec<Result<StoredRecord, RequestError>> {
+        for part in parts.iter().skip(1) {
+            self.store.prefetch_matches(Key::ErasureRoot(part.shard.erasure_root.0));
+        }
+        let find = |part: &SegmentShardsRequest| {
+            let record = self.find_shard(part.shard)?;
+            self.store.prefetch_segment_shards(&record, &part.segment_indices);
+            Ok(record)
+        };
+        parts.iter().map(find).collect()
     }
 
     /// Returns one page of the listing.

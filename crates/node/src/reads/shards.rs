@@ -11,6 +11,7 @@ use coreguard_request::{
     format::Format,
     methods::{GetAssurance, GetBundleShard, GetShard},
 };
+use coreguard_store::StoredRecord;
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
@@ -95,7 +96,9 @@ impl Reads {
         while parts.len() > 0 {
             let batch: Vec<_> = parts.by_ref().take(parts_per_job).collect();
             let job = move |catalog: &Catalog| {
-                batch.iter().try_for_each(|part| reply.append(catalog, code, M::KIND, part))?;
+                for (record, part) in catalog.find_segment_shards(&batch).into_iter().zip(&batch) {
+                    reply.append(catalog, code, M::KIND, record, &part.segment_indices)?;
+                }
                 Ok(reply)
             };
             reply = read.run_job(job).await?;
@@ -112,9 +115,10 @@ impl SegmentShardsReply {
         catalog: &Catalog,
         code: Code,
         stream_kind: u8,
-        SegmentShardsRequest { shard, segment_indices }: &SegmentShardsRequest,
+        record: Result<StoredRecord, RequestError>,
+        segment_indices: &[u16],
     ) -> Result<(), RequestError> {
-        let found = catalog.find_shard(*shard).and_then(|record| {
+        let found = record.and_then(|record| {
             Ok((catalog.read_segment_shards(&record, segment_indices)?, record))
         });
         if stream_kind == kind::GET_HELD_SEGMENT_SHARDS {

@@ -76,6 +76,9 @@ pub trait File: Send + Sync {
     /// Makes the content and length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
 
+    /// Starts to read `range` into the page cache, without waiting for it.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Advises that `range`, which is durable, may leave the page cache.
     fn evict_range(&self, _range: Range<u64>) {}
 }

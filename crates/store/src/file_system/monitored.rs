@@ -112,6 +112,10 @@ impl File for Monitored<dyn File> {
         self.failures.record(self.inner.sync())
     }
 
+    fn prefetch_range(&self, range: Range<u64>) {
+        self.inner.prefetch_range(range);
+    }
+
     fn evict_range(&self, range: Range<u64>) {
         self.inner.evict_range(range);
     }

@@ -137,11 +137,20 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        advise_range(&self.file, range, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
     fn evict_range(&self, range: std::ops::Range<u64>) {
-        use rustix::fs::{Advice, fadvise};
-        if let Some(len) = std::num::NonZero::new(range.end - range.start) {
-            // A failure only leaves the pages cached.
-            let _ = fadvise(&self.file, range.start, Some(len), Advice::DontNeed);
-        }
+        advise_range(&self.file, range, rustix::fs::Advice::DontNeed);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn advise_range(file: &fs::File, range: std::ops::Range<u64>, advice: rustix::fs::Advice) {
+    if let Some(len) = std::num::NonZero::new(range.end - range.start) {
+        // A failure only leaves the page cache as it is.
+        let _ = rustix::fs::fadvise(file, range.start, Some(len), advice);
     }
 }

@@ -11,7 +11,7 @@ use super::Store;
 use super::damage::Damage;
 use crate::directory::{NamedFile, allow_absent};
 use crate::index::{KeyRow, SlotRow};
-use crate::record::BlockReader;
+use crate::record::{BlockReader, HEAD_READ_LEN};
 use crate::sections::Location;
 use crate::{Error, Hash, Key, ShardData, StoredRecord};
 
@@ -91,6 +91,24 @@ impl Store {
                 Err(Error::SegmentOutOfRange { index, count })
             }
             _ => self.read_blocks(record, |reader| reader.read_segment_shards(indices)),
+        }
+    }
+
+    /// Starts the disk reads of a later lookup of `key`, which also reports any error.
+    pub fn prefetch_matches(&self, key: Key) {
+        for KeyRow { location, .. } in self.index.find_key(key).unwrap_or_default() {
+            let is_in_memory = self.recent_heads.read().get(location).is_some();
+            if !is_in_memory && let Ok(Some(file)) = self.open_section(location) {
+                let offset = location.get_offset();
+                file.prefetch_range(offset..offset + HEAD_READ_LEN as u64);
+            }
+        }
+    }
+
+    /// The same for a later call of [`Self::read_segment_shards`].
+    pub fn prefetch_segment_shards(&self, record: &StoredRecord, indices: &[u16]) {
+        if let Ok(Some(file)) = self.open_section(record.location) {
+            BlockReader::new(&file, self.header.salt, record).prefetch_segment_shards(indices);
         }
     }
 

@@ -176,6 +176,10 @@ impl File for FaultyDisk<Arc<dyn File>> {
         if self.sabotage == Some(Sabotage::AssuresBeforeFsync) { Ok(()) } else { self.inner.sync() }
     }
 
+    fn prefetch_range(&self, range: Range<u64>) {
+        self.inner.prefetch_range(range);
+    }
+
     fn evict_range(&self, range: Range<u64>) {
         self.inner.evict_range(range);
     }
