@@ -105,16 +105,13 @@ impl Client {
         &self,
         core: CoreIndex,
     ) -> Result<Slot, Error> {
-        for _ in 0..RESTART_SLOTS {
-            let slot = self.get_current_slot();
-            if self.count_unreachable_guarantors(core).await? != 1 {
-                break;
+        if self.count_unreachable_guarantors(core).await? == 1 {
+            let end_slot = self.get_current_slot().saturating_add(RESTART_SLOTS);
+            // A probe also fails on the connection to a restarted guarantor's previous process.
+            while self.get_current_slot() < end_slot && !self.probe_group(core).await {
+                let next_slot = self.wait_for_slot(self.get_current_slot().saturating_add(1));
+                let _ = timeout(PROBE_INTERVAL, next_slot).await;
             }
-            let statuses = self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await;
-            if statuses.iter().flatten().all(|status| self.is_signing(status)) {
-                break;
-            }
-            self.wait_for_slot(slot.saturating_add(1)).await;
         }
         Ok(self.get_current_slot())
     }

@@ -1,10 +1,10 @@
 //! Issues the same work as further packages: with a later anchor, or on a fallback core.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, future::pending};
 
 use coreguard_protocol::{CoreIndex, Reason, SigningKey, VerifiedReceipt};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
 use super::{
@@ -73,7 +73,14 @@ impl Issuer<'_> {
             let package = self.issue_package(core).await?;
             let submission = Submission::new(self.client, &package, self.observer);
             let submission = submission.run_unless_abandoned(may_abandon);
-            match self.client.check_report_during(&package, self.observer, submission).await {
+            // The next `issue_package` then knows whether a guarantor is down.
+            let probe = self.client.probe_group(core).then(|_| pending());
+            let result = tokio::select! {
+                biased;
+                result = self.client.check_report_during(&package, self.observer, submission) => result,
+                never = probe => never,
+            };
+            match result {
                 Ok(Some(receipt)) => return Ok(receipt),
                 Ok(None) => self.client.wait_for_slot(package.anchor_slot.saturating_add(1)).await,
                 Err(SubmitError::Expired(Cause::Refused(refusal)))

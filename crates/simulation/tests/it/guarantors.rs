@@ -7,7 +7,7 @@ use coreguard_protocol::{
     codec,
     messages::{Status, kind},
 };
-use coreguard_simulation::{Cluster, HostIndex};
+use coreguard_simulation::{Cluster, HostIndex, get_builder_key};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -146,4 +146,41 @@ fn failure_mode_3_package_at_the_end_of_a_rotation_or_epoch_is_certified_without
             );
         }
     });
+}
+
+#[test]
+fn restart_beside_a_dead_guarantor_costs_less_than_a_slot() {
+    for is_warmed_up in [true, false] {
+        run(async |cluster| {
+            let (client, [_, dead, restarted]) =
+                (cluster.create_client(), cluster.get_guarantors(0));
+            // So distant that no submission chooses it as its lead.
+            cluster.network.set_link(dead, Link { delay: 20 * cluster.link.delay, ..cluster.link });
+            client.warm_up(0).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            cluster.kill([dead]);
+            if is_warmed_up {
+                client.warm_up(0).await.unwrap();
+            } else {
+                let work = build_work(cluster, 1_000);
+                cluster.prepare(0, work.clone());
+                let (work, key) = (work.build().unwrap(), get_builder_key());
+                client.submit_work(&work, &key, 0, &[], Default::default()).await.unwrap();
+            }
+            sleep(Duration::from_secs(2)).await;
+            cluster.restart([restarted]).await;
+            let (work, start) = (build_work(cluster, 1_000), Instant::now());
+            // The observer must know the package of either anchor.
+            let register_packages = async {
+                cluster.prepare(0, work.clone());
+                cluster.wait_for_slot(cluster.get_slot() + 1).await;
+                cluster.prepare(0, work.clone());
+            };
+            let (built, key) = (work.clone().build().unwrap(), get_builder_key());
+            let submission = client.submit_work(&built, &key, 0, &[], Default::default());
+            tokio::join!(biased; register_packages, submission).1.unwrap();
+            let latency = start.elapsed();
+            assert!(latency < cluster.parameters().slot_duration(), "{is_warmed_up}: {latency:?}");
+        });
+    }
 }
