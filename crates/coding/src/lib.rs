@@ -34,6 +34,7 @@ mod allocator;
 mod blake2b;
 mod code;
 mod error;
+mod error_location;
 mod justification;
 mod matrix;
 mod merkle;

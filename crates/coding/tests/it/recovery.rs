@@ -218,3 +218,26 @@ fn re_encoding_covers_exports_and_lengths() {
         );
     });
 }
+
+#[test]
+fn two_surplus_shards_locate_each_altered_one() {
+    run_on_each_level(9, |rng| {
+        for (shard_count, altered_count) in [(6, 1), (24, 0), (24, 7), (102, 9), (1023, 340)] {
+            let code = create_code(shard_count);
+            let (package, _) =
+                encode_package(code, &generate_bytes(rng, 9_000), &generate_exports(rng, 0));
+            let indices = sample_indices(rng, code, code.recovery_threshold() + 2 * altered_count);
+            let get_shard =
+                |&index| (index, package.get_shard(index).unwrap().bundle_shard.to_vec());
+            let mut shards: Vec<_> = indices.iter().map(get_shard).collect();
+            for (_, shard) in &mut shards[..altered_count] {
+                let offset = rng.random_range(0..shard.len());
+                shard[offset] ^= rng.random_range(1..=255);
+            }
+            let (shards, seed) = (borrow_shards(&shards), rng.random());
+            let expected = Some(indices[..altered_count].to_vec());
+            assert_eq!(code.locate_altered_shards(&shards, seed), expected);
+            assert_ne!(code.locate_altered_shards(&shards[..shards.len() - 1], seed), expected);
+        }
+    });
+}

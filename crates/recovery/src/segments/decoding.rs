@@ -43,6 +43,12 @@ impl Query {
         self.coded_indices.partition_point(|&index| index < coded_index)
     }
 
+    /// Returns whether `segments` has every selected export.
+    pub fn is_decoded(&self, segments: &Segments) -> bool {
+        let exports = &self.coded_indices[..self.get_position(self.guarantee.export_count())];
+        exports.iter().all(|&index| segments.contains_key(&(self.guarantee.segments_root(), index)))
+    }
+
     /// Pairs each selected export in `decoded` with its proof, or adds all exports to `segments`.
     fn extract_segments(
         &self,
@@ -84,7 +90,10 @@ pub(super) fn decode_queries(code: Code, queries: &[Query], rows: &[Rows]) -> Se
     let mut groups = BTreeMap::<Vec<u16>, Vec<(&Query, &Rows)>>::new();
     for (query, rows) in queries.iter().zip(rows) {
         if rows.len() >= code.recovery_threshold() {
-            groups.entry(rows.keys().copied().collect()).or_default().push((query, rows));
+            groups
+                .entry(rows.keys().copied().take(code.recovery_threshold()).collect())
+                .or_default()
+                .push((query, rows));
         }
     }
     let (mut unverified, mut segments) = (Vec::new(), Vec::new());

@@ -1,9 +1,11 @@
 //! Exported segments, from the cheapest source that has them.
 
 mod assurers;
+mod correction;
 mod decoding;
 mod guarantors;
 
+mod round;
 mod sharing;
 
 use std::{

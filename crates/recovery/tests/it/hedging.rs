@@ -66,6 +66,7 @@ async fn liars_are_found_within_a_second_and_then_avoided() {
         let client = cluster.create_recovery(endpoint.clone(), None, RecoveryConfig::default());
         let first_time = import(&client, &packages, 10).await;
         assert!(first_time < Duration::from_secs(1), "{first_time:?} with {behavior:?}");
+        assert!(client.get_stats().request_count < 900, "{:?}", client.get_stats());
         let found = client.get_stats().bad_responders;
         assert!(found.len() > 20 && found.iter().all(|id| liar_ids.contains(id)));
     }
