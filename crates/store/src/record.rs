@@ -24,7 +24,7 @@ const CHECKSUM_LEN: usize = 4;
 const FIXED_FIELDS_LEN: usize = 4 * 32 + 4 + 2 + 2 + 1 + 4 * 4;
 const MAX_RECORD_LEN: usize = frame::MAX_BODY_LEN;
 /// Enough for most heads, so that one read returns them.
-pub const HEAD_READ_LEN: usize = 1536;
+const HEAD_READ_LEN: usize = 1536;
 
 /// The fields of a head that describe the blocks after it.
 #[derive(Clone, Copy, Debug, Default)]

@@ -76,17 +76,23 @@ impl Catalog {
         Err(Reason::NotFound.into())
     }
 
-    /// Returns the record of each of `parts`, and starts to read their segment shards. The disk
-    /// thus serves them all at once, in two steps.
+    /// Returns the record of each of `parts`, and starts to read their segment shards. After a record
+    /// anchored before `first_recent_anchor`, it also starts to read the remaining heads. The disk
+    /// thus serves them all at once.
     pub fn find_segment_shards(
         &self,
         parts: &[SegmentShardsRequest],
+        first_recent_anchor: Slot,
     ) -> Vec<Result<StoredRecord, RequestError>> {
-        for part in parts.iter().skip(1) {
-            self.store.prefetch_matches(Key::ErasureRoot(part.shard.erasure_root.0));
-        }
+        let mut unread_parts = parts.iter();
         let find = |part: &SegmentShardsRequest| {
+            unread_parts.next();
             let record = self.find_shard(part.shard)?;
+            if record.entry.anchor_slot < first_recent_anchor {
+                for part in &mut unread_parts {
+                    self.store.prefetch_matches(Key::ErasureRoot(part.shard.erasure_root.0));
+                }
+            }
             self.store.prefetch_segment_shards(&record, &part.segment_indices);
             Ok(record)
         };

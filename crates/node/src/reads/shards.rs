@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coreguard_coding::{Code, Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
-    Reason,
+    Reason, Slot,
     messages::{MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest, kind},
 };
 use coreguard_request::{
@@ -21,6 +21,8 @@ use crate::{
 
 /// CE 140 reads and hashes all of a record's segment shards, so its jobs cover fewer records.
 const JUSTIFIED_RECORDS_PER_JOB: usize = 4;
+/// The heads of younger records are in memory even at full load.
+const RECENT_SLOTS: Slot = 20;
 
 /// The first message of a reply to CE 139, 140 or 207, and the justifications of CE 140.
 #[derive(Default)]
@@ -92,11 +94,14 @@ impl Reads {
         let code = self.chain.parameters().code();
         read.quota.reserve_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
 
+        let first_recent_anchor = self.chain.get_current_slot().saturating_sub(RECENT_SLOTS);
         let (mut reply, mut parts) = (SegmentShardsReply::default(), parts.into_iter());
         while parts.len() > 0 {
             let batch: Vec<_> = parts.by_ref().take(parts_per_job).collect();
             let job = move |catalog: &Catalog| {
-                for (record, part) in catalog.find_segment_shards(&batch).into_iter().zip(&batch) {
+                for (record, part) in
+                    catalog.find_segment_shards(&batch, first_recent_anchor).into_iter().zip(&batch)
+                {
                     reply.append(catalog, code, M::KIND, record, &part.segment_indices)?;
                 }
                 Ok(reply)

@@ -11,9 +11,12 @@ use super::Store;
 use super::damage::Damage;
 use crate::directory::{NamedFile, allow_absent};
 use crate::index::{KeyRow, SlotRow};
-use crate::record::{BlockReader, HEAD_READ_LEN};
+use crate::record::BlockReader;
 use crate::sections::Location;
 use crate::{Error, Hash, Key, ShardData, StoredRecord};
+
+/// A shorter record is prefetched whole with its head, and is in the page cache while it is recent.
+const HEAD_PREFETCH_LEN: u64 = 8 << 10;
 
 /// Returns those of one report's `rows` (newest first) that no other supersedes: the newest for
 /// each shard index, or the newest of all if none has a shard.
@@ -100,14 +103,16 @@ impl Store {
             let is_in_memory = self.recent_heads.read().get(location).is_some();
             if !is_in_memory && let Ok(Some(file)) = self.open_section(location) {
                 let offset = location.get_offset();
-                file.prefetch_range(offset..offset + HEAD_READ_LEN as u64);
+                file.prefetch_range(offset..offset + HEAD_PREFETCH_LEN);
             }
         }
     }
 
     /// The same for a later call of [`Self::read_segment_shards`].
     pub fn prefetch_segment_shards(&self, record: &StoredRecord, indices: &[u16]) {
-        if let Ok(Some(file)) = self.open_section(record.location) {
+        if record.get_encoded_len() > HEAD_PREFETCH_LEN
+            && let Ok(Some(file)) = self.open_section(record.location)
+        {
             BlockReader::new(&file, self.header.salt, record).prefetch_segment_shards(indices);
         }
     }

@@ -135,6 +135,8 @@ pub struct Observer {
     pub read_bytes: AtomicU64,
     pub buffered_write_count: AtomicU64,
     pub direct_write_bytes: AtomicU64,
+    pub prefetched_ranges: RwLock<Vec<Range<u64>>>,
+    pub read_ranges: RwLock<Vec<Range<u64>>>,
     pub evicted_ranges: RwLock<Vec<Range<u64>>>,
     /// Called before each sync and each removal.
     pub hook: RwLock<Option<Hook>>,
@@ -189,6 +191,7 @@ impl FileSystem for ObservedFileSystem {
 impl File for ObservedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.1.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
+        self.1.read_ranges.write().push(offset..offset + buffer.len() as u64);
         self.0.read_at(buffer, offset)
     }
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
@@ -209,6 +212,9 @@ impl File for ObservedFile {
     fn sync(&self) -> io::Result<()> {
         self.1.call_hook();
         self.0.sync()
+    }
+    fn prefetch_range(&self, range: Range<u64>) {
+        self.1.prefetched_ranges.write().push(range);
     }
     fn evict_range(&self, range: Range<u64>) {
         self.1.evicted_ranges.write().push(range);

@@ -155,6 +155,25 @@ fn segment_reads_touch_only_the_blocks_that_they_need() {
 }
 
 #[test]
+fn two_prefetches_cover_the_reads_of_scattered_segment_shards() {
+    let (disk, mut record) =
+        (ObservedFileSystem(MemoryFileSystem::new(8), Arc::default()), create_record(0, 0));
+    let shard = record.shard.as_mut().unwrap();
+    (shard.segment_shards, shard.segment_shard_len) = (vec![7; 3120 * 12].into(), 12);
+    open_store(&disk).append(slice::from_ref(&record)).unwrap();
+    let (store, indices) = (open_store(&disk), [3119, 85, 1500]);
+    store.prefetch_matches(Key::Report(record.entry.report_hash));
+    let found = find_report(&store, &record).unwrap();
+    store.prefetch_segment_shards(&found, &indices);
+    disk.1.read_ranges.write().clear();
+    store.read_segment_shards(&found, &indices).unwrap();
+    let [head, blocks] = disk.1.prefetched_ranges.read().clone().try_into().unwrap();
+    let reads = disk.1.read_ranges.read();
+    assert_eq!((reads.len(), reads[0].start..reads[2].end), (3, blocks.clone()));
+    assert!(head.start < blocks.start);
+}
+
+#[test]
 fn a_malformed_record_fails_its_whole_batch() {
     let store = open_store(&MemoryFileSystem::new(9));
     let changes: [fn(&mut ShardData); 4] = [

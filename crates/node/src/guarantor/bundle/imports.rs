@@ -37,8 +37,10 @@ use crate::{
     timing::STRIPE_QUEUE_TIME,
 };
 
-/// Fewer imports occupy a link for under 20 ms, which does not repay two more fetches from assurers.
+/// Fewer imports occupy a link for under 20 ms, which does not repay two more fetches.
 const MIN_STRIPED_IMPORT_COUNT: usize = 256;
+/// The same per required assurer, for fetches from shards. Each asks every one of them.
+const MIN_STRIPED_IMPORTS_PER_ASSURER: usize = 3;
 
 /// The imports of one job. Its sources own them, so the fetch ends when the last source does.
 pub struct Imports {
@@ -80,9 +82,15 @@ impl Imports {
 impl Guarantor {
     /// Returns the guarantors that fetch a stripe of the imports, in ascending order.
     pub(super) fn choose_importers(&self, job: &Job) -> Vec<ValIndex> {
+        let min_striped_count = MIN_STRIPED_IMPORT_COUNT.max(match self.settings.import_path {
+            ImportPath::Any => 0,
+            ImportPath::Shards => {
+                MIN_STRIPED_IMPORTS_PER_ASSURER * self.chain.parameters().recovery_threshold()
+            }
+        });
         let mut importers = match job.package.import_count() {
             0 => Vec::new(),
-            1..MIN_STRIPED_IMPORT_COUNT => vec![job.term.own_index],
+            count if count < min_striped_count => vec![job.term.own_index],
             _ => job.term.group.to_vec(),
         };
         importers.retain(|&index| index == job.term.own_index || self.is_reachable(job, index));
