@@ -19,6 +19,8 @@ pub const LEN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(10);
 pub const CHAIN_CHECK_INTERVAL: Duration = LEN_ANNOUNCEMENT_INTERVAL.saturating_mul(4);
 /// The time for which the imports that are copied from one co-guarantor may queue at the downlink.
 pub const STRIPE_QUEUE_TIME: Duration = Duration::from_millis(10);
+/// No stripe is late before this, which a wait for the CPU can take on any link.
+pub const MIN_STRIPE_TIMEOUT: Duration = Duration::from_millis(60);
 
 /// Short slots do not make a link or a disk faster.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);

@@ -64,11 +64,15 @@ async fn liars_are_found_within_a_second_and_then_avoided() {
     for behavior in [Behavior::AlterShards(0.5), Behavior::AlterMessages(0.5)] {
         cluster.set_behavior(liars, behavior);
         let client = cluster.create_recovery(endpoint.clone(), None, RecoveryConfig::default());
-        let first_time = import(&client, &packages, 10).await;
-        assert!(first_time < Duration::from_secs(1), "{first_time:?} with {behavior:?}");
-        assert!(client.get_stats().request_count < 900, "{:?}", client.get_stats());
+        // Only a liar whose reply is altered can be found, and a fetch takes one reply of each.
+        for fetch_count in 1..=2 {
+            let time = import(&client, &packages, 10).await;
+            assert!(time < Duration::from_secs(1), "{time:?} with {behavior:?}");
+            assert!(client.get_stats().request_count < 900 * fetch_count);
+        }
         let found = client.get_stats().bad_responders;
-        assert!(found.len() > 20 && found.iter().all(|id| liar_ids.contains(id)));
+        assert!(found.len() > 30, "{} found with {behavior:?}", found.len());
+        assert!(found.iter().all(|id| liar_ids.contains(id)));
     }
 }
 

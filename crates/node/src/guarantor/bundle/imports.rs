@@ -1,40 +1,23 @@
-//! Fetches the imports of one job, however many sources it has.
-//!
-//! The imports are cut into one *stripe* per importer. Each importer fetches its own stripe from the
-//! exporters or the assurers, and copies the others from its co-guarantors (CE 246). So the network
-//! serves each segment once, every downlink carries it once, and no guarantor waits for a whole
-//! fetch before its copy starts. A stripe whose importer fails or falls behind is fetched as well.
+//! The imports of one job, which all its sources and both co-guarantors (CE 246) use.
 
-use std::{
-    sync::{Arc, OnceLock, Weak},
-    time::Duration,
-};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{
-    BundlePrefix, ImportBuffer, ProvenSegment, Reason, Refusal, SEGMENT_LEN, SegmentId, ValIndex,
-    VerifiedBundle, messages::MAX_COPIED_IMPORTS,
+    BundlePrefix, ImportBuffer, ProvenSegment, Reason, ValIndex, VerifiedBundle,
 };
-use coreguard_recovery::{FetchOptions, Source, race_with_fallback};
-use coreguard_request::{methods::CopyImports, start_call};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_request::methods::CopyImports;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, Shared, join_all, try_join_all},
-    stream,
+    FutureExt,
+    future::{BoxFuture, Shared, join_all},
 };
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::{sync::watch, time::timeout};
 
-use super::{resolution::ResolvedImports, sharing::wait_until_supplied};
+use super::{resolution::ResolvedImports, sharing::wait_until_supplied, stripes::StripedFetch};
 use crate::{
-    ImportPath, Milestone,
+    ImportPath,
     guarantor::{Guarantor, handle::Job},
     request::{Call, MESSAGE_TIMEOUT, RequestError},
-    timing::STRIPE_QUEUE_TIME,
 };
 
 /// Fewer imports occupy a link for under 20 ms, which does not repay two more fetches.
@@ -46,23 +29,6 @@ const MIN_STRIPED_IMPORTS_PER_ASSURER: usize = 3;
 pub struct Imports {
     buffer: watch::Sender<ImportBuffer>,
     fetch: Shared<BoxFuture<'static, Result<(), Reason>>>,
-}
-
-/// One run of [`Imports::fetch`].
-struct Fetch {
-    guarantor: Arc<Guarantor>,
-    job: Arc<Job>,
-    resolved: ResolvedImports,
-    buffer: watch::Sender<ImportBuffer>,
-    start: Instant,
-    /// The time from `start` until the first segment came from the network.
-    first_delay: OnceLock<Duration>,
-}
-
-/// The segments of one importer that the local cache lacks.
-struct Stripe {
-    importer: ValIndex,
-    ids: Vec<SegmentId>,
 }
 
 impl Imports {
@@ -111,15 +77,7 @@ impl Guarantor {
         }
         let buffer =
             watch::Sender::new(ImportBuffer::split_from(prefix, resolved.mappings.clone())?);
-        let (guarantor, start) = (self.clone(), Instant::now());
-        let fetch = Fetch {
-            guarantor,
-            job: job.clone(),
-            resolved,
-            buffer: buffer.clone(),
-            start,
-            first_delay: OnceLock::new(),
-        };
+        let fetch = StripedFetch::new(self.clone(), job.clone(), resolved, buffer.clone());
         let imports =
             Arc::new(Imports { buffer, fetch: fetch.run(importers.to_vec()).boxed().shared() });
         job.assembly.imports.send_replace(Arc::downgrade(&imports));
@@ -157,148 +115,5 @@ impl Guarantor {
         let (reply, _memory) =
             timeout(MESSAGE_TIMEOUT, build_reply).await?.ok_or(Reason::NotFound)?;
         call.reply(&reply.map(Bytes::from).into()).await
-    }
-}
-
-impl Fetch {
-    async fn run(self, importers: Vec<ValIndex>) -> Result<(), Reason> {
-        let ids = self.buffer.borrow().list_ids();
-        let (recovery, source) = (&self.guarantor.recovery, self.get_options().source);
-        self.insert(&recovery.find_cached_segments(&self.resolved.select(&ids), source));
-        let stripe_len = ids.len().div_ceil(importers.len()).max(1);
-        let stripes: Vec<_> = (importers.into_iter().zip(ids.chunks(stripe_len)))
-            .map(|(importer, ids)| Stripe { importer, ids: self.list_missing(ids) })
-            .collect();
-        try_join_all(stripes.iter().map(|stripe| self.obtain_stripe(stripe, &stripes))).await?;
-        self.job.record(Milestone::Imported);
-        Ok(())
-    }
-
-    async fn obtain_stripe(&self, stripe: &Stripe, stripes: &[Stripe]) -> Result<(), Reason> {
-        if stripe.importer == self.job.term.own_index {
-            return self.download(&stripe.ids).await;
-        }
-        let takeover = async {
-            tracing::debug!(stripe.importer, "fetching the stripe of another importer");
-            self.download(&stripe.ids).await
-        };
-        let copy = self.copy_stripe(stripe).map(Result::ok);
-        race_with_fallback(copy, self.wait_until_late(stripe, stripes), takeover).await
-    }
-
-    /// Fetches those of `ids` that are missing from the exporters or the assurers.
-    async fn download(&self, ids: &[SegmentId]) -> Result<(), Reason> {
-        let (selections, sink) =
-            (self.resolved.select(&self.list_missing(ids)), |batch: &[_]| {
-                self.insert_received(batch)
-            });
-        let download =
-            self.guarantor.recovery.stream_segments(&selections, self.get_options(), &sink);
-        download.await.map_err(|error| {
-            tracing::warn!(%error, "cannot fetch a package's imports");
-            Refusal::from(error).reason
-        })
-    }
-
-    /// Keeps enough requests open to fill half of the downlink. The importer answers each when it
-    /// has the segments.
-    async fn copy_stripe(&self, stripe: &Stripe) -> Result<(), RequestError> {
-        let window =
-            STRIPE_QUEUE_TIME + self.guarantor.get_round_trip(&self.job, stripe.importer) / 2;
-        let request_count = window.div_duration_f64(self.get_transfer_time(MAX_COPIED_IMPORTS));
-        (stream::iter(stripe.ids.chunks(MAX_COPIED_IMPORTS).map(<[_]>::to_vec).collect::<Vec<_>>())
-            .map(Ok))
-        .try_for_each_concurrent((request_count as usize).max(2), |ids| {
-            self.copy_segments(stripe.importer, ids)
-        })
-        .await
-    }
-
-    async fn copy_segments(
-        &self,
-        importer: ValIndex,
-        ids: Vec<SegmentId>,
-    ) -> Result<(), RequestError> {
-        let (endpoint, peer) = (&self.guarantor.endpoint, self.job.term.get_peer(importer));
-        let request = (self.job.package.hash(), ids.clone());
-        let replies =
-            start_call::<CopyImports>(endpoint, &peer, TrafficClass::Critical, &request).await?;
-        let reply = replies.receive_last(ids.len() * SEGMENT_LEN).await?;
-        let segments = run_blocking(Pool::Short, move || ProvenSegment::verify_reply(&ids, reply));
-        self.insert_received(&segments.await.ok_or(Reason::BadImportProof)?);
-        Ok(())
-    }
-
-    /// Returns when `stripe` is late, by the measure of the other `stripes`: what delays them all,
-    /// such as a fetch from assurers or a slow downlink, is no reason to fetch one twice.
-    async fn wait_until_late(&self, stripe: &Stripe, stripes: &[Stripe]) {
-        let others = || stripes.iter().filter(|other| other.importer != stripe.importer);
-        let (len, own_index) = (stripe.ids.len(), self.job.term.own_index);
-        let transfer_time = self.get_transfer_time(len);
-        let round_trip = self.guarantor.get_round_trip(&self.job, stripe.importer);
-        // A short stripe is sooner fetched again than copied from a distant importer.
-        let hop_time = (2 * round_trip).min(4 * transfer_time);
-        sleep_until(self.start + STRIPE_QUEUE_TIME + transfer_time * 3 / 2 + hop_time).await;
-        // Both co-guarantors may be late.
-        let own_timeout = async {
-            self.wait_for_stripes(others().filter(|own| own.importer == own_index), 0).await;
-            sleep(self.start.elapsed()).await;
-        };
-        tokio::select! {
-            biased;
-            () = self.wait_for_stripes(others(), len / 2) => {}
-            () = own_timeout => {}
-        }
-        // Importers differ mostly in the time to their first segment, not in their rate.
-        sleep(self.first_delay.get().map_or(Duration::ZERO, |delay| *delay * 3 / 4)).await;
-        if self.list_missing(&stripe.ids).len() < len * 3 / 4 {
-            sleep(self.start.elapsed()).await;
-        }
-    }
-
-    /// Waits until at most `max_missing_count` segments of `stripes` are missing.
-    async fn wait_for_stripes(
-        &self,
-        stripes: impl Iterator<Item = &Stripe>,
-        max_missing_count: usize,
-    ) {
-        let mut missing: Vec<_> =
-            stripes.flat_map(|stripe| stripe.ids.chunks(MAX_COPIED_IMPORTS)).collect();
-        let has_enough = |buffer: &ImportBuffer| {
-            missing.retain(|ids| !ids.iter().all(|id| buffer.contains(id)));
-            missing.iter().map(|ids| ids.len()).sum::<usize>() <= max_missing_count
-        };
-        drop(self.buffer.subscribe().wait_for(has_enough).await);
-    }
-
-    fn insert(&self, segments: &[ProvenSegment]) {
-        self.buffer
-            .send_modify(|buffer| segments.iter().for_each(|segment| buffer.insert(segment)));
-    }
-
-    fn insert_received(&self, segments: &[ProvenSegment]) {
-        self.first_delay.get_or_init(|| self.start.elapsed());
-        self.insert(segments);
-    }
-
-    fn list_missing(&self, ids: &[SegmentId]) -> Vec<SegmentId> {
-        let buffer = self.buffer.borrow();
-        ids.iter().copied().filter(|id| !buffer.contains(id)).collect()
-    }
-
-    fn get_transfer_time(&self, segment_count: usize) -> Duration {
-        let len = ProvenSegment::get_max_reply_lens(segment_count).iter().sum();
-        get_transfer_time(len, self.guarantor.endpoint.get_send_rate_mbit())
-    }
-
-    fn get_options(&self) -> FetchOptions {
-        FetchOptions {
-            source: match self.guarantor.settings.import_path {
-                ImportPath::Any => Source::Any,
-                ImportPath::Shards => Source::Shards,
-            },
-            class: TrafficClass::Critical,
-            timeout: self.guarantor.chain.timing.import_timeout,
-        }
     }
 }

@@ -10,7 +10,8 @@
 //! | `source` | Lets uploads and shares of one package race |
 //! | `feed` | Holds the bytes of one source, which are forwarded while they arrive |
 //! | `resolution` | Matches the imports to guarantees |
-//! | `imports` | Fetches the imported segments, together with the co-guarantors |
+//! | `imports` | Holds the imported segments of a job |
+//! | `stripes` | Fetches them, together with the co-guarantors |
 
 mod chaining;
 mod feed;
@@ -20,6 +21,7 @@ mod resolution;
 mod shares;
 mod sharing;
 mod source;
+mod stripes;
 mod upload;
 
 use std::{
