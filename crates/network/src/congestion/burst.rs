@@ -44,7 +44,8 @@ impl Burst {
         if self.has_congestion {
             // A small loss may have been a collision with other senders.
             let window_bytes = (path_rate * window_seconds).min(self.acked_bytes as f64);
-            path_rate *= 1.0 - (self.lost_bytes as f64 / window_bytes / CONCLUSIVE_LOSS).min(1.0);
+            let confidence = (self.lost_bytes as f64 / window_bytes / CONCLUSIVE_LOSS).min(1.0);
+            path_rate *= 1.0 - confidence.powi(2);
         }
         let recovery = (now - self.last_used_at).div_duration_f64(RECOVERY_INTERVAL).exp2();
         path_rate = path_rate.max(self.peak_delivery_rate) * recovery;

@@ -93,6 +93,8 @@ pub(super) struct Pacer {
     /// The configured rate.
     initial_rate: f64,
     bucket: TokenBucket,
+    /// Whether `rate`, and not a window, has spaced the last transmission.
+    pub is_limiting: bool,
     /// The latest period in which the pacer held data back. Only its packets test the rate.
     limited_period: LimitedPeriod,
     rate_changed_at: Instant,
@@ -110,6 +112,7 @@ impl Pacer {
             min_rate: rate,
             initial_rate: rate,
             bucket: TokenBucket::new(now),
+            is_limiting: true,
             limited_period: LimitedPeriod::new(now),
             rate_changed_at: now,
             previous_sample: (now, BURST),
@@ -125,9 +128,16 @@ impl Pacer {
         self.rate
     }
 
-    /// Charges the `duration` that a transmission takes.
-    pub fn record_sent(&mut self, duration: Duration, now: Instant) {
-        self.bucket.consume_time(duration, now);
+    /// Returns the bytes per second that the link is known to carry.
+    pub fn get_min_rate(&self) -> f64 {
+        self.min_rate
+    }
+
+    /// Charges `byte_count` bytes, and at least `min_duration`.
+    pub fn record_sent(&mut self, byte_count: usize, min_duration: Duration, now: Instant) {
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.rate);
+        self.is_limiting = duration >= min_duration;
+        self.bucket.consume_time(duration.max(min_duration), now);
     }
 
     /// Returns when to try again, or `None` if waiting data may be sent now.
@@ -136,7 +146,7 @@ impl Pacer {
             return None;
         }
         let resume_at = self.bucket.get_resume_time();
-        if !self.limited_period.extend_until(resume_at, ROUND_SPAN, now) {
+        if self.is_limiting && !self.limited_period.extend_until(resume_at, ROUND_SPAN, now) {
             self.previous_sample = (now, BURST);
             self.round = None;
         }
@@ -182,19 +192,23 @@ impl Pacer {
         let step = std::mem::replace(&mut self.step, MIN_STEP);
         let proven_rate =
             self.rate.min(round.get_delivery_rate().unwrap_or_default() / DELIVERY_MARGIN);
-        let rate = if round.min_delay > previous_delay.max(HIGH_DELAY) {
+        // Below `initial_rate`, the delays of busy hosts must not keep the rate down.
+        let is_reduced = self.rate < self.initial_rate;
+        let has_queue = if is_reduced { round.has_long_queue() } else { round.has_queue() };
+        let rate = if has_queue && round.min_delay > previous_delay.max(HIGH_DELAY) {
             // A queue grows by the fraction of the link's rate that is sent in excess.
             let span = (round.min_delay_sent_at - previous_sent_at).max(ROUND_SPAN);
             let excess = (round.min_delay - previous_delay).div_duration_f64(span).min(1.0);
             (self.rate * DRAIN_FACTOR / (1.0 + excess)).max(self.min_rate)
-        } else if !round.has_queue() {
+        } else if !has_queue {
             self.min_rate = self.min_rate.max(DELIVERY_MARGIN.powi(2) * proven_rate);
+            let step = if round.has_queue() { MIN_STEP } else { step };
             self.step = (2.0 * step).min(MAX_STEP);
             let max_step = MAX_STEP_DELAY.div_duration_f64(round.get_feedback_delay());
             // A link that has recovered regains `initial_rate` without that limit.
             let max_rate = self.initial_rate.max(proven_rate * (1.0 + max_step));
             self.rate.max(max_rate.min(proven_rate * (1.0 + step)))
-        } else if self.rate < self.initial_rate {
+        } else if is_reduced {
             self.rate.max(proven_rate * (1.0 + MIN_STEP))
         } else {
             self.rate

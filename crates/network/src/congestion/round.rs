@@ -9,6 +9,9 @@ pub(super) const ROUND_SPAN: Duration = Duration::from_millis(20);
 /// A smaller `min_delay` is explained by timers and delayed acknowledgements.
 pub(super) const QUEUE_THRESHOLD: Duration = Duration::from_millis(5);
 
+/// A smaller `min_delay` may be explained by hosts whose CPUs are busy.
+const LONG_QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
+
 /// The sum of consecutive [`Feedback`].
 #[derive(Debug)]
 pub(super) struct Round {
@@ -65,6 +68,11 @@ impl Round {
     /// Returns whether every acknowledged packet was delayed.
     pub fn has_queue(&self) -> bool {
         self.min_delay > QUEUE_THRESHOLD
+    }
+
+    /// As [`Self::has_queue`], but also beyond the delays of busy hosts.
+    pub fn has_long_queue(&self) -> bool {
+        self.min_delay > LONG_QUEUE_THRESHOLD
     }
 
     /// Returns the acknowledged bytes per second, if the round is long enough to tell.

@@ -24,6 +24,8 @@ const MIN_LOSSY_CONNECTIONS: usize = 3;
 const MIN_CHARGE_TIMEOUT: Duration = Duration::from_millis(30);
 /// The speed at which `safe_rate` grows, relative to `rate`.
 const SAFE_GROWTH_SHARE: f64 = 0.2;
+/// The share of the link's proven rate that may be in transit whatever the window.
+const MIN_TRANSIT_SHARE: f64 = 0.75;
 /// The weight of a new sample in `mean_delay`.
 const DELAY_GAIN: f64 = 0.125;
 /// Limits the effect of one paused peer on `mean_delay`.
@@ -111,13 +113,14 @@ impl Uplink {
         byte_count: usize,
         now: Instant,
     ) {
-        let charge = byte_count as f64 / get_window_seconds(min_rtt);
+        // A small window shortens the queue, but still fills most of a long path.
+        let transit_factor = (MIN_TRANSIT_SHARE * self.pacer.get_min_rate() / self.rate).max(1.0);
+        let charge = byte_count as f64 / get_window_seconds(min_rtt.mul_f64(transit_factor));
         // A window is spread over the round trip.
         let window_duration = min_rtt.mul_f64(charge / self.rate);
-        let link_duration = Duration::from_secs_f64(byte_count as f64 / self.pacer.get_rate());
-        self.pacer.record_sent(link_duration.max(window_duration), now);
+        self.pacer.record_sent(byte_count, window_duration, now);
         if byte_count as u64 >= MIN_DATA_BYTES {
-            self.window.is_limiting |= window_duration > link_duration;
+            self.window.is_limiting |= !self.pacer.is_limiting;
             self.expire_charges(now);
             let entry = self.charges.entry((connection, now)).or_insert((0.0, now + min_rtt));
             entry.0 += charge;
@@ -154,7 +157,8 @@ impl Uplink {
             return;
         }
         Round::add_feedback(&mut self.round, feedback, now);
-        if feedback.lost_bytes > 0 {
+        // A single lost packet is probably random.
+        if feedback.lost_bytes > feedback.mtu {
             self.lossy_connections.insert(connection);
             // The retransmissions belong to the period too.
             self.limited_period.end = self.limited_period.end.max(now + ROUND_SPAN);
@@ -174,8 +178,8 @@ impl Uplink {
         if is_shared || !round.has_queue() {
             self.lossy_connections.clear();
         }
-        // Once the window is in use, any loss with a queue counts. A slow peer alone uses little of it.
-        if !(is_shared || round.has_queue() && self.charged_rate > self.rate / 2.0) {
+        // Once the window is in use, any loss with a long queue counts. One slow peer uses little.
+        if !(is_shared || round.has_long_queue() && self.charged_rate > self.rate / 2.0) {
             round.lost_bytes = 0;
         }
         let rate = if self.rate.is_finite() { self.rate } else { self.pacer.get_rate() };
@@ -196,7 +200,7 @@ impl Uplink {
             None => {}
         }
         let previous_delay = std::mem::replace(&mut self.previous_delay, round.min_delay);
-        if round.has_queue()
+        if round.has_long_queue()
             && round.min_delay > (previous_delay + DELAY_TOLERANCE).max(self.loss_delay / 2)
         {
             // After the last batch, `charged_rate` falls to zero whatever the link carries.

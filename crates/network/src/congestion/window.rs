@@ -109,7 +109,7 @@ impl Window {
     fn choose_probe_factor(&mut self, round: &Round) -> f64 {
         let probe_delay = *self.probe_delay.get_or_insert(round.min_delay);
         // A delay that does not grow with the window is not caused by it.
-        if !round.has_queue() || round.min_delay.abs_diff(probe_delay) <= DELAY_TOLERANCE {
+        if !round.has_long_queue() || round.min_delay.abs_diff(probe_delay) <= DELAY_TOLERANCE {
             let step = self.step;
             self.step = MAX_STEP.min(2.0 * step);
             return 1.0 + if round.has_queue() { step } else { self.step };
