@@ -45,9 +45,6 @@ pub(super) struct SendState {
     phase: Phase,
     /// Set while the stream is in the scheduler or blocked.
     position: Option<Position>,
-    /// A critical stream resumes here, so that a bundle that is forwarded as it arrives does not fall
-    /// behind every later transfer.
-    first_position: Option<Position>,
     /// Whether the stream is among the engine's written streams.
     is_written: bool,
     waker: Option<Waker>,
@@ -73,7 +70,6 @@ impl SendState {
             charged_bytes: 0,
             phase: Phase::Open,
             position: None,
-            first_position: None,
             is_written: false,
             waker: None,
         }
@@ -225,11 +221,7 @@ impl Engine {
             if matches!(state.phase, Phase::Ended(_)) {
                 continue;
             }
-            let position = self.scheduler.allocate_position(state.class);
-            state.position = Some(match state.class {
-                TrafficClass::Critical => *state.first_position.get_or_insert(position),
-                _ => position,
-            });
+            state.position = Some(self.scheduler.allocate_position(state.class));
             if state.queued_bytes <= MAX_BYPASS_BYTES {
                 self.feed_connection(key, MAX_BYPASS_BYTES, now);
             } else {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::{
-    echo::{KIND, Request, get_details, get_payload},
+    echo::{Request, get_details},
     fixtures::*,
     simulation::{Link, Network},
 };
@@ -101,25 +101,4 @@ async fn declared_fan_in_reduces_loss_at_the_requester() {
         lost_bytes.push(peers.iter().map(|peer| peer.get_stats().lost_bytes).sum::<u64>());
     }
     assert!(lost_bytes[1] < lost_bytes[0] / 2, "{lost_bytes:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn critical_stream_keeps_its_position_while_it_waits_for_data() {
-    let (sender, peers) = start_star(&Network::new(1), 2).await;
-    let mut stream =
-        sender.open(&get_details(&peers[0]), KIND, TrafficClass::Critical).await.unwrap();
-    // The header of a request for an empty reply.
-    stream.send(get_payload(12)).await.unwrap();
-    sleep(millis(10)).await;
-    let finish_request = async {
-        sleep(millis(10)).await;
-        stream.send(get_payload(1_000_000)).await.unwrap();
-        stream.finish();
-        stream.receive(0).await.unwrap();
-    };
-    let later_request = Request::new(TrafficClass::Critical, 3_000_000);
-    tokio::select! {
-        () = finish_request => {}
-        _ = measure_request(&sender, &peers[1], later_request) => panic!("it was overtaken"),
-    }
 }
