@@ -10,7 +10,7 @@ use coreguard_protocol::{
     messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ReportSignature, kind},
 };
 use coreguard_refine::is_report_of;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{Guarantor, handle::Job};
@@ -89,7 +89,12 @@ impl Guarantor {
             sent_count += batch.len();
             if !batch.is_empty() {
                 stream.send(codec::encode(&GroupUpdate::Assured(batch))).await?;
-                sleep(self.chain.timing.forward_interval).await;
+                // A relay returns a whole row at once, which needs no further batching.
+                let full_count =
+                    sent_count + usize::from(self.chain.parameters().validator_count.isqrt());
+                let full_batch = assurances.wait_for(|set| set.collected().len() >= full_count);
+                let _ = timeout(self.chain.timing.forward_interval, full_batch).await;
+                assurances.mark_changed();
             }
             if is_last {
                 stream.finish();

@@ -36,6 +36,8 @@ use crate::{
 
 /// A relay forwards at most this often per slot. An idle one forwards at once.
 const ROUNDS_PER_SLOT: u32 = 40;
+/// A member's answer waits for the rest of its row for one part in this many of a round.
+const LINGER_DIVISOR: u32 = 16;
 /// Bounds a relay's traffic to about a tenth of a 500 Mbit/s link at full load.
 const MAX_RELAYED_LEN: usize = 4 << 10;
 /// Smaller networks have too few packages per slot to fill batches.
@@ -158,7 +160,7 @@ impl Relay {
         request: &mut Request,
         mut answers: mpsc::Receiver<Answer>,
     ) -> Result<(), RequestError> {
-        let linger = self.get_scaled_round_interval() / 2;
+        let linger = self.get_scaled_round_interval() / LINGER_DIVISOR;
         while let mut next @ Some(_) = answers.recv().await {
             let (mut reply, deadline) = (RelayReply::default(), Instant::now() + linger);
             while let Some(answer) = next {
