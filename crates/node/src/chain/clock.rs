@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{Chain, Peers, ScheduleFollower};
 use crate::supervisor::Supervisor;
 
-const CONCURRENT_QUERY_COUNT: usize = 16;
+/// A restarted validator signs nothing until R peers have answered: six round trips at most.
+const CONCURRENT_QUERY_COUNT: usize = 64;
 /// The nearest peers answer first, and are the likeliest to share this clock's error.
 const MIN_POLL_DURATION: Duration = Duration::from_millis(300);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_RETRY_DELAY);

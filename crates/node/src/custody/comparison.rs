@@ -47,6 +47,8 @@ const MIN_ADVANCE: usize = MAX_LISTED_GUARANTEES / 2;
 pub struct Comparison<'a> {
     synchronizer: &'a Synchronizer,
     request: ListRequest,
+    /// Whether copies are paced as background work.
+    is_backfill: bool,
     /// This validator's own page, if peers are first asked whether theirs is the same.
     own_page: Option<PageSummary>,
     tally: Mutex<Tally>,
@@ -98,10 +100,11 @@ impl Tally {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(synchronizer: &'a Synchronizer, request: ListRequest) -> Self {
+    pub fn new(synchronizer: &'a Synchronizer, request: ListRequest, is_backfill: bool) -> Self {
         Self {
             synchronizer,
             request,
+            is_backfill,
             own_page: None,
             tally: Mutex::default(),
             copies: watch::Sender::default(),
@@ -165,8 +168,7 @@ impl<'a> Comparison<'a> {
                 break;
             }
             let next = timeout_at(hedge_time, running.next()).await;
-            is_overdue =
-                next.is_err() && load.retries.try_withdraw(PEERS_PER_HEDGE, Urgency::Critical);
+            is_overdue = next.is_err() && load.try_retry(PEERS_PER_HEDGE, Urgency::Critical);
             match next {
                 Ok(Some((key, Ok(true)))) => _ = slow_peers.remove(&key),
                 Ok(Some((_, result))) => _ = result?,
@@ -274,14 +276,13 @@ impl<'a> Comparison<'a> {
         late_bytes: &mut usize,
     ) -> Result<bool, RequestError> {
         let recovery = &self.synchronizer.recovery;
-        // A node that falls behind by a few guarantees would have to ask peers for every import.
-        let is_backfill = absent.len() > COPY_BATCH_SIZE;
+
         loop {
             if *late_bytes > MAX_LATE_BYTES {
                 self.confirm_late().await?;
                 *late_bytes = 0;
             }
-            let Some(batch) = self.claim_batch(&mut absent, is_backfill).await else {
+            let Some(batch) = self.claim_batch(&mut absent).await else {
                 return Ok(true);
             };
             let hashes: Vec<_> = batch.iter().map(|position| position.report_hash).collect();
@@ -306,13 +307,9 @@ impl<'a> Comparison<'a> {
 
     /// Waits for entries of `absent` that no other peer is about to supply. Returns `None` once all
     /// are supplied.
-    async fn claim_batch(
-        &self,
-        absent: &mut Vec<ListPosition>,
-        is_backfill: bool,
-    ) -> Option<Vec<ListPosition>> {
+    async fn claim_batch(&self, absent: &mut Vec<ListPosition>) -> Option<Vec<ListPosition>> {
         let (load, mut changes) = (&self.synchronizer.load, self.copies.subscribe());
-        let mut needs_turn = is_backfill;
+        let mut needs_turn = self.is_backfill;
         loop {
             let (now, mut batch) = (Instant::now(), Vec::new());
             let hedge_time = now + load.scale_duration(HEDGE_DELAY);

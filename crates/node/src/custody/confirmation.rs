@@ -22,7 +22,7 @@ use futures::StreamExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
-use super::{Arrival, Origin, Synchronizer, comparison::COPY_BATCH_SIZE};
+use super::{Arrival, Origin, Synchronizer};
 use crate::request::RequestError;
 
 /// The queries in flight. It doubles at each `WIDENING_INTERVAL`.
@@ -36,6 +36,8 @@ const SAMPLE_SIZE: usize = 48;
 const MIN_SAMPLED_HOLDER_COUNT: usize = SAMPLE_SIZE / 4;
 /// A slot's 341 entries are single after two splits.
 const PARTS_PER_SPAN: usize = 32;
+/// Live shards wait behind a commit, so it takes a few milliseconds at most.
+const GUARANTEES_PER_COMMIT: usize = 1_024;
 
 /// Consecutive entries of one anchor slot's listing, and the indices known to hold all of them.
 struct Span<'a> {
@@ -87,8 +89,7 @@ impl Synchronizer {
                     is_decided &= responder_count >= Some(parameters.quorum() - 1);
                 }
             }
-            // Live shards wait behind a commit, so each is short.
-            for batch in confirmed.chunks(COPY_BATCH_SIZE) {
+            for batch in confirmed.chunks(GUARANTEES_PER_COMMIT) {
                 stored.extend(self.store_guarantees(Origin::Confirmed, batch.to_vec()).await?.0);
             }
         }

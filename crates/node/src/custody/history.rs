@@ -257,11 +257,6 @@ impl Synchronizer {
         if request.after.is_none() {
             order.slow_peers.clear();
         }
-        // Deferring the newest slots would make this node unsynced, and its imports far more costly.
-        let age_slots = self.chain.get_current_slot().saturating_sub(request.first_slot);
-        if age_slots > MAX_RECENT_LAG_SLOTS {
-            self.load.pace_background(requirements.weight).await;
-        }
         let backoff = Backoff::new(RETRY_DELAY, self.chain.parameters().slot_duration());
         let mut retry_index = 0;
         loop {
@@ -281,9 +276,17 @@ impl Synchronizer {
         requirements: PageRequirements,
         order: &mut PeerOrder,
     ) -> Result<Option<ListPosition>, RequestError> {
+        // Deferring the newest slots would delay signing after a start. Later it would make this
+        // node unsynced, and each of its imports would have to ask peers.
+        let age_slots = self.chain.get_current_slot().saturating_sub(request.first_slot);
+        let is_backfill = age_slots > MAX_RECENT_LAG_SLOTS
+            && self.custody.progress.get_caught_up_from().is_some();
+        if is_backfill {
+            self.load.pace_background(requirements.weight).await;
+        }
         let was_connected = self.peers.is_connected_to_two_thirds();
         let peers = self.rank_peers(request, order.slow_peers.clone(), &mut order.rng);
-        let mut comparison = Comparison::new(self, request);
+        let mut comparison = Comparison::new(self, request, is_backfill);
         if requirements.uses_digests {
             comparison.enable_digests().await?;
         }

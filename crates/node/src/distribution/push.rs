@@ -157,7 +157,7 @@ impl<'a> Pusher<'a> {
                 unreachable_duration = Duration::ZERO;
             } else if unreachable_duration < load.get_queueing_delay() * UNREACHABLE_DELAY_FACTOR {
                 unreachable_duration += LIVENESS_POLL_INTERVAL;
-            } else if load.retries.try_withdraw(shard_count, Urgency::Critical) {
+            } else if load.try_retry(shard_count, Urgency::Critical) {
                 return;
             }
         }
@@ -205,7 +205,7 @@ impl<'a> Pusher<'a> {
         if !assurances.iter().all(|assurance| validators.contains(&assurance.validator)) {
             return Err(Reason::Malformed.into());
         }
-        self.distributor.load.retries.deposit(assurances.len());
+        self.distributor.load.record_successes(assurances.len());
         self.collector.insert(assurances, Provenance::Collected);
         Ok(())
     }

@@ -16,14 +16,14 @@ use super::{
     targets::list_targets,
 };
 use crate::{
-    limits::{RetryBudget, Urgency},
+    limits::{LoadMonitor, Urgency},
     relay::{Rows, get_relay_interval},
 };
 
 struct View<'a, G> {
     assurances: &'a AssuranceSet,
     group: &'a G,
-    retries: &'a RetryBudget,
+    load: &'a LoadMonitor,
 }
 
 impl<G: GroupView> GroupView for View<'_, G> {
@@ -42,7 +42,7 @@ impl<G: GroupView> ScatterView for View<'_, G> {
     }
 
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool {
-        self.retries.try_withdraw(shard_count, urgency)
+        self.load.try_retry(shard_count, urgency)
     }
 }
 
@@ -82,7 +82,7 @@ impl Distributor {
                 &View {
                     assurances: &assurances.borrow_and_update(),
                     group: &*group_view.borrow_and_update(),
-                    retries: &self.load.retries,
+                    load: &self.load,
                 },
             );
             let (class, deadline) = match plan.quorum_instant() {

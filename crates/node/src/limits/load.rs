@@ -10,7 +10,7 @@ use coreguard_protocol::Parameters;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::RetryBudget;
+use super::{Urgency, retry::RetryBudget};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 /// The moving average forgets a sample after about this many.
@@ -25,9 +25,12 @@ const HEALTHY_LAG: Duration = Duration::from_millis(3);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
 /// Background requests start this many queueing delays apart: 12 in 6 s at `OVERLOAD_DELAY`.
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
+/// A retry is charged once more for each this much queueing delay, since what it repeats is ever
+/// likelier to be queued than lost.
+const RETRY_COST_DELAY: Duration = Duration::from_millis(4);
 
 pub struct LoadMonitor {
-    pub retries: RetryBudget,
+    retries: RetryBudget,
     mean_lag: Mutex<Duration>,
     commit_start: Mutex<Option<Instant>>,
     background_queue: tokio::sync::Mutex<()>,
@@ -75,6 +78,17 @@ impl LoadMonitor {
         duration + duration.mul_f64(self.get_queueing_delay().div_duration_f64(OVERLOAD_DELAY))
     }
 
+    /// Charges the repetition of `count` shards or requests, unless the retry budget is too low.
+    pub fn try_retry(&self, count: usize, urgency: Urgency) -> bool {
+        let surcharge = self.get_queueing_delay().div_duration_f64(RETRY_COST_DELAY) as usize;
+        self.retries.try_withdraw(count * (1 + surcharge), urgency)
+    }
+
+    /// Refills the retry budget.
+    pub fn record_successes(&self, count: usize) {
+        self.retries.deposit(count);
+    }
+
     /// Precedes backfill or repair that costs as much as `request_count` small requests. Callers
     /// take turns for each of those, so none starves.
     pub async fn pace_background(&self, request_count: usize) {
@@ -116,8 +130,10 @@ mod tests {
         assert!(sample(Duration::from_secs(60)).await);
         assert!(!sample(MAX_SAMPLED_LAG).await);
         assert!(monitor.has_capacity(0));
+        assert!(!monitor.try_retry(500, Urgency::Critical));
         sleep(12 * SAMPLE_INTERVAL).await;
         assert_eq!(monitor.get_queueing_delay(), Duration::ZERO);
+        assert!(monitor.try_retry(500, Urgency::Critical));
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,6 @@ pub use self::{
     cpu::{CpuClaim, CpuQueue},
     load::LoadMonitor,
     memory::{MemoryBudget, MemoryPermit},
-    retry::{RetryBudget, Urgency},
+    retry::Urgency,
     turns::PeerTurns,
 };

@@ -157,6 +157,7 @@ impl Backend {
             ("ready", "1 if /ready succeeds", self.check_readiness(status).is_ok().into()),
             ("syncing", "1 while the validator signs nothing", status.is_syncing.into()),
             ("overloaded", "1 while the validator sheds load", status.is_overloaded.into()),
+            ("queueing_delay_microseconds", "How much later than normal its timers fire", status.queueing_delay.as_micros() as u64),
             ("disk_failing", "1 while writes to the data directory fail", store.is_failing.into()),
             ("slot", "The current slot", status.slot.into()),
             ("schedule_remaining_seconds", "Time until the schedule ends", schedule_end.saturating_sub(SystemClock.now()).as_secs()),
