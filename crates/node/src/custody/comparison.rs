@@ -35,7 +35,7 @@ pub const SYNCED_WEIGHT: usize = 3;
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PEERS_PER_HEDGE: usize = 2;
 /// Small enough that a busy peer answers within the request's timeout.
-pub const COPY_BATCH_SIZE: usize = 256;
+const COPY_BATCH_SIZE: usize = 256;
 /// Copying this many guarantees takes about as much CPU time as one small request.
 const GUARANTEES_PER_REQUEST: usize = 16;
 /// One peer's share of the unconfirmed guarantees in memory. An ordinary page has 2.5 MB.
