@@ -148,14 +148,17 @@ impl Guarantor {
     fn check_load<'a>(
         &self,
         arrival: Arrival,
-        jobs: impl Iterator<Item = &'a Arc<Job>>,
+        mut jobs: impl Iterator<Item = &'a Arc<Job>>,
     ) -> Result<(), Refusal> {
         let timing = &self.chain.timing;
-        let required_idle_time =
-            timing.slot * if arrival.is_recent() { 0 } else { BACKLOG_IDLE_SLOTS };
-        let competitors =
-            jobs.filter(|job| job.is_in_progress() || job.get_age() < required_idle_time);
-        if !self.load.has_capacity(competitors.count()) {
+        let is_idle = |job: &Arc<Job>| {
+            !job.is_in_progress() && job.get_age() >= timing.slot * BACKLOG_IDLE_SLOTS
+        };
+        let is_admitted = match arrival.is_recent() {
+            true => self.load.has_capacity(jobs.filter(|job| job.is_in_progress()).count()),
+            false => self.load.has_spare_capacity() || jobs.all(is_idle),
+        };
+        if !is_admitted {
             return Err(Reason::Overloaded.retry_after(timing.overload_retry_delay));
         }
         Ok(())

@@ -23,6 +23,9 @@ const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 const HEALTHY_LAG: Duration = Duration::from_millis(3);
 /// At this queueing delay, timeouts double and a lead admits one package at a time.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
+/// Below this queueing delay, a lead also admits old packages. A builder tries three guarantors, so
+/// a backlog keeps the network's mean delay above the limit that applies to it.
+const BACKLOG_DELAY: Duration = Duration::from_millis(4);
 /// Background requests start this many queueing delays apart: 12 in 6 s at `OVERLOAD_DELAY`.
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
 /// A retry is charged once more for each this much queueing delay, since what it repeats is ever
@@ -71,6 +74,11 @@ impl LoadMonitor {
     /// Returns whether a lead may start a package beside `package_count` others.
     pub fn has_capacity(&self, package_count: usize) -> bool {
         self.get_queueing_delay() * (package_count as u32) < OVERLOAD_DELAY
+    }
+
+    /// Returns whether a package that is already late would delay no other.
+    pub fn has_spare_capacity(&self) -> bool {
+        self.get_queueing_delay() < BACKLOG_DELAY
     }
 
     /// Lengthens a timeout or a batching interval in proportion to the queueing delay.
