@@ -42,7 +42,22 @@ Gas does not bound time well. At the Gray Paper's prices, 5 * 10^9 gas buys 30 m
 
 Memory, host calls and inner code got deterministic limits, so that the usual faults still give a JAM error. The rest is left to a local timeout, which is checked between slices of gas and never enters a report. One timeout could not be both short enough to protect the thread pool and long enough for an interpreted program that uses all its gas. So one program at a time may run from 6 s to 60 s.
 
+To test that, core 0 of a devnet got one package per slot for 12 slots, each with a program that zeroes 64 MiB of an inner machine in a loop. The six validators shared six CPUs, slots had 3 s, and guarantors rotated every two slots. The guarantors refused those packages, and 1 MB files on core 1 got their receipts in 89 to 250 ms. No validator exceeded 723 MB.
+
 A wrong guess: a jump table with entries of 0 bytes seemed to let a tiny blob allocate a 256 MB native table. `polkavm` treats that table as empty, and the check was removed.
+
+## On a devnet
+
+Release builds without LTO ran six validators and the builder, with its report check. A file of 12,607,488 bytes was published alternately by the native program and by `programs/publish`, eight times each. The table has the median and range of `elapsed_ms`.
+
+| CPUs for all processes | Native | PVM |
+|---|---|---|
+| 6 | 268 (216-380) | 332 (287-449) |
+| 2 | 357 (280-599) | 464 (359-714) |
+
+On two CPUs, the four runs of the program cannot all overlap. `--file` is also one extrinsic, whose hash is sequential, where native `publish` has 16.
+
+`checks/ledger.py` ran seeds 1 to 3 with 12 validators and 500 ms slots on two CPUs. Each run ended with exactly 100 packages and equal states, in 57 to 65 s, after 6 or 7 kills of the sequencer, 6 to 12 of the follower and 18 to 24 of validators.
 
 ## The specification and the library
 
@@ -52,4 +67,4 @@ A wrong guess: a jump table with entries of 0 bytes seemed to let a tiny blob al
 
 `MemoryDenyWriteExecute` was expected to block the recompiler, but the sandbox maps code that is only executable, and the setting stays. `RestrictNamespaces=yes` did block it, and `strace` showed six calls outside `@system-service`.
 
-The host does not boot with systemd. The unit's system call, namespace and memory restrictions were therefore applied with `libseccomp`, as `nobody` and without capabilities. The PVM tests fell back to the interpreter under the old unit, and passed with `REQUIRE_RECOMPILER=1` under the new one. The unit's mount restrictions were not applied.
+The host does not boot with systemd. The unit's system call, namespace and memory restrictions were therefore applied with `libseccomp`, as `nobody` and without capabilities. The PVM tests fell back to the interpreter under the old unit, and passed with `REQUIRE_RECOMPILER=1` under the new one. A devnet under the same restrictions started its sandboxes and certified an endless loop. The unit's mount restrictions were not applied.

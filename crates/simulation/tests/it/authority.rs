@@ -33,7 +33,8 @@ struct Operator {
 fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let builder = to_hex(&get_builder_key().public());
-        let text = format!("validators = []\n[[rollups]]\nbuilder = '{builder}'\ncores = [0, 1]");
+        let rollups = format!("[[rollups]]\nbuilder = '{builder}'\ncores = [0, 1]");
+        let text = format!("programs = ['compute', 'publish']\nvalidators = []\n{rollups}");
         let validators = cluster.schedule.get_last_record().roster.validators.clone();
         let state = DesiredState { validators, ..DesiredState::from_toml(&text).unwrap() };
         let operator = Operator {
