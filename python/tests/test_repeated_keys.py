@@ -158,6 +158,12 @@ async def test_report_that_differs_from_the_package_is_ignored(
     assert await client.fetch_file(guarantee, from_shards=True) == data
 
 
+async def test_sole_report_of_another_package_is_not_believed(devnet, client, report):
+    await push_shards(devnet, [sign_false_report(devnet, report, package_hash=b"\7" * 32)])
+    with pytest.raises(UnavailableError, match="its only report is false"):
+        await client.find_guarantee(b"\7" * 32)
+
+
 async def test_report_is_found_after_a_full_page_of_other_reports(devnet, client, report):
     # The older reports fill a page of CE 225, and the newer ones a reply of CE 205.
     guarantees = [

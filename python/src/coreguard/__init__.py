@@ -3,6 +3,7 @@
 from .client import Client
 from .crypto import load_key
 from .errors import (
+    BusyError,
     ClockError,
     CoreguardError,
     ExpiredError,
@@ -23,6 +24,7 @@ from .report import Report, WorkError
 __all__ = [
     "MAX_FILE_SIZE",
     "SEGMENT_SIZE",
+    "BusyError",
     "Certificate",
     "Client",
     "ClockError",

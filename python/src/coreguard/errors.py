@@ -58,6 +58,10 @@ class UnavailableError(CoreguardError):
     """No verified answer arrived."""
 
 
+class BusyError(UnavailableError):
+    """Validators that may hold the data kept refusing the read as overloaded. Retry later."""
+
+
 class RefusedError(CoreguardError):
     """A validator refused a request. `reason` is a plain `int` if this version lacks it."""
 

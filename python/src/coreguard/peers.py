@@ -10,9 +10,17 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from .codec import encode_int
-from .errors import CoreguardError, InvalidDataError, UnavailableError
+from .errors import (
+    BusyError,
+    CoreguardError,
+    InvalidDataError,
+    Reason,
+    RefusedError,
+    UnavailableError,
+)
 from .hedging import cancel_tasks, run_hedged
 from .network import Network, Validator, decode_record_deltas
+from .progress import observe_progress
 from .receipt import Certificate, Guarantee, Receipt, build_receipt
 from .transport import Connection, ConnectionPool
 
@@ -25,6 +33,10 @@ _MAX_RECORD_LIST_SIZE = 16 << 20
 _MAX_EPOCH = 2**32 - 1
 _PREFETCH_EPOCH_COUNT = 5
 _READ_TIMEOUT_SECS = 30.0
+# Each byte of a reply extends its timeout by the time that it takes at this rate.
+_MIN_BYTES_PER_SEC = 4_000
+_BUSY_TIMEOUT_SECS = 120.0
+_BUSY_RETRY_SECS = 1.0
 _POLL_TIMEOUT_SECS = 5.0
 _MAX_POLL_CONNECTIONS = 32
 
@@ -132,10 +144,16 @@ class Peers:
         request: Request[T],
         timeout_secs: float = _READ_TIMEOUT_SECS,
     ) -> T:
+        def extend_timeout(size: int) -> None:
+            if (deadline := timeout.when()) and not timeout.expired():
+                timeout.reschedule(deadline + size / _MIN_BYTES_PER_SEC)
+
         try:
             try:
-                async with asyncio.timeout(timeout_secs):
-                    return await request(await self._pool.get_connection(validator), validator)
+                async with asyncio.timeout(timeout_secs) as timeout:
+                    connection = await self._pool.get_connection(validator)
+                    with observe_progress(extend_timeout):
+                        return await request(connection, validator)
             except TimeoutError:
                 raise UnavailableError(f"no result within {timeout_secs:.1f} s") from None
         except CoreguardError as error:
@@ -158,12 +176,17 @@ class Peers:
         parameters = self.network.parameters
         shard_indices = {each: parameters.get_shard_index(core, each.index) for each in holders}
         received_indices: set[int] = set()
+        busy_indices: set[int] = set()
 
         async def fetch_shard(holder: Holder) -> tuple[int, bytes]:
             index = shard_indices[holder]
-            shard = await self.query_validator(
-                holder.validator, lambda connection, _: request_shard(connection, index)
-            )
+            try:
+                shard = await self._query_while_busy(
+                    holder.validator, lambda connection, _: request_shard(connection, index)
+                )
+            except BusyError:
+                busy_indices.add(index)
+                raise
             if index in received_indices:
                 raise UnavailableError(f"another holder has sent shard {index}")
             received_indices.add(index)
@@ -171,7 +194,23 @@ class Peers:
 
         # The first R shards need no decoding.
         order = sorted(shard_indices, key=lambda each: (not each.is_current, shard_indices[each]))
-        return dict(await run_hedged(order, fetch_shard, parameters.recovery_threshold))
+        try:
+            return dict(await run_hedged(order, fetch_shard, parameters.recovery_threshold))
+        except UnavailableError as error:
+            if len(received_indices | busy_indices) < parameters.recovery_threshold:
+                raise
+            raise BusyError(f"{len(busy_indices)} validators are overloaded") from error
+
+    async def _query_while_busy(self, validator: Validator, request: Request[T]) -> T:
+        deadline = time.monotonic() + _BUSY_TIMEOUT_SECS
+        while time.monotonic() < deadline:
+            try:
+                return await self.query_validator(validator, request)
+            except RefusedError as error:
+                if error.reason != Reason.OVERLOADED:
+                    raise
+            await asyncio.sleep(_BUSY_RETRY_SECS * (0.5 + random.random()))
+        raise BusyError(f"validator {validator} is overloaded")
 
     async def poll_validators(
         self, validators: Iterable[Validator], request: Request[T]

@@ -4,12 +4,13 @@ A quorum holds a certified report. With at most a third of the validators faulty
 therefore list it, and any two thirds include one of those. See "Repeated keys" in docs/recovery.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import aclosing, suppress
 
 from .bundle import fetch_bundle
-from .errors import UnavailableError
+from .errors import InvalidDataError, UnavailableError
 from .hedging import run_hedged
+from .limits import MAX_PACKAGE_SIZE
 from .lookup import request_guarantees
 from .network import Validator
 from .package import PackageHeader, decode_bundle_header
@@ -46,12 +47,36 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
                 if len(guarantees) > 1 or is_confirmed():
                     break
     if is_confirmed():
-        return guarantees.popitem()[1]
+        [guarantee] = guarantees.values()
+        with suppress(InvalidDataError):
+            if guarantee.report.matches_package(await _fetch_header(peers, holders, guarantee)):
+                return guarantee
+        raise UnavailableError(
+            f"package 0x{package_hash.hex()} is unknown: its only report is false"
+        )
     try:
         return await _ReportSelector(peers, holders, package_hash).select_guarantee()
     except UnavailableError as error:
         problem = "conflicting reports" if len(guarantees) > 1 else "too few reachable holders"
         raise UnavailableError(f"package 0x{package_hash.hex()} has {problem}: {error}") from error
+
+
+async def _fetch_header(
+    peers: Peers, holders: Iterable[Holder], guarantee: Guarantee
+) -> PackageHeader:
+    """Fetches the package that `guarantee` names from a guarantor (CE 247), or else from shards."""
+    report = guarantee.report
+
+    async def request_header(connection: Connection, _: Validator) -> PackageHeader:
+        request = report.package_hash + report.erasure_root
+        [package] = await connection.send_request(247, [request], 1, MAX_PACKAGE_SIZE)
+        return decode_bundle_header(peers.network, package, report.package_hash)
+
+    guarantors = peers.network.get_guarantors(report.core, guarantee.slot).values()
+    with suppress(UnavailableError):
+        return await peers.query_validators(peers.sort_validators(guarantors), request_header)
+    bundle = await fetch_bundle(peers, holders, report)
+    return decode_bundle_header(peers.network, bundle, report.package_hash)
 
 
 class _ReportSelector:
@@ -87,9 +112,8 @@ class _ReportSelector:
         raise UnavailableError("no bundle that over a third of the validators hold starts with it")
 
     async def _fetch_header(self, position: Position) -> PackageHeader:
-        report = (await self._fetch_guarantee(position)).report
-        bundle = await fetch_bundle(self._peers, self._survey.holders_by_position[position], report)
-        return decode_bundle_header(self._peers.network, bundle, self._package_hash)
+        holders = self._survey.holders_by_position[position]
+        return await _fetch_header(self._peers, holders, await self._fetch_guarantee(position))
 
     async def _find_sole_match(self, header: PackageHeader) -> Guarantee:
         """Raises `UnavailableError` unless exactly one report of `header` can be certified."""

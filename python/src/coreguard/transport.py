@@ -19,10 +19,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from .codec import encode_int
 from .errors import CoreguardError, InvalidDataError, RefusedError, UnavailableError
 from .network import Validator
+from .progress import get_progress_callbacks
 
 SILENCE_TIMEOUT_SECS = 2.0
 """How long a handshake may take, and how long a stream may deliver nothing."""
 
+# Inside a message, a pause may be a retransmission on a slow link or another reader's turn.
+_STALL_TIMEOUT_SECS = 15.0
 _LOOPBACK_DATAGRAM_SIZE = 16_000
 _RECEIVE_BUFFER_SIZE = 4 << 20
 
@@ -49,6 +52,7 @@ class Stream:
         self._is_finished = False
         self._error: CoreguardError | None = None
         self._changed = asyncio.Event()
+        self._progress_callbacks = get_progress_callbacks()
 
     async def receive_message(self) -> bytes | None:
         """Returns the next message, or `None` after FIN."""
@@ -60,11 +64,12 @@ class Stream:
                     raise InvalidDataError(f"FIN after {len(self._buffer)} of {end} message bytes")
                 return None
             self._changed.clear()
+            timeout_secs = _STALL_TIMEOUT_SECS if self._buffer else SILENCE_TIMEOUT_SECS
             try:
-                async with asyncio.timeout(SILENCE_TIMEOUT_SECS):
+                async with asyncio.timeout(timeout_secs):
                     await self._changed.wait()
             except TimeoutError:
-                raise UnavailableError(f"no data for {SILENCE_TIMEOUT_SECS} s") from None
+                raise UnavailableError(f"no data for {timeout_secs} s") from None
         message = bytes(self._buffer[4:end])
         del self._buffer[:end]
         return message
@@ -74,6 +79,8 @@ class Stream:
             self._set_error(InvalidDataError(f"reply exceeds {self._max_buffer_size} bytes"))
             return
         self._buffer += data
+        for callback in self._progress_callbacks:
+            callback(len(data))
         self._is_finished = is_finished
         self._changed.set()
 
