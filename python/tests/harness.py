@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 from contextlib import ExitStack, asynccontextmanager, contextmanager
@@ -16,6 +17,7 @@ from aioquic.quic.configuration import QuicConfiguration
 
 from coreguard import Network, build_package, load_key
 from coreguard.codec import encode_int
+from coreguard.crypto import compute_hash
 from coreguard.transport import Connection, build_certificate, get_alpn
 
 BINARY = os.environ.get("COREGUARD_BINARY", Path(__file__).parents[2] / "target/debug/coreguard")
@@ -78,6 +80,28 @@ def generate_data(size, seed=0):
     return random.Random(f"{size}/{seed}").randbytes(size)
 
 
+def sign_report(devnet, receipt, encoding):
+    """Returns the file of `receipt` with another report, signed with the devnet's keys."""
+    network, report_hash = devnet.network, compute_hash(encoding)
+
+    def sign_message(index, message):
+        return index, devnet.load_validator_key(index).sign(message)
+
+    def sign_assurance(index):
+        shard_index = encode_int(network.parameters.get_shard_index(receipt.report.core, index), 2)
+        return sign_message(index, b"coreguard_assurance" + network.id + report_hash + shard_index)
+
+    guarantee, certificate = receipt.guarantee, receipt.certificate
+    signatures = [
+        sign_message(index, b"jam_guarantee" + report_hash) for index, _ in guarantee.signatures
+    ]
+    assurances = [sign_assurance(index) for index, _ in certificate.assurances]
+    report = replace(receipt.report, encoding=encoding)
+    guarantee = replace(guarantee, report=report, signatures=signatures)
+    certificate = replace(certificate, assurances=assurances)
+    return replace(receipt, guarantee=guarantee, certificate=certificate).encode()
+
+
 class Deployment:
     """The files of a running network, in the layout of `coreguard devnet`."""
 
@@ -100,6 +124,11 @@ class Deployment:
                 config_path = self.directory / f"validator-{index}/config.toml"
                 processes.enter_context(start_cli("node", config=config_path))
             yield
+
+    def kill_validators(self, indices):
+        """Sends SIGKILL to validators that `coreguard devnet` has started."""
+        for index in indices:
+            os.kill(int((self.directory / f"validator-{index}/pid").read_text()), signal.SIGKILL)
 
     def load_validator_key(self, index):
         return load_key(self.directory / f"validator-{index}/validator.key")

@@ -2,11 +2,10 @@
 
 import subprocess
 from contextlib import suppress
-from dataclasses import replace
 from functools import partial
 
 import pytest
-from harness import build_command
+from harness import build_command, sign_report
 
 from coreguard import (
     Client,
@@ -16,7 +15,6 @@ from coreguard import (
     verify_receipt,
 )
 from coreguard.codec import encode_blob, encode_compact, encode_int, encode_list
-from coreguard.crypto import compute_hash
 
 
 def encode_digest(
@@ -51,28 +49,6 @@ def encode_report(
             encode_list(encode_digest(**fields) for fields in digests),
         ]
     )
-
-
-def sign_report(devnet, receipt, encoding):
-    """Returns the file of `receipt` with another report, signed with the devnet's keys."""
-    network, report_hash = devnet.network, compute_hash(encoding)
-
-    def sign_message(index, message):
-        return index, devnet.load_validator_key(index).sign(message)
-
-    def sign_assurance(index):
-        shard_index = encode_int(network.parameters.get_shard_index(receipt.report.core, index), 2)
-        return sign_message(index, b"coreguard_assurance" + network.id + report_hash + shard_index)
-
-    guarantee, certificate = receipt.guarantee, receipt.certificate
-    signatures = [
-        sign_message(index, b"jam_guarantee" + report_hash) for index, _ in guarantee.signatures
-    ]
-    assurances = [sign_assurance(index) for index, _ in certificate.assurances]
-    report = replace(receipt.report, encoding=encoding)
-    guarantee = replace(guarantee, report=report, signatures=signatures)
-    certificate = replace(certificate, assurances=assurances)
-    return replace(receipt, guarantee=guarantee, certificate=certificate).encode()
 
 
 def list_accepting_verifiers(devnet, receipt, fields):

@@ -2,23 +2,30 @@
 
 from .client import Client
 from .crypto import load_key
+from .cursor import Cursor
+from .description import Description
 from .errors import (
     BusyError,
     ClockError,
     CoreguardError,
+    ExpiredCursorError,
     ExpiredError,
     InvalidDataError,
     OutcomeUnknownError,
     Reason,
     RefusedError,
     RejectedError,
+    ReportMismatchError,
     UnavailableError,
 )
+from .follower import Follower
 from .journal import Journal
+from .listing import ListedPackage
 from .merkle import SEGMENT_SIZE, Segment
 from .network import Network
-from .package import MAX_FILE_SIZE, Package, build_package
+from .package import MAX_FILE_SIZE, Import, Package, Program, build_package
 from .receipt import Certificate, Guarantee, Receipt, verify_receipt
+from .refine import Refinement
 from .report import Report, WorkError
 
 __all__ = [
@@ -29,18 +36,27 @@ __all__ = [
     "Client",
     "ClockError",
     "CoreguardError",
+    "Cursor",
+    "Description",
+    "ExpiredCursorError",
     "ExpiredError",
+    "Follower",
     "Guarantee",
+    "Import",
     "InvalidDataError",
     "Journal",
+    "ListedPackage",
     "Network",
     "OutcomeUnknownError",
     "Package",
+    "Program",
     "Reason",
     "Receipt",
+    "Refinement",
     "RefusedError",
     "RejectedError",
     "Report",
+    "ReportMismatchError",
     "Segment",
     "UnavailableError",
     "WorkError",

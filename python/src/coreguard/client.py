@@ -7,18 +7,26 @@ from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .errors import ExpiredError, InvalidDataError, RejectedError, UnavailableError
+from .check import ReportCheck, ReportChecker
+from .cursor import Cursor
+from .description import Description, describe_package
+from .errors import ExpiredError, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback, wait_for_signable_slot
+from .follower import Follower
 from .journal import Journal, JournalEntry
-from .merkle import SEGMENT_SIZE, Segment
+from .listing import ListedPackage, list_packages
+from .lookup import collect_receipt
+from .merkle import Segment
 from .network import Network
-from .outcome import submit_package
-from .package import Package, build_package
+from .package import Imports, Package, Program, build_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
+from .refine import Refinement
+from .report import Report
 from .search import find_guarantee
-from .segments import add_page_indices, rebuild_segments, request_segments, request_shards
-from .transport import Connection
+from .segments import (
+    fetch_segments,
+)
 
 _DEFAULT_TIMEOUT_SECS = 90.0
 
@@ -49,13 +57,17 @@ class Client:
         *,
         timeout_secs: float = _DEFAULT_TIMEOUT_SECS,
         on_guarantee: GuaranteeCallback | None = None,
+        report_check: ReportCheck = True,
     ) -> Receipt:
         """Returns the receipt of `package`, also if it was certified earlier in retention.
 
-        `on_guarantee` is called once per validator that reports a valid guarantee. Raises
-        `RejectedError`, `ExpiredError` or `OutcomeUnknownError`.
+        `on_guarantee` is called once per validator that reports a valid guarantee. `report_check`
+        is `True` to compute the report of a `publish` package, `False` to trust the guarantors, or
+        the expected report or an async function from the package to it. Raises `RejectedError`,
+        `ExpiredError`, `OutcomeUnknownError` or `ReportMismatchError`.
         """
-        return await submit_package(self._peers, package, _get_deadline(timeout_secs), on_guarantee)
+        checker = ReportChecker(self._peers, package)
+        return await checker.submit_package(report_check, _get_deadline(timeout_secs), on_guarantee)
 
     async def submit_resumable(
         self,
@@ -64,21 +76,29 @@ class Client:
         data: bytes,
         journal: Journal,
         *,
-        imports: Sequence[tuple[bytes, int]] = (),
+        program: Program | None = None,
+        imports: Imports = (),
         timeout_secs: float = _DEFAULT_TIMEOUT_SECS,
         on_guarantee: GuaranteeCallback | None = None,
+        report_check: ReportCheck = True,
     ) -> Receipt:
         """Publishes `data` at most once, however often the call is interrupted and repeated.
 
         It continues with the package in `journal`, and signs a new one only if there is none or
         that one is rejected or has expired. Raises as `submit_package` does, and `ValueError` if
-        `journal` was written for another `key`, `data` or `imports`.
+        `journal` was written for another `key`, `data`, `program` or `imports`.
         """
         self.network.parameters.check_core(core)
         deadline = _get_deadline(timeout_secs)
 
         def sign_package(core: int, slot: int) -> Package:
-            return build_package(self.network, key, core, data, imports=imports, anchor_slot=slot)
+            return build_package(
+                self.network, key, core, data, program=program, imports=imports, anchor_slot=slot
+            )
+
+        async def submit_package(package: Package) -> Receipt:
+            checker = ReportChecker(self._peers, package)
+            return await checker.submit_package(report_check, deadline, on_guarantee)
 
         packages_by_core = {}
         for entry in journal.entries:
@@ -86,15 +106,24 @@ class Client:
             if package.hash != entry.package_hash:
                 raise ValueError(
                     f"journal {journal.path} records package 0x{entry.package_hash.hex()}, "
-                    "which has another network, key, data or imports"
+                    "which has another network, key, data or imports, or another program"
                 )
         for package in packages_by_core.values():
             with suppress(RejectedError, ExpiredError):
-                return await submit_package(self._peers, package, deadline, on_guarantee)
+                return await submit_package(package)
         anchor_slot = await wait_for_signable_slot(self._peers, core, deadline)
         package = sign_package(core, anchor_slot)
         journal.append_entry(JournalEntry(core, anchor_slot, package.hash))
-        return await submit_package(self._peers, package, deadline, on_guarantee)
+        return await submit_package(package)
+
+    async def compute_report(
+        self, package: Package, refinements: Sequence[Refinement] | None = None
+    ) -> Report:
+        """Fetches the imports of `package`, and returns the report that honest guarantors sign.
+
+        Unless the program is `publish`, `refinements` must have the outcome of each work item.
+        """
+        return await ReportChecker(self._peers, package).compute_report(refinements)
 
     async def wait_for_receipt(
         self, package_hash: bytes, core: int, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
@@ -123,27 +152,36 @@ class Client:
             f"no guarantee of package 0x{package_hash.hex()} within {timeout_secs:.1f} s"
         )
 
+    async def collect_receipt(self, guarantee: Guarantee) -> Receipt:
+        """Collects new assurances (CE 206). Raises `UnavailableError` without a quorum."""
+        await self._peers.verify_guarantee(guarantee, guarantee.report.package_hash)
+        return await collect_receipt(self._peers, guarantee)
+
+    async def describe_package(self, guarantee: Guarantee) -> Description:
+        """Fetches the package of `guarantee` from a guarantor (CE 247), or else from shards."""
+        return await describe_package(self._peers, guarantee)
+
+    async def list_packages(
+        self, core: int, *, from_slot: int = 0, end_slot: int | None = None
+    ) -> list[ListedPackage]:
+        """Returns the retained packages of `core` anchored before `end_slot`, oldest first.
+
+        Raises `UnavailableError` if too few synced validators answer for a complete list.
+        """
+        self.network.parameters.check_core(core)
+        max_end_slot = self.network.parameters.get_anchor_end_slot()
+        end_slot = max_end_slot if end_slot is None else min(end_slot, max_end_slot)
+        return await list_packages(self._peers, core, range(from_slot, end_slot))
+
+    def follow_packages(self, cursor: Cursor) -> Follower:
+        """Returns an async iterator over each certified package that `cursor` has not passed."""
+        return Follower(self._peers, cursor)
+
     async def fetch_segments(
         self, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False
     ) -> list[Segment]:
         """Returns proven exports from a signer, or else from any R validators' shards."""
-        report = guarantee.report
-        if invalid_indices := [i for i in indices if i not in range(report.export_count)]:
-            raise ValueError(f"indices {invalid_indices} are outside {report.export_count} exports")
-        await self._peers.verify_guarantee(guarantee, report.package_hash)
-        if not indices:
-            return []
-        if not from_shards:
-            guarantors = self.network.get_guarantors(report.core, guarantee.slot)
-            signers = self._peers.sort_validators([guarantors[i] for i, _ in guarantee.signatures])
-            with suppress(UnavailableError):
-                return await self._peers.query_validators(
-                    signers, lambda connection, _: request_segments(connection, report, indices)
-                )
-        with suppress(InvalidDataError):
-            return await self._fetch_from_shards(guarantee, indices, is_justified=False)
-        # Some shard was wrong. Justifications identify it.
-        return await self._fetch_from_shards(guarantee, indices, is_justified=True)
+        return await fetch_segments(self._peers, guarantee, indices, from_shards=from_shards)
 
     async def fetch_file(self, guarantee: Guarantee, *, from_shards: bool = False) -> bytes:
         """Returns the data that a `publish` package exported."""
@@ -154,22 +192,6 @@ class Client:
     async def fetch_schedule(self) -> None:
         """Adds the records of all epochs up to the current one to `network`."""
         await self._peers.fetch_schedule_range(range(await self._peers.fetch_current_epoch()))
-
-    async def _fetch_from_shards(
-        self, guarantee: Guarantee, indices: Sequence[int], *, is_justified: bool
-    ) -> list[Segment]:
-        report = guarantee.report
-        shard_size = SEGMENT_SIZE // self.network.parameters.recovery_threshold
-        coded_indices = add_page_indices(report, indices)
-
-        async def request_shard(connection: Connection, index: int) -> bytes:
-            return await request_shards(
-                connection, report, index, coded_indices, shard_size, is_justified=is_justified
-            )
-
-        holders = await self._peers.fetch_holders(report.anchor_slot)
-        shards = await self._peers.collect_shards(holders, report.core, request_shard)
-        return await asyncio.to_thread(rebuild_segments, report, indices, shards)
 
 
 def _get_deadline(timeout_secs: float) -> float:

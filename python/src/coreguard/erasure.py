@@ -1,8 +1,14 @@
-"""Reed-Solomon decoding over GF(2^16) by Lagrange interpolation."""
+"""Reed-Solomon coding over GF(2^16): additive FFTs encode, and Lagrange interpolation decodes."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import cache
 
+import numpy as np
+from numpy.typing import NDArray
+
+Words = NDArray[np.uint16]
+
+WORD_TYPE = np.dtype("<u2")
 _GROUP_ORDER = 65535
 _FIELD_POLYNOMIAL = 0x1002D
 _CANTOR_BASIS = (
@@ -11,67 +17,88 @@ _CANTOR_BASIS = (
 )
 
 
+def encode_shards(data_shards: Words, shard_count: int) -> Words:
+    """Returns `shard_count` rows, of which the first R are the rows of `data_shards`."""
+    threshold, word_count = data_shards.shape
+    point_count = _get_parity_start(threshold)
+    coefficients = np.zeros((point_count, word_count), WORD_TYPE)
+    coefficients[:threshold] = data_shards
+    for low, high, factor in reversed(list(_list_butterflies(coefficients, 0))):
+        high ^= low
+        _add_product(low, high, factor)
+    blocks = [data_shards]
+    for parity_index in range(0, shard_count - threshold, point_count):
+        blocks.append(values := coefficients.copy())
+        for low, high, factor in _list_butterflies(values, point_count + parity_index):
+            _add_product(low, high, factor)
+            high ^= low
+    return np.concatenate(blocks, dtype=WORD_TYPE)[:shard_count]
+
+
 def recover_data_shards(shards: Mapping[int, bytes]) -> list[bytes]:
     """Returns shards 0 to R-1, given exactly R `shards` of equal length by shard index."""
     threshold = len(shards)
     missing_indices = [index for index in range(threshold) if index not in shards]
     data_shards = dict(shards)
     if missing_indices:
-        log, _ = _build_tables()
-        parity_start = 1 << (threshold - 1).bit_length()
-        values = {
-            index if index < threshold else parity_start + index - threshold: shard
-            for index, shard in shards.items()
-        }
+        log, exp = _build_tables()
+        parity_start = _get_parity_start(threshold)
+        rows = [np.frombuffer(shard, WORD_TYPE) for shard in shards.values()]
+        points = np.array([i if i < threshold else parity_start + i - threshold for i in shards])
         # The polynomial is also known at the padding points, where it is zero.
-        points = [*values, *range(threshold, parity_start)]
-        # The logarithm of the product of (x - point) over all other points.
-        log_products = {
-            x: sum(log[x ^ point] for point in points if point != x)
-            for x in [*values, *missing_indices]
-        }
+        all_points = np.concatenate([points, np.arange(threshold, parity_start)])
+
+        def compute_log_product(x: int) -> int:
+            """Returns the logarithm of the product of (x - point) over all other points."""
+            return int(log[x ^ all_points[all_points != x]].sum())
+
+        log_products = np.array([compute_log_product(point) for point in points])
         for index in missing_indices:
-            data_shards[index] = _sum_products(
-                [
-                    (shard, log_products[index] - log[index ^ point] - log_products[point])
-                    for point, shard in values.items()
-                ]
-            )
+            log_factors = compute_log_product(index) - log[index ^ points] - log_products
+            total = np.zeros_like(rows[0])
+            for row, factor in zip(rows, exp[log_factors % _GROUP_ORDER], strict=True):
+                _add_product(total, row, factor)
+            data_shards[index] = total.tobytes()
     return [data_shards[index] for index in range(threshold)]
 
 
-def _sum_products(terms: list[tuple[bytes, int]]) -> bytes:
-    """Sums `shard * factor` over `(shard, log(factor))`, with no Python loop over the words."""
-    log, exp = _build_tables()
-    low_sum = high_sum = 0
-    for shard, log_factor in terms:
-        for byte_index in range(2):
-            # Multiplication is linear, so each byte of a word has its own lookup table.
-            bits = [1 << 8 * byte_index + bit for bit in range(8)]
-            table = _build_span([exp[(log[bit] + log_factor) % _GROUP_ORDER] for bit in bits])
-            column = shard[byte_index::2]
-            low_sum ^= int.from_bytes(column.translate(bytes(word & 255 for word in table)))
-            high_sum ^= int.from_bytes(column.translate(bytes(word >> 8 for word in table)))
-    total = bytearray(len(terms[0][0]))
-    total[0::2], total[1::2] = low_sum.to_bytes(len(total) // 2), high_sum.to_bytes(len(total) // 2)
-    return bytes(total)
+def _get_parity_start(threshold: int) -> int:
+    return 1 << (threshold - 1).bit_length()
 
 
-def _build_span(basis: list[int]) -> list[int]:
-    """Returns, at each index, the XOR of the `basis` elements that the index's bits select."""
-    span = [0]
-    for element in basis:
-        span += [value ^ element for value in span]
-    return span
+def _list_butterflies(rows: Words, first_point: int) -> Iterator[tuple[Words, Words, int]]:
+    """Yields the two halves and the twiddle factor of each block of an FFT, largest first."""
+    for level in reversed(range(len(rows).bit_length() - 1)):
+        size = 1 << level
+        for start in range(0, len(rows), 2 * size):
+            # In the Cantor basis, the subspace polynomial of `level` is a right shift.
+            factor, middle = (first_point + start) >> level, start + size
+            yield rows[start:middle], rows[middle : middle + size], factor
+
+
+def _add_product(total: Words, words: Words, factor: int) -> None:
+    """Adds `words * factor` to `total`."""
+    if factor:
+        log, exp = _build_tables()
+        products = exp[log[factor] :]
+        # One lookup per word instead of two, if that repays building the table.
+        is_long = words.size > len(log)
+        total ^= products.take(log).take(words) if is_long else products.take(log.take(words))
 
 
 @cache
-def _build_tables() -> tuple[list[int], list[int]]:
-    """Returns the logarithm and exponential tables for words in the Cantor basis."""
-    words = {element: word for word, element in enumerate(_build_span(list(_CANTOR_BASIS)))}
-    log, exp, element = [0] * len(words), [], 1
-    for exponent in range(_GROUP_ORDER):
-        log[words[element]] = exponent
-        exp.append(words[element])
-        element = element << 1 ^ (_FIELD_POLYNOMIAL if element >> 15 else 0)
-    return log, exp
+def _build_tables() -> tuple[NDArray[np.intp], Words]:
+    """Returns `log` and `exp` in the Cantor basis: `exp[log[a] + log[b]]` is a * b if b != 0."""
+    elements = np.zeros(1, np.intp)
+    for basis_element in _CANTOR_BASIS:
+        elements = np.concatenate([elements, elements ^ basis_element])
+    words = np.empty_like(elements)
+    words[elements] = np.arange(len(elements))
+    # `multiples[word]` is `word` times the generator to the power of `len(powers)`.
+    powers, multiples = words[1:2], words[elements << 1 ^ (elements >> 15) * _FIELD_POLYNOMIAL]
+    while len(powers) < _GROUP_ORDER:
+        powers, multiples = np.concatenate([powers, multiples[powers]]), multiples[multiples]
+    exp = powers[:_GROUP_ORDER].astype(WORD_TYPE)
+    log = np.full_like(words, 2 * _GROUP_ORDER)
+    log[exp] = np.arange(_GROUP_ORDER)
+    return log, np.concatenate([exp, exp, np.zeros_like(exp)])

@@ -1,6 +1,11 @@
 """The exceptions of this package, and the reasons for which a validator refuses a request."""
 
 from enum import IntEnum
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .receipt import Receipt
+    from .report import Report
 
 
 class Reason(IntEnum):
@@ -110,3 +115,26 @@ class OutcomeUnknownError(UnavailableError):
         self.cause = cause
         """The most specific obstacle, such as a `RefusedError` or a `ClockError`."""
         super().__init__(f"the outcome of package 0x{package_hash.hex()} is unknown: {cause}")
+
+
+class ReportMismatchError(CoreguardError):
+    """Two guarantors had a false report certified. Submit the work again to another group."""
+
+    def __init__(self, receipt: "Receipt", expected_report: "Report | None") -> None:
+        self.receipt = receipt
+        """The evidence, for `coreguard audit --receipt`."""
+        self.expected_report = expected_report
+        """`None` if an import is neither available nor proven in the certified bundle."""
+        report, signers = receipt.report, [index for index, _ in receipt.guarantee.signatures]
+        super().__init__(
+            f"validators {signers} signed report 0x{report.hash.hex()} for package "
+            f"0x{report.package_hash.hex()}, expected "
+            + (f"0x{expected_report.hash.hex()}" if expected_report else "none: an import is false")
+        )
+
+
+class ExpiredCursorError(CoreguardError):
+    """Packages that a follower has not returned may have left retention."""
+
+    def __init__(self, slot: int) -> None:
+        super().__init__(f"the cursor is at slot {slot}, which is no longer retained")

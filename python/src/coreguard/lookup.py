@@ -1,7 +1,9 @@
 """What validators know outside a submission: their status, guarantees and assurances."""
 
+from collections.abc import Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
+from enum import IntEnum
 
 from .codec import Reader, decode_exact
 from .errors import InvalidDataError, UnavailableError
@@ -13,6 +15,17 @@ from .transport import Connection
 _MAX_LOOKUP_SIZE = 1 << 20
 _MAX_NODE_STATUS_SIZE = 21
 _ASSURANCE_SIZE = 66
+_MAX_GUARANTEE_SIZE = 64 << 10
+# Verifying a batch blocks the event loop.
+_LOOKUP_BATCH_LENGTH = 256
+
+
+class KeyKind(IntEnum):
+    """The field of a report by which CE 205 finds it."""
+
+    REPORT_HASH = 0
+    PACKAGE_HASH = 1
+    SEGMENTS_ROOT = 2
 
 
 @dataclass(frozen=True)
@@ -41,31 +54,48 @@ async def request_node_status(connection: Connection, _: Validator) -> NodeStatu
     return decode_exact(reply, read_status)
 
 
-async def request_guarantees(
-    peers: Peers, connection: Connection, package_hash: bytes, report_hash: bytes | None = None
-) -> tuple[Guarantee, ...]:
-    """Returns verified guarantees (CE 205). There are none only if the validator is synced.
+async def request_lookups(
+    peers: Peers, connection: Connection, kind: KeyKind, keys: Sequence[bytes]
+) -> list[tuple[Guarantee, ...]]:
+    """Returns the newest four verified guarantees of each of `keys` (CE 205).
 
-    They are the newest four of `package_hash`, or else that of `report_hash`.
+    A key has none only if the validator is synced.
     """
+    lookups = []
+    for start in range(0, len(keys), _LOOKUP_BATCH_LENGTH):
+        batch = keys[start : start + _LOOKUP_BATCH_LENGTH]
+        request = b"".join(bytes([kind]) + key for key in batch)
+        max_size = max(_MAX_LOOKUP_SIZE, len(batch) * _MAX_GUARANTEE_SIZE)
+        replies = await connection.send_request(205, [request], len(batch), max_size)
+        for key, reply in zip(batch, replies, strict=True):
+            lookups.append(guarantees := decode_exact(reply, _read_lookup))
+            for guarantee in guarantees:
+                report = guarantee.report
+                if (report.hash, report.package_hash, report.segments_root)[kind] != key:
+                    raise InvalidDataError(f"guarantee does not have {kind.name} 0x{key.hex()}")
+                await peers.verify_guarantee(guarantee, report.package_hash)
+    return lookups
 
-    def read_lookup(reader: Reader) -> tuple[Guarantee, ...]:
-        match reader.read_tag(3):
-            case 0:
-                return reader.read_list(Guarantee.read)
-            case 1:
-                return ()
-            case _:
-                raise UnavailableError("the validator has not synced the retention window")
 
-    key = b"\0" + report_hash if report_hash else b"\1" + package_hash
-    [reply] = await connection.send_request(205, [key], 1, _MAX_LOOKUP_SIZE)
-    guarantees = decode_exact(reply, read_lookup)
-    for guarantee in guarantees:
-        if report_hash and guarantee.report.hash != report_hash:
-            raise InvalidDataError(f"guarantee is not for report 0x{report_hash.hex()}")
-        await peers.verify_guarantee(guarantee, package_hash)
+async def request_guarantees(
+    peers: Peers, connection: Connection, package_hash: bytes
+) -> tuple[Guarantee, ...]:
+    [guarantees] = await request_lookups(peers, connection, KeyKind.PACKAGE_HASH, [package_hash])
     return guarantees
+
+
+async def fetch_guarantee(
+    peers: Peers, validators: Iterable[Validator], report_hash: bytes
+) -> Guarantee:
+    """Returns the verified guarantee of `report_hash` from any of `validators`."""
+
+    async def request_guarantee(connection: Connection, _: Validator) -> Guarantee:
+        [found] = await request_lookups(peers, connection, KeyKind.REPORT_HASH, [report_hash])
+        if not found:
+            raise UnavailableError(f"report 0x{report_hash.hex()} is unknown")
+        return found[0]
+
+    return await peers.query_validators(peers.sort_validators(validators), request_guarantee)
 
 
 async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:
@@ -90,3 +120,13 @@ async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:
     raise UnavailableError(
         f"{len(signatures)} validators assure the guaranteed report, expected {parameters.quorum}"
     )
+
+
+def _read_lookup(reader: Reader) -> tuple[Guarantee, ...]:
+    match reader.read_tag(3):
+        case 0:
+            return reader.read_list(Guarantee.read)
+        case 1:
+            return ()
+        case _:
+            raise UnavailableError("the validator has not synced the retention window")

@@ -3,12 +3,13 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from .codec import Reader, decode_exact
+from .codec import Reader, decode_exact, encode_list, split_chunks
 from .crypto import compute_hash
 from .errors import InvalidDataError
 
 SEGMENT_SIZE = 4104
 SEGMENTS_PER_PAGE = 64
+MAX_PROOF_LENGTH = 12
 _ZERO_HASH = bytes(32)
 
 
@@ -32,6 +33,33 @@ def compute_segments_root(segments: Sequence[bytes]) -> bytes:
     """Returns the root of the constant-depth tree over `segments`."""
     leaves = [_hash_leaf(segment) for segment in segments]
     return _build_levels(leaves, _get_padded_count(len(leaves)))[0][0]
+
+
+def split_segments(data: bytes) -> list[bytes]:
+    """Splits `data` into segments, and pads the last with zeros."""
+    return [chunk.ljust(SEGMENT_SIZE, b"\0") for chunk in split_chunks(data, SEGMENT_SIZE)]
+
+
+def build_proof_pages(segments: Sequence[bytes]) -> tuple[bytes, list[bytes]]:
+    """Returns the segments root and the proof pages of `segments`."""
+    leaves = [_hash_leaf(segment) for segment in segments]
+    padded_count = _get_padded_count(len(leaves))
+    [root], *levels = _build_levels(leaves, padded_count)
+    path_levels = [level for level in levels if len(level) * SEGMENTS_PER_PAGE <= padded_count]
+    pages = []
+    for start in range(0, len(leaves), SEGMENTS_PER_PAGE):
+        path = (level[start * len(level) // padded_count ^ 1] for level in path_levels)
+        page = encode_list(path) + encode_list(leaves[start : start + SEGMENTS_PER_PAGE])
+        pages.append(page.ljust(SEGMENT_SIZE, b"\0"))
+    return root, pages
+
+
+def compute_tree_root(leaves: Sequence[bytes]) -> bytes:
+    """Returns the root of the well-balanced tree over the unhashed `leaves`."""
+    if len(leaves) <= 1:
+        return leaves[0] if leaves else _ZERO_HASH
+    middle = (len(leaves) + 1) // 2
+    return _hash_node(compute_tree_root(leaves[:middle]), compute_tree_root(leaves[middle:]))
 
 
 def decode_proof_page(page: bytes, export_count: int) -> list[tuple[bytes, ...]]:

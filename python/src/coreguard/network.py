@@ -72,6 +72,10 @@ class Parameters:
     def get_current_slot(self) -> int:
         return self.get_slot(get_time_ms())
 
+    def get_anchor_end_slot(self) -> int:
+        """Returns the first slot at which no package can have been anchored yet."""
+        return self.get_slot(get_time_ms() + 2 * MAX_CLOCK_SKEW_MS) + 1
+
     def get_epoch(self, slot: int) -> int:
         return slot // self.epoch_slots
 

@@ -1,6 +1,7 @@
 """Decides what a builder is told. A refusal is unsigned, and so never decides an outcome."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 
 from .codec import encode_int
@@ -19,12 +20,16 @@ _DISTRIBUTION_SLOTS = 7
 
 
 async def submit_package(
-    peers: Peers, package: Package, deadline: float, on_guarantee: GuaranteeCallback | None
+    peers: Peers,
+    package: Package,
+    deadline: float,
+    on_guarantee: GuaranteeCallback | None,
+    on_upload: Callable[[], None] | None = None,
 ) -> Receipt:
     """Sends `package` (CE 200) during its signing window, and looks it up afterwards."""
     header = verify_package(peers.network, package)
     window = peers.network.parameters.get_signing_window(header.anchor_slot)
-    failover = Failover(peers, package.hash, header.core, deadline, header, on_guarantee)
+    failover = Failover(peers, package.hash, header.core, deadline, header, on_guarantee, on_upload)
     messages = [encode_int(header.core, 2) + package.encoding, package.extrinsic_data]
     with suppress(TimeoutError):
         async with asyncio.timeout_at(deadline):
@@ -92,7 +97,7 @@ class _Resolver:
             raise RejectedError(
                 Reason.UNAUTHORIZED, f"the schedule does not list its key for core {header.core}"
             )
-        if not any(header.code_hashes.issubset(roster.code_hashes) for roster in rosters):
+        if not any(all(item.is_permitted(roster) for item in header.items) for roster in rosters):
             raise RejectedError(Reason.UNKNOWN_CODE, "the schedule does not list its programs")
 
     async def _poll_guarantee(self) -> Guarantee | None:

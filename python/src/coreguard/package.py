@@ -1,9 +1,9 @@
-"""Builds work packages for the `publish` program, and checks any package before it is sent."""
+"""Builds work packages, and checks any package before it is sent."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self
+from typing import NamedTuple, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -12,10 +12,16 @@ from .codec import Reader, decode_exact, encode_blob, encode_int, encode_list, s
 from .crypto import compute_hash, is_valid_signature
 from .errors import InvalidDataError, Reason, RejectedError
 from .merkle import SEGMENT_SIZE
-from .network import Network
+from .network import Network, Roster
 
 MAX_FILE_SIZE = limits.MAX_EXPORTS * SEGMENT_SIZE
 PUBLISH_CODE_HASH = compute_hash(b"coreguard/program/publish/1")
+_PVM_CODE_HASH = compute_hash(b"coreguard/program/pvm/1")
+_PROGRAM_NAMES = {
+    PUBLISH_CODE_HASH: "publish",
+    compute_hash(b"coreguard/program/compute/1"): "compute",
+}
+_BY_PACKAGE_FLAG = 1 << 15
 _AUTH_CODE_HASH = compute_hash(b"coreguard/authorizer/builder-key/1")
 _REFINE_GAS = limits.MAX_REFINE_GAS
 # Guarantors hash extrinsics in parallel, so the largest file uses all 128.
@@ -36,6 +42,37 @@ class Package:
 
 
 @dataclass(frozen=True)
+class Program:
+    """A PVM program and its arguments. `blob` is the contents of a `.jam` file."""
+
+    blob: bytes = field(repr=False)
+    export_count: int
+    """The exact number of segments that the program exports."""
+    payload: bytes = b""
+    refine_gas: int = limits.MAX_REFINE_GAS
+
+
+class Import(NamedTuple):
+    """A segment of `source`, which is a segments root or, if `is_by_package`, a package hash."""
+
+    source: bytes
+    segment_index: int
+    is_by_package: bool = False
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Import":
+        source, (flag, index) = reader.read_hash(), divmod(reader.read_int(2), _BY_PACKAGE_FLAG)
+        return cls(source, index, bool(flag))
+
+    def encode(self) -> bytes:
+        flag = _BY_PACKAGE_FLAG if self.is_by_package else 0
+        return self.source + encode_int(self.segment_index | flag, 2)
+
+
+Imports = Sequence[Import | tuple[bytes, int]]
+
+
+@dataclass(frozen=True)
 class Context:
     """The refinement context, which a report copies from its package."""
 
@@ -51,47 +88,72 @@ class Context:
         chain_state = reader.read_bytes(4 * 32 + 4)
         return cls(anchor, anchor_slot, chain_state, reader.read_sorted_keys(value_size=0))
 
+    def encode(self) -> bytes:
+        anchor = self.anchor + encode_int(self.anchor_slot, 4)
+        return anchor + self.chain_state + encode_list(self.prerequisites)
+
+
+@dataclass(frozen=True)
+class WorkItem:
+    """One run of a program, with its fields in the order of their encoding."""
+
+    service: int
+    code_hash: bytes
+    refine_gas: int
+    accumulate_gas: int
+    export_count: int
+    payload: bytes
+    imports: tuple[Import, ...]
+    extrinsics: tuple[tuple[bytes, int], ...]
+    """The hash and the size of each."""
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        service, code_hash = reader.read_int(4), reader.read_hash()
+        gas_limits = reader.read_int(8), reader.read_int(8)
+        export_count, payload = reader.read_int(2), reader.read_blob()
+        imports = reader.read_list(Import.read)
+        extrinsics = reader.read_list(lambda _: (reader.read_hash(), reader.read_int(4)))
+        return cls(service, code_hash, *gas_limits, export_count, payload, imports, extrinsics)
+
+    def encode(self) -> bytes:
+        fields = [
+            encode_int(self.service, 4) + self.code_hash,
+            encode_int(self.refine_gas, 8) + encode_int(self.accumulate_gas, 8),
+            encode_int(self.export_count, 2) + encode_blob(self.payload),
+            encode_list(map(Import.encode, self.imports)),
+            encode_list(digest + encode_int(size, 4) for digest, size in self.extrinsics),
+        ]
+        return b"".join(fields)
+
+    @property
+    def program_name(self) -> str:
+        return _PROGRAM_NAMES.get(self.code_hash, f"0x{self.code_hash.hex()}")
+
+    @property
+    def extrinsic_size(self) -> int:
+        return sum(size for _, size in self.extrinsics)
+
+    @property
+    def input_size(self) -> int:
+        return len(self.payload) + self.extrinsic_size + len(self.imports) * limits.IMPORT_SIZE
+
+    def is_permitted(self, roster: Roster) -> bool:
+        is_pvm = bool(self.extrinsics) and self.extrinsics[-1][0] == self.code_hash
+        code_hashes = roster.code_hashes
+        return self.code_hash in code_hashes or (is_pvm and _PVM_CODE_HASH in code_hashes)
+
 
 @dataclass(frozen=True)
 class PackageHeader:
-    """The fields of a package that decide where, when and with which report it is guaranteed."""
+    """A decoded package, without its extrinsic data."""
 
     core: int
     context: Context
     authorizer_hash: bytes
-    code_hashes: frozenset[bytes]
-    export_count: int
-
-    @property
-    def anchor_slot(self) -> int:
-        return self.context.anchor_slot
-
-
-@dataclass(frozen=True)
-class _Item:
-    code_hash: bytes
-    export_count: int
-    import_count: int
-    input_size: int
-
-    @classmethod
-    def read(cls, reader: Reader) -> Self:
-        reader.read_int(4)  # Service
-        code_hash = reader.read_hash()
-        reader.read_bytes(8 + 8)  # Gas limits
-        export_count, payload = reader.read_int(2), reader.read_blob()
-        import_count = len(reader.read_list(lambda _: reader.read_bytes(32 + 2)))
-        extrinsics = reader.read_list(lambda _: (reader.read_hash(), reader.read_int(4)))
-        data_size = len(payload) + sum(size for _, size in extrinsics)
-        input_size = data_size + import_count * limits.IMPORT_SIZE
-        return cls(code_hash, export_count, import_count, input_size)
-
-
-@dataclass(frozen=True)
-class _DecodedPackage:
-    header: PackageHeader
-    items: tuple[_Item, ...]
-    has_valid_token: bool
+    builder: bytes | None
+    """The key that signed the token, or `None` if the token does not verify."""
+    items: tuple[WorkItem, ...]
 
     @classmethod
     def read(cls, reader: Reader, network: Network) -> Self:
@@ -99,18 +161,24 @@ class _DecodedPackage:
         auth_code_hash, context = reader.read_hash(), Context.read(reader)
         prefix = reader.data[: reader.offset]
         token, suffix_start = reader.read_blob(), reader.offset
-        configuration, items = reader.read_blob(), reader.read_list(_Item.read)
+        configuration, items = reader.read_blob(), reader.read_list(WorkItem.read)
         message = _get_token_message(network, prefix, reader.data[suffix_start : reader.offset])
         core, key = int.from_bytes(configuration[:2], "little"), configuration[2:]
         has_token = (auth_code_hash, len(key), len(token)) == (_AUTH_CODE_HASH, 32, 64)
-        header = PackageHeader(
-            core,
-            context,
-            authorizer_hash=compute_hash(auth_code_hash + configuration),
-            code_hashes=frozenset(item.code_hash for item in items),
-            export_count=sum(item.export_count for item in items),
-        )
-        return cls(header, items, has_token and is_valid_signature(key, message, token))
+        builder = key if has_token and is_valid_signature(key, message, token) else None
+        return cls(core, context, compute_hash(auth_code_hash + configuration), builder, items)
+
+    @property
+    def anchor_slot(self) -> int:
+        return self.context.anchor_slot
+
+    @property
+    def export_count(self) -> int:
+        return sum(item.export_count for item in self.items)
+
+    @property
+    def imports(self) -> tuple[Import, ...]:
+        return tuple(each for item in self.items for each in item.imports)
 
 
 def build_package(
@@ -119,55 +187,43 @@ def build_package(
     core: int,
     data: bytes,
     *,
-    imports: Sequence[tuple[bytes, int]] = (),
+    program: Program | None = None,
+    imports: Imports = (),
     anchor_slot: int | None = None,
 ) -> Package:
-    """Signs a package that publishes `data` as its exports.
+    """Signs a package that publishes `data` as its exports, or gives it to `program`.
 
-    Each of `imports` is a segments root and a segment index. `anchor_slot` defaults to the
-    current slot.
+    For `program`, `data` is extrinsic 0. Each of `imports` is an `Import`, or a segments root and
+    a segment index. `anchor_slot` defaults to the current slot.
     """
-    if len(data) > MAX_FILE_SIZE:
-        raise ValueError(f"data has {len(data)} bytes, the maximum is {MAX_FILE_SIZE}")
     network.parameters.check_core(core)
     if anchor_slot is None:
         anchor_slot = network.parameters.get_current_slot()
-
-    item = b"".join(
-        [
-            encode_int(0, 4),  # Service
-            PUBLISH_CODE_HASH,
-            encode_int(_REFINE_GAS, 8),
-            encode_int(0, 8),  # Accumulate gas
-            encode_int(-(-len(data) // SEGMENT_SIZE), 2),
-            encode_blob(b""),  # Payload
-            encode_list(root + encode_int(index, 2) for root, index in imports),
-            encode_list(
-                compute_hash(extrinsic) + encode_int(len(extrinsic), 4)
-                for extrinsic in split_chunks(data, _EXTRINSIC_SIZE)
-            ),
-        ]
-    )
+    item = _build_item(data, program, tuple(Import(*each) for each in imports))
     # Without a chain, the state roots and the lookup anchor are zero.
-    context = network.id + encode_int(anchor_slot, 4) + bytes(4 * 32 + 4) + encode_list([])
+    context = Context(network.id, anchor_slot, chain_state=bytes(4 * 32 + 4), prerequisites=())
     configuration = encode_int(core, 2) + key.public_key().public_bytes_raw()
-    prefix = encode_int(0, 4) + _AUTH_CODE_HASH + context
-    suffix = encode_blob(configuration) + encode_list([item])
+    prefix = encode_int(0, 4) + _AUTH_CODE_HASH + context.encode()
+    suffix = encode_blob(configuration) + encode_list([item.encode()])
     token = key.sign(_get_token_message(network, prefix, suffix))
-    return Package(core, prefix + encode_blob(token) + suffix, data)
+    extrinsic_data = data + program.blob if program else data
+    return Package(core, prefix + encode_blob(token) + suffix, extrinsic_data)
+
+
+def compute_authorizer_hash(core: int, builder: bytes) -> bytes:
+    return compute_hash(_AUTH_CODE_HASH + encode_int(core, 2) + builder)
 
 
 def verify_package(network: Network, package: Package) -> PackageHeader:
     """Raises `RejectedError` for a defect that `package.encoding` alone proves."""
     try:
-        decoded = decode_exact(package.encoding, partial(_DecodedPackage.read, network=network))
+        header = decode_exact(package.encoding, partial(PackageHeader.read, network=network))
     except InvalidDataError as error:
         raise RejectedError(Reason.MALFORMED, str(error)) from error
-    header = decoded.header
-    _check_size(package, decoded.items)
+    _check_size(package, header)
     if header.context.anchor != network.id:
         raise RejectedError(Reason.WRONG_NETWORK, f"its anchor is 0x{header.context.anchor.hex()}")
-    if not decoded.has_valid_token:
+    if header.builder is None:
         raise RejectedError(Reason.UNAUTHORIZED, "its token does not verify")
     if header.core >= network.parameters.core_count:
         raise RejectedError(Reason.WRONG_CORE, f"core {header.core} does not exist")
@@ -177,17 +233,46 @@ def verify_package(network: Network, package: Package) -> PackageHeader:
 def decode_bundle_header(network: Network, bundle: bytes, package_hash: bytes) -> PackageHeader:
     """Raises `InvalidDataError` unless `bundle` starts with the package of `package_hash`."""
     reader = Reader(bundle[: limits.MAX_PACKAGE_SIZE])
-    header = _DecodedPackage.read(reader, network).header
+    header = PackageHeader.read(reader, network)
     if compute_hash(bundle[: reader.offset]) != package_hash:
         raise InvalidDataError(f"bundle does not start with package 0x{package_hash.hex()}")
     return header
 
 
-def _check_size(package: Package, items: Sequence[_Item]) -> None:
+def verify_extrinsics(package: Package, header: PackageHeader) -> None:
+    """Raises `InvalidDataError` unless `package.extrinsic_data` has the hashes in `header`."""
+
+    def read_extrinsics(reader: Reader) -> None:
+        for digest, size in (each for item in header.items for each in item.extrinsics):
+            if compute_hash(reader.read_bytes(size)) != digest:
+                raise InvalidDataError(f"extrinsic_data lacks extrinsic 0x{digest.hex()}")
+
+    decode_exact(package.extrinsic_data, read_extrinsics)
+
+
+def _build_item(data: bytes, program: Program | None, imports: tuple[Import, ...]) -> WorkItem:
+    if program is None and len(data) > MAX_FILE_SIZE:
+        raise ValueError(f"data has {len(data)} bytes, the maximum is {MAX_FILE_SIZE}")
+    extrinsics = [data, program.blob] if program else split_chunks(data, _EXTRINSIC_SIZE)
+    return WorkItem(
+        service=0,
+        code_hash=compute_hash(program.blob) if program else PUBLISH_CODE_HASH,
+        refine_gas=program.refine_gas if program else _REFINE_GAS,
+        accumulate_gas=0,
+        export_count=program.export_count if program else -(-len(data) // SEGMENT_SIZE),
+        payload=program.payload if program else b"",
+        imports=imports,
+        extrinsics=tuple((compute_hash(each), len(each)) for each in extrinsics),
+    )
+
+
+def _check_size(package: Package, header: PackageHeader) -> None:
     for name, value, maximum in [
         ("encoded size", len(package.encoding), limits.MAX_PACKAGE_SIZE),
-        ("import count", sum(item.import_count for item in items), limits.MAX_IMPORTS),
-        ("input size", sum(item.input_size for item in items), limits.MAX_INPUT_SIZE),
+        ("import count", len(header.imports), limits.MAX_IMPORTS),
+        ("export count", header.export_count, limits.MAX_EXPORTS),
+        ("refine gas", sum(item.refine_gas for item in header.items), limits.MAX_REFINE_GAS),
+        ("input size", sum(item.input_size for item in header.items), limits.MAX_INPUT_SIZE),
     ]:
         if value > maximum:
             raise RejectedError(Reason.OVERSIZE, f"its {name} is {value}, the maximum is {maximum}")

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -39,6 +40,7 @@ _BUSY_TIMEOUT_SECS = 120.0
 _BUSY_RETRY_SECS = 1.0
 _POLL_TIMEOUT_SECS = 5.0
 _MAX_POLL_CONNECTIONS = 32
+_POLL_HEDGE_DELAY_SECS = 0.25
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,7 @@ class Peers:
         self.network = network
         self._pool = ConnectionPool(network.id)
         self._failure_times: dict[Validator, float] = {}
+        self._poll_reply_times: dict[Validator, float] = {}
 
     def close(self) -> None:
         self._pool.close()
@@ -159,6 +162,9 @@ class Peers:
         except CoreguardError as error:
             _logger.info("validator %s: %s", validator, error)
             self._failure_times[validator] = time.monotonic()
+            if isinstance(error, UnavailableError):
+                # After a restart, the validator ignores the old connection.
+                self._pool.close_if_idle(validator)
             raise
 
     async def query_validators(self, validators: Sequence[Validator], request: Request[T]) -> T:
@@ -235,5 +241,39 @@ class Peers:
             for task in asyncio.as_completed(tasks):
                 with suppress(CoreguardError, TimeoutError):
                     yield await task
+        finally:
+            await cancel_tasks(tasks)
+
+    async def poll_pooled(
+        self,
+        validators: Iterable[Validator],
+        request: Request[T],
+        expected_count: int | None = None,
+    ) -> AsyncGenerator[T, None]:
+        """As `poll_validators`, for repeated polls: it keeps the connections.
+
+        It asks the `expected_count` validators that answered most recently, and further ones after
+        a failure or a delay, or if the caller continues.
+        """
+        order = self.sort_validators(validators)
+        queue = deque(sorted(order, key=lambda each: -self._poll_reply_times.get(each, 0)))
+        tasks: dict[asyncio.Task[T], Validator] = {}
+        request_count = expected_count or len(queue)
+        try:
+            while queue or tasks:
+                while queue and len(tasks) < min(max(request_count, 1), _MAX_POLL_CONNECTIONS):
+                    validator = queue.popleft()
+                    tasks[asyncio.create_task(self.query_validator(validator, request))] = validator
+                done, _ = await asyncio.wait(
+                    tasks, timeout=_POLL_HEDGE_DELAY_SECS, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not done:
+                    request_count = 2 * len(tasks)
+                for task in done:
+                    validator = tasks.pop(task)
+                    if not isinstance(task.exception(), CoreguardError):
+                        self._poll_reply_times[validator] = time.monotonic()
+                        request_count -= 1
+                        yield task.result()
         finally:
             await cancel_tasks(tasks)

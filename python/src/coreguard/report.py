@@ -3,15 +3,29 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Self
+from typing import NamedTuple, Self
 
 from . import limits
-from .codec import Reader, decode_exact, split_chunks
+from .codec import Reader, decode_exact, encode_int
 from .crypto import compute_hash
 from .errors import InvalidDataError
 from .limits import check_limit
-from .merkle import SEGMENT_SIZE, compute_segments_root
+from .merkle import compute_segments_root, split_segments
 from .package import PUBLISH_CODE_HASH, Context, PackageHeader
+
+
+class Position(NamedTuple):
+    """A report's sort key in a listing."""
+
+    anchor_slot: int
+    report_hash: bytes = bytes(32)
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Position":
+        return cls(reader.read_int(4), reader.read_hash())
+
+    def encode(self) -> bytes:
+        return encode_int(self.anchor_slot, 4) + self.report_hash
 
 
 class WorkError(IntEnum):
@@ -98,6 +112,10 @@ class Report:
         return self.context.anchor_slot
 
     @property
+    def position(self) -> Position:
+        return Position(self.anchor_slot, self.hash)
+
+    @property
     def is_successful(self) -> bool:
         """Whether every work item's program succeeded. A receipt does not imply that."""
         return not any(isinstance(digest.result, WorkError) for digest in self.digests)
@@ -124,10 +142,9 @@ class Report:
 
     def verify_file(self, data: bytes) -> None:
         """Raises `InvalidDataError` unless the package published exactly `data`."""
-        segments = [chunk.ljust(SEGMENT_SIZE, b"\0") for chunk in split_chunks(data, SEGMENT_SIZE)]
         if (
             len(data) != self.get_file_size()
-            or compute_segments_root(segments) != self.segments_root
+            or compute_segments_root(split_segments(data)) != self.segments_root
         ):
             raise InvalidDataError(f"package 0x{self.package_hash.hex()} published other data")
 

@@ -11,12 +11,13 @@ from .bundle import fetch_bundle
 from .errors import InvalidDataError, UnavailableError
 from .hedging import run_hedged
 from .limits import MAX_PACKAGE_SIZE
-from .lookup import request_guarantees
+from .lookup import fetch_guarantee, request_guarantees
 from .network import Validator
 from .package import PackageHeader, decode_bundle_header
 from .peers import Holder, Peers
 from .receipt import Guarantee
-from .survey import Position, Survey
+from .report import Position
+from .survey import Survey
 from .transport import Connection
 
 
@@ -49,7 +50,7 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
     if is_confirmed():
         [guarantee] = guarantees.values()
         with suppress(InvalidDataError):
-            if guarantee.report.matches_package(await _fetch_header(peers, holders, guarantee)):
+            if guarantee.report.matches_package(await fetch_header(peers, holders, guarantee)):
                 return guarantee
         raise UnavailableError(
             f"package 0x{package_hash.hex()} is unknown: its only report is false"
@@ -61,7 +62,7 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
         raise UnavailableError(f"package 0x{package_hash.hex()} has {problem}: {error}") from error
 
 
-async def _fetch_header(
+async def fetch_header(
     peers: Peers, holders: Iterable[Holder], guarantee: Guarantee
 ) -> PackageHeader:
     """Fetches the package that `guarantee` names from a guarantor (CE 247), or else from shards."""
@@ -113,7 +114,7 @@ class _ReportSelector:
 
     async def _fetch_header(self, position: Position) -> PackageHeader:
         holders = self._survey.holders_by_position[position]
-        return await _fetch_header(self._peers, holders, await self._fetch_guarantee(position))
+        return await fetch_header(self._peers, holders, await self._fetch_guarantee(position))
 
     async def _find_sole_match(self, header: PackageHeader) -> Guarantee:
         """Raises `UnavailableError` unless exactly one report of `header` can be certified."""
@@ -134,16 +135,10 @@ class _ReportSelector:
         return match
 
     async def _fetch_guarantee(self, position: Position) -> Guarantee:
-        peers, report_hash = self._peers, position.report_hash
-
-        async def request_guarantee(connection: Connection, _: Validator) -> Guarantee:
-            found = await request_guarantees(peers, connection, self._package_hash, report_hash)
-            if not found:
-                raise UnavailableError(f"report 0x{report_hash.hex()} is unknown")
-            return found[0]
-
         if position not in self._guarantees:
-            holders = self._survey.holders_by_position[position]
-            validators = peers.sort_validators(holder.validator for holder in holders)
-            self._guarantees[position] = await peers.query_validators(validators, request_guarantee)
+            validators = (each.validator for each in self._survey.holders_by_position[position])
+            guarantee = await fetch_guarantee(self._peers, validators, position.report_hash)
+            if guarantee.report.package_hash != self._package_hash:
+                raise UnavailableError(f"report 0x{position.report_hash.hex()} has another package")
+            self._guarantees[position] = guarantee
         return self._guarantees[position]

@@ -1,10 +1,12 @@
-"""Requests for segments and their shards, each to one validator."""
+"""Reads proven segments from a signer, or rebuilds them from shards."""
 
+import asyncio
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
 from .codec import decode_exact, encode_int, encode_list, split_chunks
 from .erasure import recover_data_shards
-from .errors import InvalidDataError
+from .errors import InvalidDataError, UnavailableError
 from .merkle import (
     SEGMENT_SIZE,
     SEGMENTS_PER_PAGE,
@@ -12,12 +14,36 @@ from .merkle import (
     compute_root_from_segment_shard,
     decode_proof_page,
 )
+from .peers import Peers
+from .receipt import Guarantee
 from .report import Report
 from .transport import Connection
 
 # A tree has at most 12 levels, and a path in an unbalanced one has up to two unhashed leaves.
 _MAX_PROOF_SIZE = 1 + 12 * 32
 _MAX_JUSTIFICATION_HASHES_SIZE = 2 * (12 * 33 + 65)
+
+
+async def fetch_segments(
+    peers: Peers, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False
+) -> list[Segment]:
+    report = guarantee.report
+    if invalid_indices := [i for i in indices if i not in range(report.export_count)]:
+        raise ValueError(f"indices {invalid_indices} are outside {report.export_count} exports")
+    await peers.verify_guarantee(guarantee, report.package_hash)
+    if not indices:
+        return []
+    if not from_shards:
+        guarantors = peers.network.get_guarantors(report.core, guarantee.slot)
+        signers = peers.sort_validators([guarantors[i] for i, _ in guarantee.signatures])
+        with suppress(UnavailableError):
+            return await peers.query_validators(
+                signers, lambda connection, _: request_segments(connection, report, indices)
+            )
+    with suppress(InvalidDataError):
+        return await _fetch_from_shards(peers, guarantee, indices, is_justified=False)
+    # Some shard was wrong. Justifications identify it.
+    return await _fetch_from_shards(peers, guarantee, indices, is_justified=True)
 
 
 async def request_segments(
@@ -83,6 +109,23 @@ def rebuild_segments(
         for index in indices
     ]
     return _verify_segments(report, segments)
+
+
+async def _fetch_from_shards(
+    peers: Peers, guarantee: Guarantee, indices: Sequence[int], *, is_justified: bool
+) -> list[Segment]:
+    report = guarantee.report
+    shard_size = SEGMENT_SIZE // peers.network.parameters.recovery_threshold
+    coded_indices = add_page_indices(report, indices)
+
+    async def request_shard(connection: Connection, index: int) -> bytes:
+        return await request_shards(
+            connection, report, index, coded_indices, shard_size, is_justified=is_justified
+        )
+
+    holders = await peers.fetch_holders(report.anchor_slot)
+    shards = await peers.collect_shards(holders, report.core, request_shard)
+    return await asyncio.to_thread(rebuild_segments, report, indices, shards)
 
 
 def _get_page_index(report: Report, index: int) -> int:

@@ -2,29 +2,15 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from typing import NamedTuple
 
-from .codec import Reader, decode_exact, encode_int
+from .codec import decode_exact
 from .network import Validator
 from .peers import Holder, Peers
+from .report import Position
 from .transport import Connection
 
 _PAGE_LENGTH = 256
 _MAX_PAGE_SIZE = 2 + _PAGE_LENGTH * 36
-
-
-class Position(NamedTuple):
-    """A report's sort key in a listing."""
-
-    anchor_slot: int
-    report_hash: bytes = bytes(32)
-
-    @classmethod
-    def read(cls, reader: Reader) -> "Position":
-        return cls(reader.read_int(4), reader.read_hash())
-
-    def encode(self) -> bytes:
-        return encode_int(self.anchor_slot, 4) + self.report_hash
 
 
 class Survey:

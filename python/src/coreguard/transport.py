@@ -28,6 +28,8 @@ SILENCE_TIMEOUT_SECS = 2.0
 _STALL_TIMEOUT_SECS = 15.0
 _LOOPBACK_DATAGRAM_SIZE = 16_000
 _RECEIVE_BUFFER_SIZE = 4 << 20
+# Above the largest quorum, and below the usual limit of 1,024 open files.
+_MAX_POOL_SIZE = 768
 
 
 def get_alpn(network_id: bytes) -> str:
@@ -235,8 +237,21 @@ class ConnectionPool:
                 if connection is not None:
                     connection.disconnect()
                 connection = await Connection.dial(self._network_id, validator)
-                self._connections[validator] = connection
+                self._evict_connections()
+            # `_connections` is ordered by last use.
+            self._connections.pop(validator, None)
+            self._connections[validator] = connection
             return connection
+
+    def close_if_idle(self, validator: Validator) -> None:
+        if (connection := self._connections.get(validator)) and not connection._streams:
+            self._connections.pop(validator).disconnect()
+
+    def _evict_connections(self) -> None:
+        for validator in list(self._connections):
+            if len(self._connections) < _MAX_POOL_SIZE:
+                break
+            self.close_if_idle(validator)
 
     def close(self) -> None:
         for connection in self._connections.values():

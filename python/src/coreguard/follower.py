@@ -1,0 +1,181 @@
+"""Returns each certified package of some cores once: "Follow cores" in docs/protocol.md."""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import aclosing, suppress
+from itertools import groupby
+from typing import Self
+
+from .cursor import Cursor
+from .errors import CoreguardError, ExpiredCursorError, UnavailableError
+from .listing import Listing, count_holders
+from .lookup import fetch_guarantee, request_node_status
+from .outcome import get_denial_slots
+from .package import compute_authorizer_hash
+from .peers import Peers
+from .receipt import Guarantee
+from .report import Position, Report
+from .search import fetch_header
+
+_logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECS = 0.1
+
+
+class Follower:
+    """An endless asynchronous iterator over verified guarantees: past packages, then live ones.
+
+    It retries while validators fail, and raises only `ExpiredCursorError`. Cancelling `anext`
+    loses nothing.
+    """
+
+    def __init__(self, peers: Peers, cursor: Cursor) -> None:
+        cursor.check_network(peers.network)
+        self._peers = peers
+        self._parameters = peers.network.parameters
+        self._cursor = cursor
+        self._guarantees = self._run_passes()
+
+    @property
+    def cursor(self) -> Cursor:
+        """Resumes after the last package that was returned."""
+        return self._cursor
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Guarantee:
+        try:
+            guarantee = await anext(self._guarantees)
+        except BaseException:
+            # Any exception ends a generator. `_cursor` has all the state that a new one needs.
+            self._guarantees = self._run_passes()
+            raise
+        self._cursor = self._cursor.mark_done(guarantee.report.position)
+        return guarantee
+
+    async def _run_passes(self) -> AsyncIterator[Guarantee]:
+        """Runs one complete pass per slot. Those in between ask one lister and settle nothing."""
+        complete_pass_time = time.monotonic()
+        while True:
+            is_complete = time.monotonic() >= complete_pass_time
+            try:
+                async for guarantee in self._run_pass(is_complete=is_complete):
+                    yield guarantee
+            except UnavailableError as error:
+                level = logging.WARNING if is_complete else logging.INFO
+                _logger.log(level, "the follower will retry: %s", error)
+            if is_complete:
+                complete_pass_time = time.monotonic() + self._parameters.slot_ms / 1000
+            await asyncio.sleep(_POLL_INTERVAL_SECS)
+
+    async def _run_pass(self, *, is_complete: bool) -> AsyncIterator[Guarantee]:
+        settled_end_slot = 0
+        if is_complete:
+            with suppress(UnavailableError):
+                settled_end_slot = await self._fetch_settled_end_slot()
+            async for guarantee in self._resolve_undecided():
+                yield guarantee
+        cursor = self._cursor
+        listing = Listing(self._peers, cursor.cores, cursor.is_new, is_complete=is_complete)
+        slots = range(cursor.boundary.anchor_slot, self._parameters.get_anchor_end_slot())
+        async for guarantees, end_slot in listing.fetch_batches(slots):
+            # The caller may have paused since the previous batch for longer than retention.
+            if self._has_expired(self._parameters.get_current_slot()):
+                await self._fetch_settled_end_slot()
+                raise UnavailableError("the cursor has expired by the local clock only")
+            async for guarantee in self._select_certified(guarantees, settled_end_slot):
+                yield guarantee
+            self._cursor = self._cursor.advance_boundary(min(end_slot, settled_end_slot))
+
+    async def _fetch_settled_end_slot(self) -> int:
+        """Returns the first unsettled anchor slot, and applies retention, by a quorum's clocks."""
+        parameters, confirmed_slot = self._parameters, await self._fetch_confirmed_slot()
+        if self._has_expired(confirmed_slot):
+            raise ExpiredCursorError(self._cursor.boundary.anchor_slot)
+        for position in self._cursor.undecided:
+            if parameters.get_retention_end_slot(position.anchor_slot) <= confirmed_slot:
+                self._cursor = self._cursor.mark_done(position)
+        return confirmed_slot + 1 - get_denial_slots(parameters, 0).start
+
+    async def _fetch_confirmed_slot(self) -> int:
+        parameters, times_ms = self._parameters, []
+        validators = await self._peers.fetch_current_validators()
+        statuses = self._peers.poll_pooled(validators, request_node_status, parameters.quorum)
+        async with aclosing(statuses):
+            async for status in statuses:
+                times_ms.append(status.time_ms)
+                if len(times_ms) == parameters.quorum:
+                    time_ms = sorted(times_ms, reverse=True)[parameters.max_faulty_count]
+                    return min(parameters.get_slot(time_ms), parameters.get_current_slot())
+        raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
+
+    def _has_expired(self, slot: int) -> bool:
+        end_slot = self._parameters.get_retention_end_slot(self._cursor.boundary.anchor_slot)
+        return self._cursor.has_advanced and end_slot <= slot
+
+    async def _resolve_undecided(self) -> AsyncIterator[Guarantee]:
+        peers, guarantees = self._peers, []
+        for position, count in (await count_holders(peers, sorted(self._cursor.undecided))).items():
+            if count.minimum >= self._parameters.quorum:
+                validators = await peers.fetch_current_validators()
+                guarantee = await fetch_guarantee(peers, validators, position.report_hash)
+                if self._has_builder(guarantee.report):
+                    guarantees.append(guarantee)
+                    continue
+            elif count.maximum >= self._parameters.recovery_threshold:
+                continue
+            self._cursor = self._cursor.mark_done(position)
+        for _, group in groupby(guarantees, lambda each: each.report.anchor_slot):
+            for guarantee in await self._sort_by_imports(list(group)):
+                yield guarantee
+
+    async def _select_certified(
+        self, guarantees: Mapping[Position, Guarantee], settled_end_slot: int
+    ) -> AsyncIterator[Guarantee]:
+        candidates = [p for p, each in guarantees.items() if self._has_builder(each.report)]
+        counts = await count_holders(self._peers, candidates)
+        for slot, positions in groupby(guarantees, lambda position: position.anchor_slot):
+            # Advancing at each slot keeps `Cursor.finished` short while catching up.
+            self._cursor = self._cursor.advance_boundary(min(slot, settled_end_slot))
+            certified = []
+            for position in positions:
+                if position not in counts:
+                    self._cursor = self._cursor.mark_done(position)
+                elif counts[position].minimum >= self._parameters.quorum:
+                    certified.append(guarantees[position])
+                elif slot < settled_end_slot:
+                    self._cursor = self._cursor.mark_undecided(position)
+            for guarantee in await self._sort_by_imports(certified):
+                yield guarantee
+
+    def _has_builder(self, report: Report) -> bool:
+        key = self._cursor.builder
+        return key is None or report.authorizer_hash == compute_authorizer_hash(report.core, key)
+
+    async def _sort_by_imports(self, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
+        """Moves each package of one anchor slot after its builder's packages that it imports."""
+        unvisited, ordered = list(guarantees), []
+
+        async def visit_guarantee(guarantee: Guarantee) -> None:
+            unvisited.remove(guarantee)
+            report = guarantee.report
+            others = [g for g in unvisited if g.report.authorizer_hash == report.authorizer_hash]
+            if others and any(digest.import_count for digest in report.digests):
+                sources = set()
+                # A false report has no package, and must not block the follower.
+                with suppress(CoreguardError):
+                    holders = await self._peers.fetch_holders(report.anchor_slot)
+                    header = await fetch_header(self._peers, holders, guarantee)
+                    sources = {each.source for each in header.imports}
+                for other in others:
+                    keys = {other.report.segments_root, other.report.package_hash}
+                    if keys & sources and other in unvisited:
+                        await visit_guarantee(other)
+            ordered.append(guarantee)
+
+        while unvisited:
+            await visit_guarantee(unvisited[0])
+        return ordered

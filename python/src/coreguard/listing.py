@@ -1,0 +1,215 @@
+"""Lists the guarantees of cores (CE 208), and counts the validators that hold them (CE 232)."""
+
+from collections.abc import AsyncGenerator, Callable, Collection, Iterator, Sequence
+from contextlib import aclosing
+from dataclasses import dataclass
+from itertools import pairwise
+
+from .codec import Reader, decode_exact, encode_int, encode_option
+from .errors import CoreguardError, InvalidDataError, UnavailableError
+from .lookup import KeyKind, request_lookups
+from .network import MAX_CLOCK_SKEW_MS, Validator
+from .peers import Peers
+from .receipt import Guarantee
+from .report import Position
+from .transport import Connection
+
+_PAGE_LENGTH = 4096
+_MAX_PAGE_SIZE = 3 + _PAGE_LENGTH * 36
+_MAX_SCANNED_ENTRIES = 1 << 20
+_MAX_CHECK_LENGTH = 512
+_RECENT_WINDOW_COUNT = 3
+_MAX_HISTORY_LISTER_COUNT = 16
+
+
+@dataclass(frozen=True)
+class ListedPackage:
+    """A verified guarantee, and whether a quorum confirms that it holds the report's shards."""
+
+    guarantee: Guarantee
+    is_certified: bool
+
+
+@dataclass
+class HolderCount:
+    """Bounds on the number of current validators that hold their shard of a report."""
+
+    minimum: int
+    maximum: int
+
+
+async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPackage]:
+    packages: list[ListedPackage] = []
+    quorum = peers.network.parameters.quorum
+    async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots):
+        counts = await count_holders(peers, list(guarantees))
+        packages += (ListedPackage(guarantees[p], counts[p].minimum >= quorum) for p in counts)
+    return packages
+
+
+async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Position, HolderCount]:
+    """Asks validators until the remaining ones cannot change which reports have a quorum."""
+    parameters = peers.network.parameters
+    counts = {position: HolderCount(0, parameters.validator_count) for position in positions}
+    if not counts:
+        return counts
+
+    async def request_flags(connection: Connection, _: Validator) -> bytes:
+        all_flags = b""
+        for start in range(0, len(positions), _MAX_CHECK_LENGTH):
+            batch = positions[start : start + _MAX_CHECK_LENGTH]
+            request = b"".join(map(Position.encode, batch))
+            [reply] = await connection.send_request(232, [request], 1, 2 + len(batch))
+            flags = decode_exact(reply, Reader.read_blob)
+            if len(flags) != len(batch) or max(flags) > 1:
+                raise InvalidDataError(f"CE 232 reply is not {len(batch)} booleans")
+            all_flags += flags
+        return all_flags
+
+    validators = await peers.fetch_current_validators()
+    async with aclosing(peers.poll_pooled(validators, request_flags)) as replies:
+        async for flags in replies:
+            for count, is_held in zip(counts.values(), flags, strict=True):
+                count.minimum += is_held
+                count.maximum -= not is_held
+            if not any(c.minimum < parameters.quorum <= c.maximum for c in counts.values()):
+                break
+    return counts
+
+
+class Listing:
+    """One pass over the guarantees of `cores`, restricted to positions that are `is_selected`.
+
+    A validator's page counts only once each selected entry has a verified guarantee, so neither a
+    false entry nor a crash between the two requests can hide a package. With `is_complete` false,
+    one validator's page suffices.
+    """
+
+    def __init__(
+        self,
+        peers: Peers,
+        cores: Collection[int],
+        is_selected: Callable[[Position], bool] = lambda _: True,
+        *,
+        is_complete: bool = True,
+    ) -> None:
+        self._peers = peers
+        self._parameters = peers.network.parameters
+        self._cores = cores
+        self._is_selected = is_selected
+        self._is_complete = is_complete
+        self._excluded_validators: set[Validator] = set()
+
+    async def fetch_batches(
+        self, slots: range
+    ) -> AsyncGenerator[tuple[dict[Position, Guarantee], int], None]:
+        """Yields the guarantees of whole anchor slots, ascending, and the end of those slots."""
+        for part, lister_count in self._split_slots(slots):
+            guarantees: dict[Position, Guarantee] = {}
+            last_position = None
+            while True:
+                last_position = await self._add_page(guarantees, part, last_position, lister_count)
+                end_slot = last_position.anchor_slot if last_position else part.stop
+                positions = sorted(each for each in guarantees if each.anchor_slot < end_slot)
+                yield {position: guarantees.pop(position) for position in positions}, end_slot
+                if last_position is None:
+                    break
+
+    def _split_slots(self, slots: range) -> Iterator[tuple[range, int]]:
+        """Yields the retained `slots` in ranges that CE 208 accepts, with their lister counts."""
+        parameters = self._parameters
+        count = parameters.max_faulty_count + 1 if self._is_complete else 1
+        start = max(slots.start, parameters.get_first_retained_slot())
+        recent_slot_count = _RECENT_WINDOW_COUNT * len(parameters.get_signing_window(0))
+        recent_start = min(
+            max(start, parameters.get_current_slot() - recent_slot_count), slots.stop
+        )
+        step = _MAX_SCANNED_ENTRIES // parameters.core_count
+        for part, lister_count in [
+            (range(start, recent_start), min(count, _MAX_HISTORY_LISTER_COUNT)),
+            (range(recent_start, slots.stop), count),
+        ]:
+            for offset in range(0, len(part), step):
+                yield part[offset : offset + step], lister_count
+
+    async def _add_page(
+        self,
+        guarantees: dict[Position, Guarantee],
+        slots: range,
+        after: Position | None,
+        lister_count: int,
+    ) -> Position | None:
+        """Extends `guarantees`, and returns the position to continue after, if more may follow."""
+        while True:
+            pages = await self._fetch_pages(slots, after, lister_count)
+            full_pages = (page for page in pages.values() if len(page) == _PAGE_LENGTH)
+            last = min((page[-1] for page in full_pages), default=None)
+            for validator, page in pages.items():
+                positions = [each for each in page if last is None or each <= last]
+                try:
+                    await self._add_guarantees(guarantees, validator, positions)
+                except CoreguardError:
+                    self._excluded_validators.add(validator)
+                    break
+            else:
+                return last
+
+    async def _fetch_pages(
+        self, slots: range, after: Position | None, lister_count: int
+    ) -> dict[Validator, list[Position]]:
+        async def request_pages(
+            connection: Connection, validator: Validator
+        ) -> tuple[Validator, list[Position]]:
+            pages = [await _request_page(connection, core, slots, after) for core in self._cores]
+            return validator, sorted({each for page in pages for each in page})[:_PAGE_LENGTH]
+
+        peers, pages = self._peers, {}
+        validators = await peers.fetch_current_validators()
+        validators = [each for each in validators if each not in self._excluded_validators]
+        async with aclosing(peers.poll_pooled(validators, request_pages, lister_count)) as replies:
+            async for validator, page in replies:
+                pages[validator] = page
+                if len(pages) == lister_count:
+                    return pages
+        raise UnavailableError(
+            f"{len(pages)} synced validators list the slots of {slots}, expected {lister_count}"
+        )
+
+    async def _add_guarantees(
+        self, guarantees: dict[Position, Guarantee], lister: Validator, page: Sequence[Position]
+    ) -> None:
+        positions = [each for each in page if each not in guarantees and self._is_selected(each)]
+        parameters = self._parameters
+
+        async def request_guarantees(connection: Connection, _: Validator) -> None:
+            hashes = [position.report_hash for position in positions]
+            lookups = await request_lookups(self._peers, connection, KeyKind.REPORT_HASH, hashes)
+            # An older report may have expired by the lister's clock since it was listed.
+            skew_slots = MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1
+            retained_slot = parameters.get_current_slot() + skew_slots
+            for position, found in zip(positions, lookups, strict=True):
+                report = found[0].report if found else None
+                if report and report.position == position and report.core in self._cores:
+                    guarantees[position] = found[0]
+                elif parameters.get_retention_end_slot(position.anchor_slot) > retained_slot:
+                    raise InvalidDataError(
+                        f"listed report 0x{position.report_hash.hex()} has no matching guarantee"
+                    )
+
+        if positions:
+            await self._peers.query_validator(lister, request_guarantees)
+
+
+async def _request_page(
+    connection: Connection, core: int, slots: range, after: Position | None
+) -> tuple[Position, ...]:
+    request = encode_int(slots.start, 4) + encode_int(slots.stop, 4)
+    request += encode_option(encode_int(core, 2)) + encode_option(after.encode() if after else None)
+    [reply] = await connection.send_request(208, [request], 1, _MAX_PAGE_SIZE)
+    is_synced, page = decode_exact(reply, lambda r: (r.read_tag(2), r.read_list(Position.read)))
+    if not is_synced:
+        raise UnavailableError(f"the validator has not synced the slots of {slots}")
+    is_ascending = all(left < right for left, right in pairwise([after, *page] if after else page))
+    if not is_ascending or any(position.anchor_slot not in slots for position in page):
+        raise InvalidDataError(f"CE 208 page is not ascending inside {slots}")
+    return page

@@ -1,0 +1,179 @@
+"""Listing and following cores, while validators are killed, restarted or lie."""
+
+import asyncio
+import json
+from dataclasses import replace
+
+import pytest
+from harness import run_cli, start_cli, start_devnet
+
+from coreguard import Client, Cursor, ExpiredCursorError, InvalidDataError, UnavailableError
+from coreguard.codec import encode_int, encode_list
+from coreguard.listing import _request_page
+from coreguard.report import Position
+
+
+async def submit_blocks(devnet, client, cores, label):
+    """Returns the report hashes of one new package per entry of `cores`."""
+    packages = [devnet.build_package(core, f"{label} {i}".encode()) for i, core in enumerate(cores)]
+    receipts = await asyncio.gather(*map(client.submit_package, packages))
+    return sorted(receipt.report.hash for receipt in receipts)
+
+
+async def read_hashes(follower, count):
+    async with asyncio.timeout(30):
+        return [(await anext(follower)).report.hash for _ in range(count)]
+
+
+async def assert_idle_until(follower, is_reached):
+    """Runs `follower` until `is_reached(cursor)`, and cancels it. It must return no package."""
+    task = asyncio.ensure_future(anext(follower))
+    async with asyncio.timeout(30):
+        while not is_reached(follower.cursor) and not task.done():
+            await asyncio.sleep(0.05)
+    assert task.cancel(), task.result()
+    await asyncio.wait([task])
+
+
+async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_path):
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
+        network, cursor_path = devnet.network, tmp_path / "cursor"
+        new_cursor = Cursor.create(network, [0, 1])
+        async with Client(network) as client:
+            past_hashes = await submit_blocks(devnet, client, [0, 1, 0], "past")
+            follower = client.follow_packages(new_cursor)
+            hashes = await read_hashes(follower, 1)
+            follower = client.follow_packages(Cursor.parse(str(follower.cursor)))
+            assert sorted(hashes + await read_hashes(follower, 2)) == past_hashes
+
+            devnet.kill_validators([0])
+            hashes, live_hashes = await asyncio.gather(
+                read_hashes(follower, 2), submit_blocks(devnet, client, [0, 1], "live")
+            )
+            assert sorted(hashes) == live_hashes
+            end = Position(network.parameters.get_current_slot() + 1)
+
+            devnet.kill_validators([1])
+            listed = await client.list_packages(0)
+            assert [each.is_certified for each in listed] == [False] * 3
+            with pytest.raises(UnavailableError, match="4 validators assure"):
+                await client.collect_receipt(listed[0].guarantee)
+
+            with devnet.start_nodes([1]):
+                await assert_idle_until(follower, lambda cursor: cursor.boundary >= end)
+                assert not follower.cursor.finished
+                assert [each.is_certified for each in await client.list_packages(0)] == [True] * 3
+
+                # Validator 2 completes the quorum of clocks, but confirms no shard.
+                replies = {209: [encode_int(1 << 60, 8) + bytes(9)], 208: [], 232: []}
+                async with (
+                    devnet.mock_validators([0, 2], replies) as (mock_network, _),
+                    Client(mock_network) as other_client,
+                ):
+                    other = other_client.follow_packages(new_cursor)
+                    await assert_idle_until(other, lambda cursor: cursor.boundary >= end)
+                assert len(other.cursor.undecided) == 5
+                other = client.follow_packages(other.cursor)
+                hashes = await read_hashes(other, 2)
+
+                cursor_path.write_text(str(other.cursor))
+                options = {"network": devnet.network_path, "core": "0,1", "cursor": cursor_path}
+                with start_cli("follow", "--json", **options) as process:
+                    lines = [json.loads(process.stdout.readline()) for _ in range(3)]
+                hashes += [bytes.fromhex(line["report_hash"][2:]) for line in lines]
+                assert sorted(hashes) == sorted(past_hashes + live_hashes)
+
+                last_hashes = await submit_blocks(devnet, client, [1], "last")
+                other = client.follow_packages(Cursor.load(cursor_path))
+                assert await read_hashes(other, 1) == await read_hashes(follower, 1) == last_hashes
+
+
+@pytest.mark.parametrize("page_length", [2, 4096])
+async def test_listing_equals_that_of_the_cli(devnet, client, monkeypatch, page_length):
+    async def request_short_page(*arguments):
+        return (await _request_page(*arguments))[:page_length]
+
+    monkeypatch.setattr("coreguard.listing._PAGE_LENGTH", page_length)
+    monkeypatch.setattr("coreguard.listing._request_page", request_short_page)
+    await submit_blocks(devnet, client, [2, 2, 2], f"listed {page_length}")
+    listed = await client.list_packages(2)
+    rows = run_cli("list", network=devnet.network_path, core=2)["packages"]
+    assert len(listed) >= 3
+    assert [(f"0x{each.guarantee.report.hash.hex()}", each.is_certified) for each in listed] == [
+        (row["report_hash"], row["is_certified"]) for row in rows
+    ]
+    slot = listed[-1].guarantee.report.anchor_slot
+    parts = await client.list_packages(2, end_slot=slot)
+    parts += await client.list_packages(2, from_slot=slot)
+    assert [each.guarantee.report for each in parts] == [each.guarantee.report for each in listed]
+
+
+async def test_collected_receipt_verifies_with_the_cli(devnet, client, receipt, published_data):
+    guarantee = await client.find_guarantee(receipt.report.package_hash)
+    result = devnet.verify_with_cli(await client.collect_receipt(guarantee), published_data)
+    assert result["report_hash"] == f"0x{receipt.report.hash.hex()}"
+
+
+@pytest.mark.parametrize("fault", ["empty", "unsynced", "false_page", "no_guarantee"])
+async def test_faulty_listers_hide_no_package(devnet, client, receipt, fault):
+    position = receipt.report.position
+    false_page = [Position(position.anchor_slot, index.to_bytes(32)) for index in range(4096)]
+    page = {"false_page": false_page, "no_guarantee": [position]}.get(fault, [])
+    reply = bytes([fault != "unsynced"]) + encode_list(map(Position.encode, page))
+    async with (
+        devnet.mock_validators(range(3), {208: [reply], 205: [], 232: []}) as (network, kinds),
+        Client(network) as other_client,
+    ):
+        reports = [each.guarantee.report for each in await other_client.list_packages(1)]
+    assert kinds.count(208) >= 3
+    assert receipt.report in reports
+    assert reports == [each.guarantee.report for each in await client.list_packages(1)]
+
+
+async def test_follower_orders_a_slot_by_imports_and_filters_by_builder(devnet, client):
+    slot = devnet.network.parameters.get_current_slot() + 1
+    await devnet.wait_for_slot(slot)
+    hashes: list[bytes] = []
+    imports: list[tuple[bytes, int]] = []
+    while len(hashes) < 3 or hashes == sorted(hashes):
+        data = f"chain {len(hashes)}".encode()
+        package = devnet.build_package(0, data, imports=imports, anchor_slot=slot)
+        report = (await client.submit_package(package)).report
+        hashes.append(report.hash)
+        imports = [(report.segments_root, 0)]
+    builder = devnet.key.public_key().public_bytes_raw()
+    cursor = Cursor.create(devnet.network, [0], from_slot=slot, builder=builder)
+    assert await read_hashes(client.follow_packages(cursor), len(hashes)) == hashes
+    follower = client.follow_packages(replace(cursor, builder=bytes(32)))
+    await assert_idle_until(follower, lambda cursor: len(cursor.finished) == len(hashes))
+
+
+async def test_only_a_cursor_that_has_advanced_expires(devnet, client, receipt, monkeypatch):
+    await devnet.wait_for_slot(1)
+    monkeypatch.setattr(
+        "coreguard.network.Parameters.get_retention_end_slot", lambda _, slot: slot * 10_000 + 1
+    )
+    monkeypatch.setattr("coreguard.network.Parameters.get_first_retained_slot", lambda _: 1)
+    await submit_blocks(devnet, client, [1], "retained")
+    cursor = Cursor.create(devnet.network, [1])
+    assert await read_hashes(client.follow_packages(cursor), 1)
+    with pytest.raises(ExpiredCursorError, match="slot 0"):
+        await read_hashes(client.follow_packages(replace(cursor, has_advanced=True)), 1)
+
+
+async def test_invalid_cursors_are_rejected(devnet, client):
+    cursor = Cursor.create(devnet.network, [0])
+    for text in ("", "cursor", str(cursor)[:-2], "0x02" + str(cursor)[4:]):
+        with pytest.raises(InvalidDataError, match="cursor is"):
+            Cursor.parse(text)
+    with pytest.raises(ValueError, match="is for network"):
+        client.follow_packages(replace(cursor, network_id=bytes(32)))
+    for cores, message in [([], "cores is empty"), ([3], "core is 3")]:
+        with pytest.raises(ValueError, match=message):
+            Cursor.create(devnet.network, cores)
+
+
+def test_truncated_last_line_of_a_cursor_file_is_ignored(devnet, tmp_path):
+    cursors = [Cursor.create(devnet.network, [0], from_slot=slot) for slot in range(3)]
+    (path := tmp_path / "cursor").write_text("\n".join(map(str, cursors))[:-2])
+    assert Cursor.load(path) == cursors[1]

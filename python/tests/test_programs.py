@@ -1,0 +1,97 @@
+"""PVM programs, and the descriptions of packages."""
+
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+import pytest
+from harness import generate_data, run_cli
+
+from coreguard import (
+    Client,
+    Description,
+    Import,
+    Journal,
+    OutcomeUnknownError,
+    Program,
+    Reason,
+    Refinement,
+    RejectedError,
+    ReportMismatchError,
+    WorkError,
+)
+
+
+def load_program(name, export_count=0, **options):
+    path = Path(__file__).parents[2] / f"programs/blobs/{name}.jam"
+    return Program(path.read_bytes(), export_count, **options)
+
+
+async def test_description_of_a_pvm_package_agrees_with_the_cli(devnet, client, receipt, caplog):
+    exporter = receipt.report
+    imports = (Import(exporter.segments_root, 7), Import(exporter.package_hash, 2, True))
+    program = load_program("hello", payload=b"world")
+    package = devnet.build_package(0, b"", program=program, imports=imports)
+    description = await client.describe_package((await client.submit_package(package)).guarantee)
+    assert "is not checked" in caplog.text
+    result = run_cli("audit", network=devnet.network_path, package=f"0x{package.hash.hex()}")
+    builder = devnet.key.public_key().public_bytes_raw()
+    assert description == Description(builder, (*result["programs"],), (b"Hello world",), imports)
+
+
+async def test_description_is_rebuilt_from_shards_without_guarantors(devnet, receipt):
+    async with (
+        devnet.mock_validators(devnet.get_guarantor_indices(1), {247: [], 138: []}) as (network, _),
+        Client(network) as client,
+    ):
+        description = await client.describe_package(receipt.guarantee)
+    assert description.builder == devnet.key.public_key().public_bytes_raw()
+    assert (description.programs, description.imports) == (("publish",), ())
+
+
+async def test_pvm_exports_are_checked_against_the_builders_refinement(devnet, client, tmp_path):
+    data = generate_data(5_000)
+    exports = [data[:4104], data[4104:]]
+    with Journal(tmp_path / "journal") as journal:
+        program = load_program("publish", export_count=2)
+        submit = partial(client.submit_resumable, devnet.key, 2, data, journal, program=program)
+        report = (await submit(report_check=False)).report
+        refinement = Refinement(report.digests[0].result, report.digests[0].gas_used, exports)
+        check = partial(client.compute_report, refinements=[refinement])
+        assert report.is_successful
+        assert (await submit(report_check=check)).report == report
+        with pytest.raises(ReportMismatchError):
+            await submit(
+                report_check=partial(
+                    check, refinements=[replace(refinement, exports=exports[::-1])]
+                )
+            )
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [({"refine_gas": 10}, WorkError.OUT_OF_GAS), ({"export_count": 1}, WorkError.BAD_EXPORTS)],
+)
+async def test_failed_pvm_program_is_certified_with_its_error(devnet, client, options, expected):
+    package = devnet.build_package(1, b"", program=load_program("hello", **options))
+    assert (await client.submit_package(package)).report.digests[0].result is expected
+
+
+async def test_false_refusals_do_not_reject_a_permitted_pvm_program(devnet):
+    package = devnet.build_package(1, b"", program=load_program("hello", payload=b"refused"))
+    replies = {200: [bytes([3, Reason.UNKNOWN_CODE, 0, 0, 0, 0])], 209: []}
+    async with (
+        devnet.mock_validators(devnet.get_guarantor_indices(1)[:2], replies) as (network, _),
+        Client(network) as client,
+    ):
+        with pytest.raises(OutcomeUnknownError):
+            await client.submit_package(package)
+
+
+@pytest.mark.parametrize(
+    "options", [{"export_count": 3073}, {"refine_gas": 5_000_000_001}, {"payload": bytes(204_800)}]
+)
+async def test_oversize_program_arguments_are_rejected(devnet, client, options):
+    package = devnet.build_package(0, b"", program=load_program("hello", **options))
+    with pytest.raises(RejectedError, match="OVERSIZE"):
+        await client.submit_package(package)

@@ -1,0 +1,87 @@
+"""The builder's own computation of its report, against honest and colluding guarantors."""
+
+from contextlib import asynccontextmanager
+from dataclasses import replace
+
+import pytest
+from harness import generate_data, run_cli, sign_report
+
+from coreguard import (
+    SEGMENT_SIZE,
+    Client,
+    Import,
+    InvalidDataError,
+    ReportMismatchError,
+    UnavailableError,
+    verify_receipt,
+)
+from coreguard.check import ReportChecker
+from coreguard.codec import encode_blob
+from coreguard.merkle import split_segments
+from coreguard.refine import compute_roots
+
+
+@pytest.mark.parametrize("validator_count", [6, 9, 33, 99, 1023])
+@pytest.mark.parametrize("export_count", [0, 1, 64, 129])
+def test_roots_equal_those_of_the_cli(devnet, tmp_path, validator_count, export_count):
+    contents = {
+        "bundle": generate_data(5001),
+        "exports": generate_data(export_count * SEGMENT_SIZE),
+    }
+    for name, data in contents.items():
+        (tmp_path / name).write_bytes(data)
+    result = run_cli("commit", validators=validator_count, **{n: tmp_path / n for n in contents})
+    parameters = replace(devnet.network.parameters, validator_count=validator_count)
+    roots = compute_roots(parameters, contents["bundle"], split_segments(contents["exports"]))
+    assert [f"0x{root.hex()}" for root in roots] == [
+        result["erasure_root"],
+        result["segments_root"],
+    ]
+
+
+@asynccontextmanager
+async def connect_to_colluders(devnet, receipt, field):
+    """Yields a client whose guarantors certify a report with one bit of `field` inverted."""
+    encoding = receipt.report.encoding.replace(field, field[:-1] + bytes([field[-1] ^ 1]))
+    forged = verify_receipt(devnet.network, sign_report(devnet, receipt, encoding))
+    replies = {200: [b"\1" + forged.guarantee.encode(), b"\2" + forged.certificate.encode()]}
+    indices = devnet.get_guarantor_indices(receipt.report.core)[:2]
+    async with devnet.mock_validators(indices, replies) as (network, _), Client(network) as client:
+        yield client, forged
+
+
+@pytest.mark.parametrize("name", ["output", "erasure_root", "segments_root"])
+async def test_false_report_is_a_mismatch(devnet, published_package, receipt, name):
+    report = receipt.report
+    field = encode_blob(report.digests[0].result) if name == "output" else getattr(report, name)
+    async with connect_to_colluders(devnet, receipt, field) as (client, forged):
+        for options in ({}, {"report_check": report}):
+            with pytest.raises(ReportMismatchError) as raised:
+                await client.submit_package(published_package, **options)
+            assert (raised.value.receipt, raised.value.expected_report) == (forged, report)
+        assert await client.submit_package(published_package, report_check=False) == forged
+
+
+@pytest.mark.parametrize("is_exporter_available", [True, False])
+async def test_report_with_imports_is_computed(
+    devnet, client, receipt, monkeypatch, is_exporter_available
+):
+    async def raise_unavailable(*_):
+        raise UnavailableError("expired")
+
+    root, package_hash = receipt.report.segments_root, receipt.report.package_hash
+    imports = [(root, 130), Import(package_hash, 64, is_by_package=True), (root, 130), (root, 0)]
+    package = devnet.build_package(0, bytes([is_exporter_available]), imports=imports)
+    unused_method = "_compute_from_bundle" if is_exporter_available else "_fetch_exports"
+    monkeypatch.setattr(ReportChecker, unused_method, raise_unavailable)
+    importer = await client.submit_package(package)
+    async with connect_to_colluders(devnet, importer, package_hash + root) as (other_client, _):
+        with pytest.raises(ReportMismatchError) as raised:
+            await other_client.submit_package(package)
+    assert raised.value.expected_report == importer.report
+
+
+async def test_corrupt_local_data_is_not_blamed_on_guarantors(client, published_package, receipt):
+    data = bytes(len(published_package.extrinsic_data))
+    with pytest.raises(InvalidDataError, match="extrinsic_data lacks"):
+        await client.submit_package(replace(published_package, extrinsic_data=data))
