@@ -1,6 +1,7 @@
 """Reed-Solomon coding over GF(2^16): additive FFTs encode, and Lagrange interpolation decodes."""
 
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 
 import numpy as np
@@ -9,6 +10,9 @@ from numpy.typing import NDArray
 Words = NDArray[np.uint16]
 
 WORD_TYPE = np.dtype("<u2")
+_BLOCK_WORD_COUNT = 1 << 19
+_MIN_BLOCK_COLUMN_COUNT = 1 << 13
+_THREAD_COUNT = 4
 _GROUP_ORDER = 65535
 _FIELD_POLYNOMIAL = 0x1002D
 _CANTOR_BASIS = (
@@ -20,19 +24,14 @@ _CANTOR_BASIS = (
 def encode_shards(data_shards: Words, shard_count: int) -> Words:
     """Returns `shard_count` rows, of which the first R are the rows of `data_shards`."""
     threshold, word_count = data_shards.shape
-    point_count = _get_parity_start(threshold)
-    coefficients = np.zeros((point_count, word_count), WORD_TYPE)
-    coefficients[:threshold] = data_shards
-    for low, high, factor in reversed(list(_list_butterflies(coefficients, 0))):
-        high ^= low
-        _add_product(low, high, factor)
-    blocks = [data_shards]
-    for parity_index in range(0, shard_count - threshold, point_count):
-        blocks.append(values := coefficients.copy())
-        for low, high, factor in _list_butterflies(values, point_count + parity_index):
-            _add_product(low, high, factor)
-            high ^= low
-    return np.concatenate(blocks, dtype=WORD_TYPE)[:shard_count]
+    shards = np.empty((shard_count, word_count), WORD_TYPE)
+    shards[:threshold] = data_shards
+    # Columns are independent, and NumPy releases the GIL.
+    step = max(_BLOCK_WORD_COUNT // threshold, _MIN_BLOCK_COLUMN_COUNT)
+    blocks = (shards[:, start : start + step] for start in range(0, word_count, step))
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        list(executor.map(lambda block: _fill_parity(block, threshold), blocks))
+    return shards
 
 
 def recover_data_shards(shards: Mapping[int, bytes]) -> list[bytes]:
@@ -62,15 +61,35 @@ def recover_data_shards(shards: Mapping[int, bytes]) -> list[bytes]:
     return [data_shards[index] for index in range(threshold)]
 
 
+def _fill_parity(shards: Words, threshold: int) -> None:
+    point_count = _get_parity_start(threshold)
+    coefficients = np.zeros((point_count, shards.shape[1]), WORD_TYPE)
+    coefficients[:threshold] = shards[:threshold]
+    for low, high, factor in reversed(list(_list_butterflies(coefficients, threshold, 0))):
+        high ^= low
+        _add_product(low, high, factor)
+    for index in range(0, len(shards) - threshold, point_count):
+        parity, values = shards[threshold + index :][:point_count], coefficients.copy()
+        for low, high, factor in _list_butterflies(values, len(parity), point_count + index):
+            _add_product(low, high, factor)
+            high ^= low
+        parity[:] = values[: len(parity)]
+
+
 def _get_parity_start(threshold: int) -> int:
     return 1 << (threshold - 1).bit_length()
 
 
-def _list_butterflies(rows: Words, first_point: int) -> Iterator[tuple[Words, Words, int]]:
-    """Yields the two halves and the twiddle factor of each block of an FFT, largest first."""
+def _list_butterflies(
+    rows: Words, row_count: int, first_point: int
+) -> Iterator[tuple[Words, Words, int]]:
+    """Yields the two halves and the twiddle factor of each block of an FFT, largest first.
+
+    It omits the blocks from `row_count` on, which are zero or unused.
+    """
     for level in reversed(range(len(rows).bit_length() - 1)):
         size = 1 << level
-        for start in range(0, len(rows), 2 * size):
+        for start in range(0, row_count, 2 * size):
             # In the Cantor basis, the subspace polynomial of `level` is a right shift.
             factor, middle = (first_point + start) >> level, start + size
             yield rows[start:middle], rows[middle : middle + size], factor
@@ -82,8 +101,10 @@ def _add_product(total: Words, words: Words, factor: int) -> None:
         log, exp = _build_tables()
         products = exp[log[factor] :]
         # One lookup per word instead of two, if that repays building the table.
-        is_long = words.size > len(log)
-        total ^= products.take(log).take(words) if is_long else products.take(log.take(words))
+        if words.size > len(log):
+            total ^= products.take(log, mode="clip").take(words, mode="clip")
+        else:
+            total ^= products.take(log.take(words, mode="clip"), mode="clip")
 
 
 @cache

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
+from hashlib import blake2b
 
 from .codec import Reader, decode_exact, encode_list, split_chunks
 from .crypto import compute_hash
@@ -54,12 +56,18 @@ def build_proof_pages(segments: Sequence[bytes]) -> tuple[bytes, list[bytes]]:
     return root, pages
 
 
-def compute_tree_root(leaves: Sequence[bytes]) -> bytes:
-    """Returns the root of the well-balanced tree over the unhashed `leaves`."""
-    if len(leaves) <= 1:
-        return leaves[0] if leaves else _ZERO_HASH
-    middle = (len(leaves) + 1) // 2
-    return _hash_node(compute_tree_root(leaves[:middle]), compute_tree_root(leaves[middle:]))
+def compute_tree_root(leaves: bytes, leaf_size: int) -> bytes:
+    """Returns the root of the well-balanced tree over the concatenated, unhashed `leaves`."""
+    if not leaves:
+        return _ZERO_HASH
+    # A package has up to 3.2 million nodes, so this loop inlines `_hash_node`.
+    copy_hasher = blake2b(b"node", digest_size=32).copy
+    nodes = split_chunks(leaves, leaf_size)
+    for left, right in _list_children(len(nodes)):
+        hasher = copy_hasher()
+        hasher.update(nodes[left] + nodes[right])
+        nodes.append(hasher.digest())
+    return nodes[-1]
 
 
 def decode_proof_page(page: bytes, export_count: int) -> list[tuple[bytes, ...]]:
@@ -132,6 +140,22 @@ def _build_levels(leaves: Sequence[bytes], padded_count: int) -> list[list[bytes
     while len(level := levels[0]) > 1:
         levels.insert(0, list(map(_hash_node, level[::2], level[1::2])))
     return levels
+
+
+@lru_cache(maxsize=8)
+def _list_children(leaf_count: int) -> list[tuple[int, int]]:
+    """Returns the child indices of each inner node in post-order, numbered after the leaves."""
+    children: list[tuple[int, int]] = []
+
+    def add_subtree(start: int, end: int) -> int:
+        if end - start == 1:
+            return start
+        middle = (start + end + 1) // 2
+        children.append((add_subtree(start, middle), add_subtree(middle, end)))
+        return leaf_count + len(children) - 1
+
+    add_subtree(0, leaf_count)
+    return children
 
 
 def _get_siblings(index: int, leaf_count: int) -> list[tuple[bool, int]]:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from .codec import decode_exact, encode_blob, encode_compact, encode_int, encode_list, split_chunks
+from .codec import decode_exact, encode_blob, encode_compact, encode_int, encode_list
 from .crypto import compute_hash
 from .erasure import WORD_TYPE, encode_shards
 from .limits import MAX_OUTPUT_SIZE
@@ -88,10 +88,10 @@ def compute_roots(
     words = np.frombuffer(b"".join([*exports, *pages]), WORD_TYPE)
     rows = words.reshape(-1, threshold, shard_size // 2).swapaxes(0, 1).reshape(threshold, -1)
     leaves = [
-        bundle_hash + compute_tree_root(split_chunks(shard.tobytes(), shard_size))
+        bundle_hash + compute_tree_root(shard.tobytes(), shard_size)
         for bundle_hash, shard in zip(bundle_hashes, encode_shards(rows, shard_count), strict=True)
     ]
-    return compute_tree_root(leaves), segments_root
+    return compute_tree_root(b"".join(leaves), 64), segments_root
 
 
 def _refine_items(items: Sequence[WorkItem], extrinsic_data: bytes) -> list[Refinement]:
