@@ -177,3 +177,15 @@ def test_truncated_last_line_of_a_cursor_file_is_ignored(devnet, tmp_path):
     cursors = [Cursor.create(devnet.network, [0], from_slot=slot) for slot in range(3)]
     (path := tmp_path / "cursor").write_text("\n".join(map(str, cursors))[:-2])
     assert Cursor.load(path) == cursors[1]
+
+
+async def test_first_request_after_a_restart_replaces_the_stale_connections():
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
+        async with Client(devnet.network) as client, Client(devnet.network) as other_client:
+            guarantee = (await client.submit_package(devnet.build_package(0, b"block"))).guarantee
+            await client.collect_receipt(guarantee)
+            devnet.kill_validators([0, 1, 2])
+            with devnet.start_nodes([0, 1, 2]):
+                cursor = Cursor.create(devnet.network, [0])
+                await read_hashes(other_client.follow_packages(cursor), 1)
+                assert (await client.collect_receipt(guarantee)).guarantee == guarantee

@@ -56,19 +56,14 @@ class ReportChecker:
         if check is False:
             return await submit_package(peers, package, deadline, on_guarantee)
 
-        is_uploaded = asyncio.Event()
-
         async def get_expected_report() -> Report:
-            # Before that, a thread that holds the GIL would delay each datagram of the upload.
-            await is_uploaded.wait()
             if isinstance(check, Report):
                 return check
             return await (check(package) if callable(check) else self.compute_report())
 
         task = asyncio.create_task(get_expected_report())
         try:
-            receipt = await submit_package(peers, package, deadline, on_guarantee, is_uploaded.set)
-            is_uploaded.set()
+            receipt = await submit_package(peers, package, deadline, on_guarantee)
             await self._check_receipt(receipt, task, deadline, is_computed=check is True)
             return receipt
         finally:

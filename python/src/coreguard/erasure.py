@@ -1,7 +1,6 @@
 """Reed-Solomon coding over GF(2^16): additive FFTs encode, and Lagrange interpolation decodes."""
 
 from collections.abc import Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 
 import numpy as np
@@ -12,7 +11,6 @@ Words = NDArray[np.uint16]
 WORD_TYPE = np.dtype("<u2")
 _BLOCK_WORD_COUNT = 1 << 19
 _MIN_BLOCK_COLUMN_COUNT = 1 << 13
-_THREAD_COUNT = 4
 _GROUP_ORDER = 65535
 _FIELD_POLYNOMIAL = 0x1002D
 _CANTOR_BASIS = (
@@ -26,11 +24,10 @@ def encode_shards(data_shards: Words, shard_count: int) -> Words:
     threshold, word_count = data_shards.shape
     shards = np.empty((shard_count, word_count), WORD_TYPE)
     shards[:threshold] = data_shards
-    # Columns are independent, and NumPy releases the GIL.
+    # Columns are independent. A block fits the CPU's cache, unless NumPy calls would be too short.
     step = max(_BLOCK_WORD_COUNT // threshold, _MIN_BLOCK_COLUMN_COUNT)
-    blocks = (shards[:, start : start + step] for start in range(0, word_count, step))
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        list(executor.map(lambda block: _fill_parity(block, threshold), blocks))
+    for start in range(0, word_count, step):
+        _fill_parity(shards[:, start : start + step], threshold)
     return shards
 
 
@@ -102,9 +99,9 @@ def _add_product(total: Words, words: Words, factor: int) -> None:
         products = exp[log[factor] :]
         # One lookup per word instead of two, if that repays building the table.
         if words.size > len(log):
-            total ^= products.take(log, mode="clip").take(words, mode="clip")
+            total ^= products.take(log).take(words)
         else:
-            total ^= products.take(log.take(words, mode="clip"), mode="clip")
+            total ^= products.take(log.take(words))
 
 
 @cache

@@ -26,7 +26,6 @@ from .transport import Connection
 GuaranteeCallback = Callable[[Guarantee], None]
 
 _MAX_STATUS_BUFFER_SIZE = 1 << 20
-_RECEIVING_STAGE = 0
 _MIN_RETRY_SECS = 0.25
 # A wrong local clock causes these, but so does any delay across a rotation or the signing window.
 _TIMING_REASONS = {Reason.NOT_ASSIGNED, Reason.STALE_ANCHOR, Reason.FUTURE_ANCHOR}
@@ -47,7 +46,6 @@ class Failover:
         deadline: float,
         header: PackageHeader | None = None,
         on_guarantee: GuaranteeCallback | None = None,
-        on_upload: Callable[[], None] | None = None,
     ) -> None:
         self.guarantee: Guarantee | None = None
         """The last verified guarantee."""
@@ -58,7 +56,6 @@ class Failover:
         self._core = core
         self._header = header
         self._on_guarantee = on_guarantee
-        self._on_upload = on_upload
         # A guarantor that reports progress forever must leave time for the other two.
         self._attempt_timeout_secs = (deadline - asyncio.get_running_loop().time()) / 3
         self._is_clock_checked = False
@@ -129,8 +126,6 @@ class Failover:
             with connection.open_stream(kind, messages, _MAX_STATUS_BUFFER_SIZE) as stream:
                 while (message := await stream.receive_message()) is not None:
                     match decode_exact(message, _read_status):
-                        case int(stage) if stage != _RECEIVING_STAGE and self._on_upload:
-                            self._on_upload()
                         case Guarantee() as status:
                             await self._peers.verify_guarantee(status, self._package_hash)
                             if not self.is_expected(status):
@@ -223,11 +218,12 @@ def _get_specificity(error: CoreguardError) -> int:
     return 1
 
 
-def _read_status(reader: Reader) -> Guarantee | Certificate | int:
-    """Decodes a status. For progress, which cannot be verified, it returns the stage."""
+def _read_status(reader: Reader) -> Guarantee | Certificate | None:
+    """Decodes a status. Progress, which cannot be verified, is `None`."""
     match reader.read_tag(4):
         case 0:
-            return reader.read_bytes(1 + 4)[0]
+            reader.read_bytes(1 + 4)
+            return None
         case 1:
             return Guarantee.read(reader)
         case 2:

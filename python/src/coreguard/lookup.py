@@ -110,8 +110,8 @@ async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:
         return index, signature
 
     signatures: dict[int, bytes] = {}
-    validators = peers.sort_validators(peers.network.get_record(epoch).roster.validators)
-    async with aclosing(peers.poll_validators(validators, request_assurance)) as assurances:
+    validators = peers.network.get_record(epoch).roster.validators
+    async with aclosing(peers.poll_pooled(validators, request_assurance)) as assurances:
         async for index, signature in assurances:
             signatures[index] = signature
             if len(signatures) == parameters.quorum:

@@ -1,7 +1,6 @@
 """Decides what a builder is told. A refusal is unsigned, and so never decides an outcome."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import aclosing, suppress
 
 from .codec import encode_int
@@ -20,16 +19,12 @@ _DISTRIBUTION_SLOTS = 7
 
 
 async def submit_package(
-    peers: Peers,
-    package: Package,
-    deadline: float,
-    on_guarantee: GuaranteeCallback | None,
-    on_upload: Callable[[], None] | None = None,
+    peers: Peers, package: Package, deadline: float, on_guarantee: GuaranteeCallback | None
 ) -> Receipt:
     """Sends `package` (CE 200) during its signing window, and looks it up afterwards."""
     header = verify_package(peers.network, package)
     window = peers.network.parameters.get_signing_window(header.anchor_slot)
-    failover = Failover(peers, package.hash, header.core, deadline, header, on_guarantee, on_upload)
+    failover = Failover(peers, package.hash, header.core, deadline, header, on_guarantee)
     messages = [encode_int(header.core, 2) + package.encoding, package.extrinsic_data]
     with suppress(TimeoutError):
         async with asyncio.timeout_at(deadline):

@@ -258,6 +258,7 @@ class Peers:
         order = self.sort_validators(validators)
         queue = deque(sorted(order, key=lambda each: -self._poll_reply_times.get(each, 0)))
         tasks: dict[asyncio.Task[T], Validator] = {}
+        connected_validators = {each for each in queue if each in self._pool}
         request_count = expected_count or len(queue)
         try:
             while queue or tasks:
@@ -275,5 +276,8 @@ class Peers:
                         self._poll_reply_times[validator] = time.monotonic()
                         request_count -= 1
                         yield task.result()
+                    elif validator in connected_validators and validator not in self._pool:
+                        connected_validators.remove(validator)
+                        queue.append(validator)  # Its connection was stale.
         finally:
             await cancel_tasks(tasks)

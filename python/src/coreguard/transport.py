@@ -230,6 +230,9 @@ class ConnectionPool:
         self._connections: dict[Validator, Connection] = {}
         self._locks: dict[Validator, asyncio.Lock] = {}
 
+    def __contains__(self, validator: Validator) -> bool:
+        return validator in self._connections
+
     async def get_connection(self, validator: Validator) -> Connection:
         async with self._locks.setdefault(validator, asyncio.Lock()):
             connection = self._connections.get(validator)
