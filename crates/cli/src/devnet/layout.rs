@@ -2,8 +2,7 @@
 
 use std::{
     fs::{self, File},
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
-    ops::Range,
+    net::SocketAddr,
     path::{Path, PathBuf},
     thread::available_parallelism,
     time::Duration,
@@ -19,13 +18,10 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::{Clock, SystemClock};
 
-use super::DevnetOptions;
+use super::{DevnetOptions, ports::Ports};
 use crate::{inputs::load_network, output::create_output};
 
 const DEFAULT_VALIDATOR_COUNT: ValIndex = 6;
-/// Below the ports that Linux assigns to clients, so that a stopped validator keeps its port.
-const AUTOMATIC_BASE_PORTS: Range<u16> = 10_000..31_000;
-const PORT_SEARCH_ATTEMPT_COUNT: usize = 100;
 /// In a larger network, only the first few validators pay for an HTTP port and its monitoring.
 const MAX_VALIDATORS_WITH_RPC: ValIndex = 99;
 const LARGE_NETWORK_RPC_COUNT: ValIndex = 3;
@@ -96,7 +92,7 @@ impl Layout {
     }
 
     /// Loads the existing network, and checks that it is what `options` ask for.
-    pub(super) fn load_network(&self, options: &DevnetOptions) -> Result<Network> {
+    pub(super) fn load_network(&self, options: &DevnetOptions) -> Result<(Network, Ports)> {
         let (network, directory) =
             (load_network(&self.get_network_path())?, self.directory.display());
         let existing = network.parameters();
@@ -121,11 +117,12 @@ impl Layout {
             existing.retention_slots,
             existing.tickets_per_validator,
         );
-        Ok(network)
+        let ports = Ports::reserve_fixed(base_port, existing.validator_count)?;
+        Ok((network, ports))
     }
 
     /// Writes a new network. It overwrites no file, and `network.json` comes last.
-    pub(super) fn create_network(&self, options: &DevnetOptions) -> Result<Network> {
+    pub(super) fn create_network(&self, options: &DevnetOptions) -> Result<(Network, Ports)> {
         let validator_count = options.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT);
         let mut parameters =
             options.parameters.build_parameters(validator_count, Duration::ZERO)?;
@@ -138,12 +135,12 @@ impl Layout {
         if let Some(path) = own_paths.iter().find(|path| path.exists()) {
             bail!("{} exists, but network.json does not; use an empty directory", path.display());
         }
-        let addresses = match options.base_port {
-            Some(base_port) => check_ports(base_port, validator_count)?,
-            None => find_free_ports(validator_count)?,
+        let ports = match options.base_port {
+            Some(base_port) => Ports::reserve_fixed(base_port, validator_count)?.check_unbound()?,
+            None => Ports::reserve_free(validator_count)?,
         };
         let validators = (0..)
-            .zip(addresses)
+            .zip(ports.list_addresses())
             .map(|(index, address)| self.create_validator(index, address, validator_count));
         let validators = validators.collect::<Result<_>>()?;
         let builder_seed = Seed::generate();
@@ -169,7 +166,7 @@ impl Layout {
         let roster = state.to_roster(&parameters)?;
         let network = get_planner().create_network(parameters, roster)?;
         create_output(&self.get_network_path(), &network.to_json(), PUBLIC_MODE)?;
-        Ok(network)
+        Ok((network, ports))
     }
 
     fn create_validator(
@@ -195,23 +192,4 @@ impl Layout {
         create_output(&self.get_config_path(index), &config, PUBLIC_MODE)?;
         Ok(Validator::new(&seed, address))
     }
-}
-
-/// Returns `count` loopback addresses from `base_port` on, after checking that each can be bound.
-fn check_ports(base_port: u16, count: u16) -> Result<Vec<SocketAddr>> {
-    let last_port = (base_port.checked_add(count - 1))
-        .with_context(|| format!("--base-port {base_port} leaves fewer than {count} ports"))?;
-    (base_port..=last_port)
-        .map(|port| {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-            (UdpSocket::bind(address).and_then(|_| TcpListener::bind(address)?.local_addr()))
-                .with_context(|| format!("cannot bind port {port}; choose another --base-port"))
-        })
-        .collect()
-}
-
-fn find_free_ports(count: u16) -> Result<Vec<SocketAddr>> {
-    (0..PORT_SEARCH_ATTEMPT_COUNT)
-        .find_map(|_| check_ports(rand::random_range(AUTOMATIC_BASE_PORTS), count).ok())
-        .with_context(|| format!("found no {count} consecutive free ports; set --base-port"))
 }

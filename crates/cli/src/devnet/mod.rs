@@ -2,6 +2,7 @@
 
 mod children;
 mod layout;
+mod ports;
 
 use std::{
     path::Path,
@@ -13,6 +14,7 @@ use children::Children;
 use coreguard_client::{Client, authority::Authority};
 use coreguard_protocol::ValIndex;
 use layout::Layout;
+use ports::Ports;
 use tokio::time::sleep;
 
 use crate::{
@@ -41,6 +43,7 @@ pub struct Devnet {
     // Fields drop in order: the validators exit before the directory's lock is released.
     children: Children,
     layout: Layout,
+    _ports: Ports,
     client: Client,
     authority: Authority,
 }
@@ -50,9 +53,9 @@ impl Devnet {
     pub async fn start(directory: &Path, options: &DevnetOptions) -> Result<Self> {
         let layout = Layout::lock(directory)?;
         let is_resumed = layout.get_network_path().exists();
-        let network =
-            if is_resumed { layout.load_network(options) } else { layout.create_network(options) };
-        let client = Client::connect(network?)?;
+        let (network, ports) =
+            if is_resumed { layout.load_network(options) } else { layout.create_network(options) }?;
+        let client = Client::connect(network)?;
         let mut authority =
             Authority::open(client.clone(), layout::get_planner(), layout.get_records_path())?;
         let desired_state_path = layout.get_desired_state_path();
@@ -68,7 +71,7 @@ impl Devnet {
             // After a long pause the schedule has ended, and validators sign nothing until it is extended.
             Err(error) = authority.run(&desired_state_path), if is_resumed => return Err(error.into()),
         }
-        Ok(Self { children, layout, client, authority })
+        Ok(Self { children, layout, _ports: ports, client, authority })
     }
 
     pub fn layout(&self) -> &Layout {
