@@ -26,6 +26,8 @@ SILENCE_TIMEOUT_SECS = 2.0
 
 # Inside a message, a pause may be a retransmission on a slow link or another reader's turn.
 _STALL_TIMEOUT_SECS = 15.0
+# A busy validator queues these requests for up to 10 s.
+_QUEUED_KINDS = (138, 139)
 _LOOPBACK_DATAGRAM_SIZE = 16_000
 _RECEIVE_BUFFER_SIZE = 4 << 20
 # Above the largest quorum, and below the usual limit of 1,024 open files.
@@ -48,7 +50,8 @@ def get_alternative_name(public_key: bytes) -> str:
 class Stream:
     """The receiving half of a stream. It fails if over `max_buffer_size` bytes are unread."""
 
-    def __init__(self, max_buffer_size: int) -> None:
+    def __init__(self, max_buffer_size: int, *, may_queue: bool = False) -> None:
+        self._may_queue = may_queue
         self._max_buffer_size = max_buffer_size
         self._buffer = bytearray()
         self._is_finished = False
@@ -66,7 +69,9 @@ class Stream:
                     raise InvalidDataError(f"FIN after {len(self._buffer)} of {end} message bytes")
                 return None
             self._changed.clear()
-            timeout_secs = _STALL_TIMEOUT_SECS if self._buffer else SILENCE_TIMEOUT_SECS
+            timeout_secs = (
+                _STALL_TIMEOUT_SECS if self._buffer or self._may_queue else SILENCE_TIMEOUT_SECS
+            )
             try:
                 async with asyncio.timeout(timeout_secs):
                     await self._changed.wait()
@@ -154,7 +159,7 @@ class Connection(QuicConnectionProtocol):
         if quic.is_closing():
             raise UnavailableError(f"connection to {self._validator} is closed")
         stream_id = quic.get_next_available_stream_id()
-        stream = self._streams[stream_id] = Stream(max_buffer_size)
+        stream = self._streams[stream_id] = Stream(max_buffer_size, may_queue=kind in _QUEUED_KINDS)
         quic.send_stream_data(stream_id, bytes([kind]))
         for message in messages:
             quic.send_stream_data(stream_id, encode_int(len(message), 4))
