@@ -173,6 +173,15 @@ async def test_report_is_found_after_a_full_page_of_other_reports(devnet, client
     await push_shards(devnet, guarantees)
     assert (await client.find_guarantee(report.package_hash)).report == report
 
+    # A guarantor of all the false reports is silent on CE 247.
+    indices = {PUSHER_INDEX, devnet.get_guarantor_indices(OTHER_CORE)[0]}
+    async with (
+        devnet.mock_validators(indices, DENIALS | {138: []}) as (network, _),
+        Client(network) as other_client,
+    ):
+        guarantee = await other_client.find_guarantee(report.package_hash, timeout_secs=30)
+    assert guarantee.report == report
+
 
 @pytest.mark.parametrize("fault", ["false_report", "invented_page", "denial", "silence"])
 async def test_faulty_third_does_not_change_the_result(devnet, report, fault):

@@ -16,7 +16,7 @@ from .network import Validator
 from .package import PackageHeader, decode_bundle_header
 from .peers import Holder, Peers
 from .receipt import Guarantee
-from .report import Position
+from .report import Position, Report
 from .survey import Survey
 from .transport import Connection
 
@@ -76,6 +76,10 @@ async def fetch_header(
     guarantors = peers.network.get_guarantors(report.core, guarantee.slot).values()
     with suppress(UnavailableError):
         return await peers.query_validators(peers.sort_validators(guarantors), request_header)
+    return await _rebuild_header(peers, holders, report)
+
+
+async def _rebuild_header(peers: Peers, holders: Iterable[Holder], report: Report) -> PackageHeader:
     bundle = await fetch_bundle(peers, holders, report)
     return decode_bundle_header(peers.network, bundle, report.package_hash)
 
@@ -113,8 +117,10 @@ class _ReportSelector:
         raise UnavailableError("no bundle that over a third of the validators hold starts with it")
 
     async def _fetch_header(self, position: Position) -> PackageHeader:
+        # Not from guarantors: those of a false report could add a timeout to each candidate.
+        report = (await self._fetch_guarantee(position)).report
         holders = self._survey.holders_by_position[position]
-        return await fetch_header(self._peers, holders, await self._fetch_guarantee(position))
+        return await _rebuild_header(self._peers, holders, report)
 
     async def _find_sole_match(self, header: PackageHeader) -> Guarantee:
         """Raises `UnavailableError` unless exactly one report of `header` can be certified."""
