@@ -6,6 +6,7 @@ import time
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple, dataclass, replace
+from functools import lru_cache
 from ipaddress import IPv6Address
 from os import PathLike
 from pathlib import Path
@@ -327,13 +328,19 @@ class Network:
         epoch, epoch_slot = divmod(slot, parameters.epoch_slots)
         record = self.get_record(epoch)
         entropy = compute_hash(record.seed + encode_int(epoch, 4))
-        cores = shuffle_items([index // 3 for index in range(parameters.validator_count)], entropy)
         rotation = epoch_slot // parameters.rotation_slots
-        return {
-            index: validator
-            for index, validator in enumerate(record.roster.validators)
-            if (cores[index] + rotation) % parameters.core_count == core
-        }
+        groups = _compute_groups(parameters.core_count, entropy)
+        indices = groups[(core - rotation) % len(groups)] if core in range(len(groups)) else []
+        return {index: record.roster.validators[index] for index in indices}
+
+
+@lru_cache(maxsize=16)
+def _compute_groups(core_count: int, entropy: bytes) -> list[list[int]]:
+    """Returns the validator indices of each core in the first rotation of an epoch."""
+    groups: list[list[int]] = [[] for _ in range(core_count)]
+    for index, core in enumerate(shuffle_items([i // 3 for i in range(3 * core_count)], entropy)):
+        groups[core].append(index)
+    return groups
 
 
 def shuffle_items(items: Iterable[int], entropy: bytes) -> list[int]:
