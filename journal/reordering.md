@@ -54,7 +54,7 @@ host has yet to show whether the wait for the CPU is the only reason.
 | 63 | 80 of 80 | 0.90% | 56 of 56 | 430 ms |
 
 ## Costs
-- A buffered packet is copied and decrypted twice. That CPU time was not measured.
+- A buffered packet is copied and decrypted twice. `network-cpu.md` has the cost.
 - A connection's first reordered packets are still declared lost. This probably explains the loss on 341 new connections.
 - On a path that both reorders and loses, a retransmission is later by up to the timeout.
 - The buffer protects only data sent to this implementation, and only against reordering of up to 50 ms.
