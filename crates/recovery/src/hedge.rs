@@ -16,6 +16,10 @@ const BATCH_LEN: usize = 64;
 const SERVICE_TIME: Duration = Duration::from_millis(5);
 /// Added to the soft timeout while there are too few replies to judge by.
 const COLD_ALLOWANCE: Duration = Duration::from_millis(30);
+/// Added to that per required reply. The larger a wave, the less likely it is silent as a whole.
+const COLD_ALLOWANCE_PER_REPLY: Duration = Duration::from_micros(1_500);
+/// Replies are *flowing* while this share of the required ones came in the last fifth of the fetch.
+const FLOW_DIVISOR: usize = 16;
 /// Extra replies may occupy the link for this long, plus half a round trip.
 const EXTRA_TRANSFER_TIME: Duration = Duration::from_millis(16);
 /// Scales every estimate of the requests needed, so that the slowest few never matter.
@@ -83,6 +87,9 @@ pub(crate) struct Hedge {
     pending: Vec<(Instant, usize)>,
     /// Successful requests, in order of latency.
     replies: Vec<(Duration, usize)>,
+    /// The time from the start of the fetch to each reply, in ascending order.
+    reply_offsets: Vec<Duration>,
+    started_at: Instant,
     failure_count: usize,
     pacer: Pacer,
     /// The failed and overdue requests whose share of the link was given to others.
@@ -107,6 +114,8 @@ impl Hedge {
             retries: VecDeque::new(),
             pending: Vec::new(),
             replies: Vec::new(),
+            reply_offsets: Vec::new(),
+            started_at: now,
             failure_count: 0,
             pacer: Pacer::new(now),
             refunded_count: 0,
@@ -122,7 +131,12 @@ impl Hedge {
         self.pacer.refund(now, self.get_transfer_time(newly_lost_count));
         self.refunded_count += newly_lost_count;
 
-        let (target, mut candidates) = (self.get_target(deficit, overdue_count), Vec::new());
+        // While replies flow, overdue peers are slow like all others, and more requests slow them further.
+        let target = match self.get_flow_end().is_some_and(|end| now < end) {
+            true => self.get_target(deficit, 0).saturating_sub(overdue_count),
+            false => self.get_target(deficit, overdue_count),
+        };
+        let mut candidates = Vec::new();
         for timely_count in (self.pending.len() - overdue_count..).take(BATCH_LEN) {
             let is_needed = timely_count < target || self.next_candidate < self.first_wave_len;
             if !is_needed || !self.pacer.is_ready(now, self.get_transfer_time(timely_count)) {
@@ -139,6 +153,7 @@ impl Hedge {
 
     /// Records that `candidate` sent all that was asked of it.
     pub fn record_success(&mut self, now: Instant, candidate: usize) {
+        self.reply_offsets.push(now - self.started_at);
         let reply = (now - self.remove_pending(candidate), candidate);
         self.replies.insert(self.replies.partition_point(|other| *other < reply), reply);
     }
@@ -169,7 +184,8 @@ impl Hedge {
         let expiry = oldest_timely.map(|(started_at, _)| *started_at + self.get_soft_timeout());
         let retry_time = self.retries.iter().map(|(time, _)| *time).find(|time| *time > now);
         let pacer_time = Some(self.pacer.get_ready_time(now)).filter(|time| *time > now);
-        [expiry, retry_time, pacer_time].into_iter().flatten().min()
+        let flow_end = self.get_flow_end().filter(|time| *time > now);
+        [expiry, retry_time, pacer_time, flow_end].into_iter().flatten().min()
     }
 
     /// Returns whether no request is in flight and none can be started.
@@ -197,6 +213,12 @@ impl Hedge {
         self.plan.get_tolerant_count(deficit).max(observed_target.ceil() as usize)
     }
 
+    /// Returns when replies stop flowing, unless another arrives.
+    fn get_flow_end(&self) -> Option<Instant> {
+        let offset = self.reply_offsets.iter().nth_back(self.plan.required_count / FLOW_DIVISOR)?;
+        Some(self.started_at + *offset * 5 / 4).filter(|_| self.plan.policy == Policy::Adaptive)
+    }
+
     fn estimate_success_rate(&self, overdue_count: usize) -> f64 {
         // If almost nobody has answered, the local link or CPU is the likelier cause.
         if !self.has_enough_replies() {
@@ -217,7 +239,11 @@ impl Hedge {
             Some(latency) if self.has_enough_replies() => {
                 self.get_expected_latency().max(latency * 5 / 4)
             }
-            _ => self.estimate_latency(total_transfer_time) * 2 + COLD_ALLOWANCE,
+            _ => {
+                self.estimate_latency(total_transfer_time) * 2
+                    + COLD_ALLOWANCE
+                    + COLD_ALLOWANCE_PER_REPLY * self.plan.required_count as u32
+            }
         }
     }
 
@@ -308,6 +334,20 @@ mod tests {
         hedge.record_success(start + 60 * MILLISECOND, 300);
         let mut delays = hedge.get_delays(start + 60 * MILLISECOND);
         assert!(delays.any(|delay| delay == (300, 20 * MILLISECOND)));
+    }
+
+    #[test]
+    fn slow_but_steady_replies_cause_no_second_wave() {
+        let start = Instant::now();
+        let mut hedge = create_hedge(start, Policy::Adaptive, Duration::ZERO);
+        let first_wave = start_all(&mut hedge, start, 342);
+        for (reply_count, &peer) in (1..342).zip(&first_wave) {
+            // Peers that share CPUs answer ever more slowly.
+            let now =
+                start + (200 + reply_count * reply_count * reply_count / 20_000) * MILLISECOND;
+            hedge.record_success(now, peer);
+            assert!(start_all(&mut hedge, now, 342 - reply_count as usize).is_empty());
+        }
     }
 
     #[test]
