@@ -21,7 +21,7 @@ use coreguard_request::{methods::CopyImports, start_call};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::{
-    sync::watch,
+    sync::{Mutex, watch},
     task::yield_now,
     time::{Instant, sleep, sleep_until},
 };
@@ -43,6 +43,8 @@ pub struct StripedFetch {
     start: Instant,
     /// The time from `start` until the first segment came from the network.
     first_delay: OnceLock<Duration>,
+    /// Each download fills the downlink, and two would overflow its queue.
+    download_lock: Mutex<()>,
 }
 
 /// The segments of one importer that the local cache lacks.
@@ -65,6 +67,7 @@ impl StripedFetch {
             buffer,
             start: Instant::now(),
             first_delay: OnceLock::new(),
+            download_lock: Mutex::default(),
         }
     }
 
@@ -123,6 +126,7 @@ impl StripedFetch {
 
     /// Fetches those of `ids` that are missing from the exporters or the assurers.
     async fn download(&self, ids: &[SegmentId]) -> Result<(), Reason> {
+        let _guard = self.download_lock.lock().await;
         let (selections, sink) =
             (self.resolved.select(&self.list_missing(ids)), |batch: &[_]| {
                 self.insert_received(batch)
@@ -184,9 +188,12 @@ impl StripedFetch {
             () = self.wait_for_stripes(others(), len / 2) => {}
             () = own_timeout => {}
         }
-        // Importers differ mostly in the time to their first segment, not in their rate.
+        // Live importers differ mostly in the time to their first segment, not in their rate.
         let first_delay = self.first_delay.get().copied().unwrap_or_default();
-        sleep(first_delay * 3 / 4).await;
+        let importer = self.job.term.get_peer(stripe.importer).id;
+        if self.guarantor.endpoint.get_peer_state(&importer).answered_at > Some(self.start) {
+            sleep(2 * first_delay).await;
+        }
         let mut missing_count = self.list_missing(&stripe.ids).len();
         if missing_count >= len * 3 / 4 {
             return;
