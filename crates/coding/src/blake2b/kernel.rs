@@ -178,21 +178,29 @@ pub fn apply_rounds<L: Lanes>(v: &mut [L; 16], block: &[L]) {
 
 #[inline(always)]
 fn apply_round<L: Lanes>(v: &mut [L; 16], block: &[L], sigma: &[u8; 16]) {
-    mix_words(v, [0, 4, 8, 12], block, &sigma[0..]);
-    mix_words(v, [1, 5, 9, 13], block, &sigma[2..]);
-    mix_words(v, [2, 6, 10, 14], block, &sigma[4..]);
-    mix_words(v, [3, 7, 11, 15], block, &sigma[6..]);
-    mix_words(v, [0, 5, 10, 15], block, &sigma[8..]);
-    mix_words(v, [1, 6, 11, 12], block, &sigma[10..]);
-    mix_words(v, [2, 7, 8, 13], block, &sigma[12..]);
-    mix_words(v, [3, 4, 9, 14], block, &sigma[14..]);
+    const COLUMNS: [[usize; 4]; 4] = [[0, 4, 8, 12], [1, 5, 9, 13], [2, 6, 10, 14], [3, 7, 11, 15]];
+    const DIAGONALS: [[usize; 4]; 4] =
+        [[0, 5, 10, 15], [1, 6, 11, 12], [2, 7, 8, 13], [3, 4, 9, 14]];
+    mix_words::<L, 32, 24>(v, COLUMNS, block, &sigma[0..]);
+    mix_words::<L, 16, 63>(v, COLUMNS, block, &sigma[1..]);
+    mix_words::<L, 32, 24>(v, DIAGONALS, block, &sigma[8..]);
+    mix_words::<L, 16, 63>(v, DIAGONALS, block, &sigma[9..]);
 }
 
-/// The mixing function `G`.
+/// One half of the mixing function `G`, on four independent groups of words.
 #[inline(always)]
-fn mix_words<L: Lanes>(v: &mut [L; 16], group: [usize; 4], block: &[L], sigma: &[u8]) {
-    mix_half::<L, 32, 24>(v, group, block.get(usize::from(sigma[0]) % 16));
-    mix_half::<L, 16, 63>(v, group, block.get(usize::from(sigma[1]) % 16));
+fn mix_words<L: Lanes, const D_BITS: i32, const B_BITS: i32>(
+    v: &mut [L; 16],
+    groups: [[usize; 4]; 4],
+    block: &[L],
+    sigma: &[u8],
+) {
+    // The compiler does not always unroll a loop here, and `v` then stays in memory.
+    let get_word = |group: usize| block.get(usize::from(sigma[2 * group]) % 16);
+    mix_half::<L, D_BITS, B_BITS>(v, groups[0], get_word(0));
+    mix_half::<L, D_BITS, B_BITS>(v, groups[1], get_word(1));
+    mix_half::<L, D_BITS, B_BITS>(v, groups[2], get_word(2));
+    mix_half::<L, D_BITS, B_BITS>(v, groups[3], get_word(3));
 }
 
 #[inline(always)]
