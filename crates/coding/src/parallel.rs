@@ -1,22 +1,33 @@
 //! Spreads one long computation over the CPUs that the process may use.
-//!
-//! Each call starts its own scoped threads. Unlike those of a shared pool, they inherit the caller's
-//! scheduling priority, never queue behind another job, and do not exist while packages are small.
 
 use std::cell::Cell;
 use std::num::NonZero;
 use std::sync::{LazyLock, Mutex};
 use std::{iter, thread};
 
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+
 use crate::SimdLevel;
 
-/// Hashing or coding this many bytes takes several times as long as starting a thread.
+/// Hashing or coding this many bytes takes several times as long as waking a thread.
 const MIN_BYTES_PER_THREAD: usize = 1 << 20;
-/// The cores of JAM's reference validator. Beyond them, starting threads costs more than it gains.
+/// The cores of JAM's reference validator.
 const MAX_THREAD_COUNT: usize = 16;
+/// This many computations run at once without queueing, so a short one need not wait for a long one.
+const CONCURRENT_JOB_COUNT: usize = 3;
 
 static CPU_COUNT: LazyLock<usize> =
-    LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get));
+    LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREAD_COUNT));
+
+/// Starts with the first large computation. `None` if its threads cannot start.
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let thread_count = CONCURRENT_JOB_COUNT * (*CPU_COUNT - 1).max(1);
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(|_| "parallel".into())
+        .build()
+        .ok()
+});
 
 thread_local! {
     /// Overrides [`count_threads`] on this thread.
@@ -35,8 +46,22 @@ pub fn run_with_threads<T>(thread_count: usize, operation: impl FnOnce() -> T) -
 pub fn count_threads(byte_count: usize) -> usize {
     FIXED_THREAD_COUNT.get().unwrap_or_else(|| match byte_count / MIN_BYTES_PER_THREAD {
         0 | 1 => 1,
-        useful_count => useful_count.min(*CPU_COUNT).min(MAX_THREAD_COUNT),
+        _ if has_low_priority() => 1,
+        useful_count => useful_count.min(*CPU_COUNT),
     })
+}
+
+/// Background work must neither run at the priority of `POOL`, nor pass its own on to it.
+#[cfg(target_os = "linux")]
+fn has_low_priority() -> bool {
+    use rustix::process::{getpid, getpriority_process};
+    // Niceness is per thread, and the process ID names the main thread.
+    getpriority_process(None).ok() > getpriority_process(Some(getpid())).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_low_priority() -> bool {
+    false
 }
 
 /// Calls `run_worker` on up to `thread_count` threads, including the caller's. Each of `tasks` goes
@@ -47,19 +72,33 @@ pub fn run_workers<Task>(
     run_worker: impl Fn(&mut dyn Iterator<Item = Task>) + Sync,
 ) {
     let thread_count = thread_count.min(tasks.len());
-    if thread_count <= 1 {
+    let Some(pool) = (thread_count > 1).then(|| POOL.as_ref()).flatten() else {
         return run_worker(&mut tasks);
-    }
+    };
     let (tasks, level) = (Mutex::new(tasks), SimdLevel::get_current());
     let run_thread = || {
         let mut tasks = iter::from_fn(|| tasks.lock().ok()?.next());
         level.run_with(|| run_with_threads(1, || run_worker(&mut tasks)));
     };
-    thread::scope(|scope| {
-        for _ in 1..thread_count {
-            // If a thread cannot start, the others take its tasks.
-            let _ = thread::Builder::new().spawn_scoped(scope, run_thread);
-        }
+    pool.in_place_scope(|scope| {
+        (1..thread_count).for_each(|_| scope.spawn(|_| run_thread()));
         run_thread();
     });
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_foreground_work_uses_several_threads() {
+        assert_eq!(count_threads(MIN_BYTES_PER_THREAD), 1);
+        assert_eq!(count_threads(usize::MAX), *CPU_COUNT);
+        let count_in_background = || {
+            let [before, after] = [0, 1].map(|increment| rustix::process::nice(increment).unwrap());
+            // A process at the lowest priority has no background.
+            assert_eq!(count_threads(usize::MAX), if after > before { 1 } else { *CPU_COUNT });
+        };
+        thread::spawn(count_in_background).join().unwrap();
+    }
 }
