@@ -30,8 +30,8 @@ const MIN_FORWARD_DELAY: Duration = Duration::from_millis(20);
 
 /// In a smaller network, too few shards arrive per slot for a commit to gain by waiting.
 const MIN_PACED_VALIDATOR_COUNT: u16 = 300;
-/// Half of it is added to a receipt's latency. `journal/group-commit.md` has the trade-off.
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(30);
+/// The longest that a shard waits for others. `journal/group-commit.md` has the trade-off.
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(60);
 
 /// The durations that depend on a network's parameters.
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +73,7 @@ pub struct Timing {
     pub scatter_timeout: Duration,
     /// How long a scatter lasts after its quorum. A validator then finds and pulls its shard itself.
     pub scatter_linger: Duration,
-    /// The least time between two commits of pushed shards, beyond a short burst.
+    /// The least time between two commits of few pushed shards, beyond a short burst.
     pub commit_interval: Duration,
 }
 
@@ -105,7 +105,7 @@ impl Timing {
             scatter_linger: slot * 2,
             commit_interval: match parameters.validator_count {
                 ..MIN_PACED_VALIDATOR_COUNT => Duration::ZERO,
-                _ => MAX_COMMIT_INTERVAL.min(slot / 200),
+                _ => MAX_COMMIT_INTERVAL.min(slot / 100),
             },
         };
         timing.assert_relations();

@@ -1,7 +1,7 @@
 //! The one path by which guarantees and shards enter the store.
 //!
 //! Arrivals during one commit share the next one: its wake-up, signature batch, hashing pass, write
-//! and fsync. In a large network, pushed shards also wait for `Timing::commit_interval`.
+//! and fsync. In a large network, pushed shards also wait briefly for each other.
 
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ use crate::{
 
 const QUEUE_CAPACITY: usize = 4_096;
 const MAX_REQUESTS_PER_COMMIT: usize = 256;
+/// A commit of this many shards has little fixed cost left to share, and waits for no more.
+const SUFFICIENT_REQUEST_COUNT: usize = 10;
 /// After an idle period, this many commits can follow the first one without delay.
 const COMMIT_BURST: u32 = 2;
 /// Relays batch shards of up to this length.
@@ -111,7 +113,7 @@ impl Ingest {
 }
 
 /// Returns the requests for the next commit, or none at shutdown. While all are deferrable, it
-/// collects more until `limiter` allows a commit.
+/// collects more until it has enough or `limiter` allows a commit.
 async fn collect_requests(
     receiver: &mut mpsc::Receiver<CommitRequest>,
     limiter: &RateLimiter,
@@ -120,7 +122,10 @@ async fn collect_requests(
     receiver.recv_many(&mut requests, MAX_REQUESTS_PER_COMMIT).await;
     let now = Instant::now();
     let deadline = now + limiter.get_delay(now);
-    while now < deadline && requests.iter().all(|request| request.is_deferrable) {
+    while now < deadline
+        && requests.len() < SUFFICIENT_REQUEST_COUNT
+        && requests.iter().all(|request| request.is_deferrable)
+    {
         let limit = MAX_REQUESTS_PER_COMMIT - requests.len();
         if !matches!(timeout_at(deadline, receiver.recv_many(&mut requests, limit)).await, Ok(1..))
         {
@@ -228,7 +233,8 @@ mod tests {
             let request_count = collect_requests(&mut receiver, &limiter).await.len();
             (start.elapsed().as_millis(), request_count)
         };
-        tokio::join!(send_requests, collect).1
+        // Otherwise Tokio interrupts simultaneous sends after 128 of them.
+        tokio::join!(tokio::task::unconstrained(send_requests), collect).1
     }
 
     #[tokio::test(start_paused = true)]
@@ -237,6 +243,8 @@ mod tests {
         assert_eq!(run_collection(0, &arrivals).await, (5, 1));
         assert_eq!(run_collection(30, &arrivals).await, (30, 3));
         assert_eq!(run_collection(30, &[(5, true), (10, false), (20, true)]).await, (10, 2));
+        let every_millisecond = Vec::from_iter((1..20).map(|time_ms| (time_ms, true)));
+        assert_eq!(run_collection(30, &every_millisecond).await, (10, 10));
         assert_eq!(run_collection(30, &[(5, true); 300]).await, (5, MAX_REQUESTS_PER_COMMIT));
     }
 }
