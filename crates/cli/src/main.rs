@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use coreguard_coding::{Allocator, configure_allocator, disable_retention};
+use coreguard_coding::{Allocator, configure_allocator};
 
 use crate::{
     commands::{
@@ -81,10 +81,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
-    if matches!(command, Command::Submit(_)) {
-        disable_retention()
-    } else {
-        configure_allocator()
+    // Retained memory would only delay the exit of a process that computes one package.
+    if !matches!(command, Command::Submit(_)) {
+        configure_allocator();
     }
     let logger = logger::Logger::install(json);
     match run_command(command, json).and_then(|report| report.print(json)) {

@@ -9,58 +9,88 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    ptr,
+    ops::Range,
+    ptr::{self, NonNull},
+    sync::{Mutex, OnceLock},
 };
 
-use mimalloc::MiMalloc;
+use linked_list_allocator::Heap;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
-/// From this size on, mimalloc gives a block pages of its own, which any thread can reuse.
 const MIN_RETAINED_SIZE: usize = 1 << 20;
+/// Address space only. Blocks that do not fit come from [`System`].
+const ARENA_SIZE: usize = if usize::BITS > 32 { 8 << 30 } else { 1 << 30 };
+const ARENA_ALIGNMENT: usize = 4096;
 
-/// The type for a binary's `#[global_allocator]`.
+static ARENA: OnceLock<Arena> = OnceLock::new();
+
+/// Gives each block the lowest address at which it fits, so a new page is touched only when no gap
+/// among the earlier ones is large enough.
+struct Arena {
+    addresses: Range<usize>,
+    heap: Mutex<Heap>,
+}
+
+/// The type for a binary's `#[global_allocator]`. It equals [`System`] until [`configure_allocator`].
 pub struct Allocator;
 
 /// Makes [`Allocator`] keep all freed large blocks, so their memory stays at its peak, which the
-/// byte budgets bound. Call it before any thread starts.
+/// byte budgets bound. If the operating system refuses, allocation is only slower.
 pub fn configure_allocator() {
-    // A finite delay is a period at which all free memory is purged, however recently it was used.
-    const NEVER: std::ffi::c_long = -1;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NEVER);
+    // Huge pages would multiply the resident memory of a lightly loaded validator.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+    let (protection, flags) =
+        (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    // SAFETY: the mapping is new, is never unmapped, and belongs to the heap alone.
+    unsafe {
+        if let Ok(start) = mmap_anonymous(ptr::null_mut(), ARENA_SIZE, protection, flags) {
+            let heap = Mutex::new(Heap::new(start.cast(), ARENA_SIZE));
+            let _ = ARENA.set(Arena { addresses: start.addr()..start.addr() + ARENA_SIZE, heap });
+        }
+    }
 }
 
-/// Makes [`Allocator`] return freed blocks at once. A process that computes one package then does
-/// not pay for that at its exit. Call it before any thread starts.
-pub fn disable_retention() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+fn allocate_retained(layout: Layout) -> Option<NonNull<u8>> {
+    if layout.size() < MIN_RETAINED_SIZE {
+        return None;
+    }
+    ARENA.get()?.heap.lock().ok()?.allocate_first_fit(pad_layout(layout)?).ok()
 }
 
-fn is_retained(size: usize) -> bool {
-    size >= MIN_RETAINED_SIZE
+fn pad_layout(layout: Layout) -> Option<Layout> {
+    Some(layout.align_to(ARENA_ALIGNMENT).ok()?.pad_to_align())
 }
 
-#[inline(always)]
-fn select_allocator(size: usize) -> &'static dyn GlobalAlloc {
-    if is_retained(size) { &MiMalloc } else { &System }
+fn find_arena(block: *mut u8) -> Option<&'static Arena> {
+    ARENA.get().filter(|arena| arena.addresses.contains(&block.addr()))
 }
 
-// SAFETY: callers pass a block's current size, so it always returns to the allocator that made it.
-// Each call forwards the caller's guarantees unchanged.
+// SAFETY: a block's address tells which allocator made it, and it returns there with the layout
+// that it was made with. Each call forwards the caller's guarantees unchanged.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { select_allocator(layout.size()).alloc(layout) }
+        allocate_retained(layout).map_or_else(|| unsafe { System.alloc(layout) }, NonNull::as_ptr)
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { select_allocator(layout.size()).alloc_zeroed(layout) }
+        allocate_retained(layout)
+            .inspect(|block| unsafe { block.write_bytes(0, layout.size()) })
+            .map_or_else(|| unsafe { System.alloc_zeroed(layout) }, NonNull::as_ptr)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { select_allocator(layout.size()).dealloc(block, layout) }
+        let Some(arena) = find_arena(block) else {
+            return unsafe { System.dealloc(block, layout) };
+        };
+        if let (Ok(mut heap), Some(layout)) = (arena.heap.lock(), pad_layout(layout)) {
+            unsafe { heap.deallocate(NonNull::new_unchecked(block), layout) }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if is_retained(layout.size()) == is_retained(new_size) {
-            return unsafe { select_allocator(new_size).realloc(block, layout, new_size) };
+        if find_arena(block).is_none() && (new_size < MIN_RETAINED_SIZE || ARENA.get().is_none()) {
+            return unsafe { System.realloc(block, layout, new_size) };
         }
         // SAFETY: the caller guarantees that `new_size` is valid for this alignment. The blocks are
         // distinct, and both hold the copied bytes.
@@ -83,14 +113,22 @@ mod tests {
     static ALLOCATOR: Allocator = Allocator;
 
     #[test]
-    fn contents_survive_moves_between_the_allocators() {
+    fn blocks_keep_their_contents_and_are_reused_zeroed() {
+        let early_block = vec![1u8; MIN_RETAINED_SIZE];
+        configure_allocator();
+        drop(early_block);
+
         let expected: Vec<u8> = (0..=250).cycle().take(MIN_RETAINED_SIZE - 1).collect();
         let mut buffer = expected.clone();
         for extra_capacity in [1, 3 * MIN_RETAINED_SIZE] {
             buffer.reserve_exact(extra_capacity);
-            assert!(buffer == expected);
+            assert!(buffer == expected && find_arena(buffer.as_mut_ptr()).is_some());
         }
         buffer.shrink_to_fit();
-        assert!(buffer == expected);
+        assert!(buffer == expected && find_arena(buffer.as_mut_ptr()).is_none());
+
+        let zeros = std::hint::black_box(vec![0u8; 2 * MIN_RETAINED_SIZE]);
+        assert_eq!(zeros.as_ptr().addr(), ARENA.get().unwrap().addresses.start);
+        assert!(zeros.iter().all(|&byte| byte == 0));
     }
 }

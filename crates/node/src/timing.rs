@@ -75,6 +75,8 @@ pub struct Timing {
     pub scatter_linger: Duration,
     /// The least time between two commits of few pushed shards, beyond a short burst.
     pub commit_interval: Duration,
+    /// From signing a package until its scatter has normally ended and the CPU is idle.
+    pub prefault_delay: Duration,
 }
 
 impl Timing {
@@ -103,6 +105,7 @@ impl Timing {
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,
             scatter_linger: slot * 2,
+            prefault_delay: slot / 3,
             commit_interval: match parameters.validator_count {
                 ..MIN_PACED_VALIDATOR_COUNT => Duration::ZERO,
                 _ => MAX_COMMIT_INTERVAL.min(slot / 100),

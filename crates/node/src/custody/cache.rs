@@ -3,10 +3,8 @@
 use std::{
     collections::VecDeque,
     hint::black_box,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -15,18 +13,21 @@ use coreguard_protocol::{ErasureRoot, Package, SegmentTreeRoot, Slot, WorkPackag
 use coreguard_recovery::RefinedPackage;
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
+use tokio::{sync::Notify, time::sleep};
 
 /// Bounds the linear searches. A guarantor signs one or two packages per slot.
 const MAX_PACKAGE_COUNT: usize = 1_024;
 /// Shards take three times the space of their data, so few encodings are kept.
 const MAX_ENCODING_COUNT: usize = 2;
-/// The page faults of less memory do not delay a package noticeably.
-const MIN_PREFAULTED_LEN: usize = 4 << 20;
+/// Page faults do not delay a shorter package noticeably.
+const MIN_PREFAULTED_LEN: usize = 1 << 20;
+/// Computing a package takes memory for its data, and three times as much for its shards.
+const WORKING_MEMORY_FACTOR: usize = 4;
+const PAGE_LEN: usize = 4096;
 
 pub struct PackageCache {
     capacity_bytes: usize,
-    /// The largest size for which memory has been touched.
-    peak_bytes: AtomicUsize,
+    large_insertion: Notify,
     /// Newest first.
     packages: Mutex<VecDeque<CachedPackage>>,
     /// Keeps encodings alive between the requests of validators that repair the same package.
@@ -58,7 +59,7 @@ impl PackageCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
             capacity_bytes,
-            peak_bytes: AtomicUsize::new(0),
+            large_insertion: Notify::new(),
             packages: Mutex::default(),
             recent_encodings: Mutex::default(),
         }
@@ -73,8 +74,12 @@ impl PackageCache {
         shards: &Arc<EncodedPackage>,
         expiry_slot: Slot,
     ) {
-        if bundle.len() + exports.data().len() > self.capacity_bytes {
+        let data_len = bundle.len() + exports.data().len();
+        if data_len > self.capacity_bytes {
             return;
+        }
+        if data_len >= MIN_PREFAULTED_LEN {
+            self.large_insertion.notify_one();
         }
         let erasure_root = shards.erasure_root().into();
         let shards = Arc::new(Arc::downgrade(shards).into());
@@ -106,14 +111,25 @@ impl PackageCache {
         }
     }
 
-    /// Touches as much memory as the cache has grown beyond its previous peak. The allocator
-    /// retains it, so the page faults happen now and not while the next package is encoded.
-    pub async fn prefault_growth(&self) {
-        let used_bytes: usize = self.packages.lock().iter().map(CachedPackage::get_len).sum();
-        let growth = used_bytes.saturating_sub(self.peak_bytes.fetch_max(used_bytes, Relaxed));
-        if growth >= MIN_PREFAULTED_LEN {
-            run_blocking(Pool::Background, move || drop(black_box(vec![1u8; growth]))).await;
+    /// `delay` after each large package, touches the memory that the next one will need. The
+    /// allocator retains it, so the page faults do not happen on that package's critical path.
+    pub async fn prefault_memory(&self, delay: Duration) {
+        loop {
+            self.large_insertion.notified().await;
+            sleep(delay).await;
+            let len = self.get_prefault_len();
+            run_blocking(Pool::Background, move || touch_pages(len)).await;
         }
+    }
+
+    fn get_prefault_len(&self) -> usize {
+        let packages = self.packages.lock();
+        let lens = packages.iter().map(CachedPackage::get_len);
+        let package_len = lens.clone().max().unwrap_or(0);
+        // The cache will take its spare capacity anyway, so touching it early costs no memory.
+        let spare_len = self.capacity_bytes.saturating_sub(lens.sum());
+        let working_len = WORKING_MEMORY_FACTOR * package_len;
+        working_len + spare_len.min(working_len)
     }
 
     pub fn get_bundle(&self, erasure_root: ErasureRoot) -> Option<Bytes> {
@@ -166,6 +182,13 @@ impl PackageCache {
 
     fn find(&self, is_match: impl Fn(&CachedPackage) -> bool) -> Option<CachedPackage> {
         self.packages.lock().iter().find(|package| is_match(package)).cloned()
+    }
+}
+
+fn touch_pages(len: usize) {
+    let mut buffer = Vec::<u8>::with_capacity(len);
+    for byte in buffer.spare_capacity_mut().iter_mut().step_by(PAGE_LEN) {
+        black_box(byte.write(1));
     }
 }
 

@@ -72,12 +72,9 @@ impl Guarantor {
                     "both co-guarantors signed a different report",
                 ));
             }
-            Ok(self.distributor.scatter(scatter_task, guarantee, shards.clone()).await?)
+            Ok(self.distributor.scatter(scatter_task, guarantee, shards).await?)
         };
-        self.inform_group_during(job, signed, guarantee_and_scatter).await?;
-        // While `shards` is allocated, so that its memory is not the memory touched.
-        self.custody.cache.prefault_growth().await;
-        Ok(())
+        self.inform_group_during(job, signed, guarantee_and_scatter).await
     }
 
     async fn sign_report(
