@@ -84,3 +84,25 @@ shards, each with its own stream, signatures and share of an fsync. `target.toml
 a million ring-proof checks of about 4 ms are 0.45 CPU-seconds for each of its 8,840 packages.
 
 Not tried: another AES-GCM implementation (2% of the total), direct I/O, and removing the remaining copies (under a tenth).
+
+## A first-fit arena in place of mimalloc
+On real machines, encoding after refine still took 90 to 250 ms in the first twelve slots and 35 ms afterwards.
+Touching as much as the cache had grown was not enough: mimalloc did not always give the next package the memory
+that had been touched.
+
+Large blocks now come from one mapping, at the lowest address where they fit (`linked_list_allocator`). Any
+free block that is large enough then serves the next package. A third of a slot after signing, a background thread
+allocates, touches and frees one block of four times the package, and as much again while the cache has room.
+
+`target.toml --sample-groups 1 --mtu 8900` on a shared host, one run each, with page faults counted per thread:
+
+| | mimalloc | First fit |
+|---|---|---|
+| First touches by refine and encoding, first package | 77 MB | 77 MB |
+| The same, next ten packages together | 165 to 180 MB | 0 |
+| Resident before the crash | 558 MB | 521 to 571 MB |
+| Peak mean memory, after the crash | 1,007 MB | 877 MB |
+
+The sampled group inherits a dead core's backlog, which few groups do. With mimalloc, the full network's peak mean
+was 715 MB. The cost is that a validator that computes one maximum package grows to 320 MB instead of 177.
+Huge pages were tried again, and changed the specifier by 1%.
