@@ -7,14 +7,14 @@ use coreguard_coding::SEGMENTS_PER_PAGE;
 use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_node::{ImportPath, Settings};
 use coreguard_protocol::{
-    ChainView, Mappings, Package, Reason, ReportGuarantee, Seed, ValIndex, ValSignature,
-    VerifiedBundle, VerifiedGuarantee, WorkReport, codec, get_guarantee_message,
+    ChainView, CoreIndex, Mappings, Package, Reason, ReportGuarantee, Seed, Slot, ValIndex,
+    ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReport, codec, get_guarantee_message,
     messages::{SegmentShardsRequest, ShardRequest, kind},
 };
 use coreguard_recovery::{
     FetchOptions, Recovery, RecoveryConfig, SegmentSelection, Source, exchange, find_refusal,
 };
-use coreguard_refine::{BuiltinRefiner, compute_report};
+use coreguard_refine::{BuilderAuthorizer, BuiltinRefiner, compute_report};
 use coreguard_runtime::SystemClock;
 use futures::future::join_all;
 use jam_std_common::GUARANTEE_MIN_SIGNATURES;
@@ -58,11 +58,23 @@ impl StandIns {
 
     /// Its authorizer is no rollup's, so the checker does not recompute the reports made from it.
     fn compute_template_report(&self) -> anyhow::Result<WorkReport> {
-        let network = self.layout.network();
-        let key = Seed::from(self.scenario.derive_seed("template")).derive_signing_key();
-        let encoded = PackageBuilder::compute(0).build()?.sign(network, 0, 0, &key).encoded;
-        let bundle = VerifiedBundle::verify(Package::decode(&encoded)?, Mappings::new(), encoded)?;
+        let (network, package) =
+            (self.layout.network(), self.sign_package(PackageBuilder::compute(0), 0, 0)?);
+        let encoded = package.encoded().clone();
+        let bundle = VerifiedBundle::verify(package, Mappings::new(), encoded)?;
         Ok(compute_report(&BuiltinRefiner, network.parameters().code(), &bundle)?.report)
+    }
+
+    fn sign_package(
+        &self,
+        work: PackageBuilder,
+        core: CoreIndex,
+        anchor_slot: Slot,
+    ) -> anyhow::Result<Package> {
+        let key = Seed::from(self.scenario.derive_seed("template")).derive_signing_key();
+        Ok(Package::decode(
+            &work.build()?.sign(self.layout.network(), core, anchor_slot, &key).encoded,
+        )?)
     }
 
     async fn run_package(&self, package_id: u32, template: &WorkReport) -> anyhow::Result<()> {
@@ -113,8 +125,14 @@ impl StandIns {
         let (timebase, id) = (self.layout.timebase, package.planned.id);
         report.core_index = package.core;
         report.context.anchor_slot = timebase.first_slot + package.planned.due_slot as u32;
-        report.package_spec.hash = self.scenario.derive_seed(("package hash", id)).into();
         self.plan.data[&id].write_commitments(&mut report);
+        // An import by hash compares the report with its package.
+        let work = PackageBuilder::compute(id.into())
+            .export_count(report.package_spec.exports_count.into());
+        let work_package = self.sign_package(work, package.core, report.context.anchor_slot)?;
+        report.package_spec.hash = work_package.hash();
+        report.authorizer_hash = BuilderAuthorizer::parse(work_package.contents())?.hash();
+        self.ledger.write().packages.insert(work_package.hash(), work_package);
 
         let message = get_guarantee_message(report.hash());
         let signatures: Vec<_> = (guarantors.iter().take(GUARANTEE_MIN_SIGNATURES))

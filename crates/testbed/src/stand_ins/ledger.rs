@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    Hash, SegmentTreeRoot, VerifiedGuarantee,
+    Hash, Package, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
     messages::{GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, ShardRequest},
 };
 
@@ -12,6 +12,8 @@ use super::{data::SyntheticData, plan::SamplePlan};
 
 #[derive(Default)]
 pub(super) struct Ledger {
+    /// The stand-ins' own work packages.
+    pub packages: HashMap<WorkPackageHash, Package>,
     by_position: BTreeMap<ListPosition, VerifiedGuarantee>,
     by_key: HashMap<GuaranteeKey, VerifiedGuarantee>,
     by_package_id: HashMap<u32, VerifiedGuarantee>,

@@ -12,7 +12,7 @@ use coreguard_protocol::{
     codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NodeStatus,
-        ProcessInfo, SegmentShardsRequest, SegmentsRequest, ShardRequest, hash_positions, kind,
+        PackageRequest, ProcessInfo, SegmentShardsRequest, SegmentsRequest, ShardRequest, hash_positions, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -184,6 +184,11 @@ impl StandIns {
                     self.find_held_guarantee(member, position.report_hash).is_ok()
                 };
                 vec![encode(&Vec::from_iter(decode_sequence(message)?.into_iter().map(is_held)))]
+            }
+            kind::GET_PACKAGE => {
+                let PackageRequest { package_hash, .. } = decode(message)?;
+                let ledger = self.ledger.read();
+                vec![ledger.packages.get(&package_hash).ok_or(Reason::NotFound)?.encoded().clone()]
             }
             kind::GET_SHARD => {
                 let shard = self.find_shard(decode(message)?)?;
