@@ -200,7 +200,14 @@ impl Recovery {
         let mut waves = WAVES.iter().peekable();
         let mut requests = FuturesUnordered::new();
         while !searches.iter().all(Search::is_resolved) {
-            let can_conclude = searches.iter().all(is_settled);
+            // If most requests are unanswered, the network is slow, and further ones would slow it more.
+            let is_backlogged = searches.iter().all(|search| {
+                search.is_resolved()
+                    || search.has_retained
+                        && !search.needs_honest_holder()
+                        && search.responders.len() < requests.len()
+            });
+            let can_conclude = searches.iter().all(is_settled) && !is_backlogged;
             let end_time = started_at + if can_conclude { UNKNOWN_DELAY } else { TIMEOUT };
             let wave_time = (waves.peek())
                 .map_or(end_time, |(offset_ms, _)| started_at + Duration::from_millis(*offset_ms));
@@ -220,6 +227,9 @@ impl Recovery {
                 () = sleep_until(wave_time) => {}
             }
             let Some(&(offset_ms, mut peer_count)) = waves.next() else { continue };
+            if is_backlogged && waves.peek().is_some() {
+                continue;
+            }
             if offset_ms > 0 {
                 self.search_locally(searches).await;
             }
