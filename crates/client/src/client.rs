@@ -134,7 +134,8 @@ impl Client {
                 None,
                 recovery_config,
             )
-            .with_schedule_fetcher(schedule_fetcher.clone()),
+            .with_schedule_fetcher(schedule_fetcher.clone())
+            .with_measured_downlink(),
             schedule_fetcher,
             schedule,
             endpoint,

@@ -91,4 +91,10 @@ impl Error {
                 | Self::Recovery(coreguard_recovery::Error::InvalidEncoding { .. })
         )
     }
+
+    /// Returns whether a read failed for lack of capacity, and not of data.
+    pub fn is_busy(&self) -> bool {
+        use coreguard_recovery::Error::{Busy, Overloaded};
+        matches!(self, Self::Recovery(Busy { .. } | Overloaded(_)))
+    }
 }

@@ -15,7 +15,7 @@ use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error};
 
-/// Long enough for 25 MB of shards on a slow link. A fetch whose peers have all failed ends sooner.
+/// A fetch lasts longer while bytes arrive, and ends sooner once all its peers have failed.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -56,7 +56,10 @@ impl Client {
         source: Source,
     ) -> Result<VerifiedBundle, Error> {
         let options = self.prepare_read([guarantee], source).await?;
-        let encoded = self.recovery.fetch_bundle(guarantee, options).await?;
+        let data_len = guarantee.report().package_spec.len as usize
+            + usize::from(guarantee.export_count()) * SEGMENT_LEN;
+        let fetch = |options| self.recovery.fetch_bundle(guarantee, options);
+        let encoded = self.recovery.run_read(data_len, options, fetch).await?;
         let (package_hash, mappings) =
             (guarantee.package_hash(), guarantee.report().sr_lookup.clone());
         run_blocking(Pool::Long, move || {
@@ -102,7 +105,9 @@ impl Client {
         source: Source,
     ) -> Result<Bytes, Error> {
         let options = self.prepare_read(&selection.guarantees, source).await?;
-        let segments = self.recovery.fetch_segments(&[selection], options).await?;
+        let (data_len, selections) = (selection.indices.len() * SEGMENT_LEN, [selection]);
+        let fetch = |options| self.recovery.fetch_segments(&selections, options);
+        let segments = self.recovery.run_read(data_len, options, fetch).await?;
         let parts: Vec<&[u8]> =
             segments.iter().flatten().map(|segment| &segment.data()[..]).collect();
         Ok(parts.concat().into())

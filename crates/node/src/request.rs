@@ -16,6 +16,10 @@ use crate::limits::{MemoryBudget, MemoryPermit};
 /// How long a peer may take over one message of a request, or to read a reply.
 pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// A client has `PART_TIMEOUT` to read each part of this length, which takes 35 kbit/s.
+pub const PART_LEN: usize = 128 << 10;
+const PART_TIMEOUT: Duration = Duration::from_secs(30);
+
 pub struct Request {
     pub peer: PeerId,
     pub is_validator: bool,
@@ -82,7 +86,26 @@ impl Request {
         &mut self,
         messages: impl IntoIterator<Item = Bytes>,
     ) -> Result<(), RequestError> {
-        Ok(timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??)
+        let messages = Vec::from_iter(messages);
+        if self.is_validator || messages.iter().map(Bytes::len).sum::<usize>() <= PART_LEN {
+            return Ok(timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??);
+        }
+        for message in messages {
+            self.begin_message(message.len()).await?;
+            for part in message.chunks(PART_LEN) {
+                self.write_part(message.slice_ref(part)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a message of `len` bytes, which follow through [`Self::write_part`].
+    pub async fn begin_message(&mut self, len: usize) -> Result<(), RequestError> {
+        Ok(timeout(MESSAGE_TIMEOUT, self.sender.begin_message(len)).await??)
+    }
+
+    pub async fn write_part(&mut self, part: Bytes) -> Result<(), RequestError> {
+        Ok(timeout(PART_TIMEOUT, self.sender.write(part)).await??)
     }
 
     /// Sends `messages` and finishes the stream.

@@ -22,6 +22,8 @@ use crate::{
 
 /// The data from two sources, the decoder's output, and all shards of the re-encoding.
 const COPY_COUNT: usize = 6;
+/// A client downloads the bundle and the exports of a larger package one after the other.
+const MAX_CONCURRENT_LEN: usize = 256 << 10;
 
 /// A bundle and exports that re-encode to their erasure root.
 pub(crate) struct Rebuilt {
@@ -130,8 +132,13 @@ impl Recovery {
             };
             race_with_fallback(from_guarantor, sleep(delay), from_shards).await
         };
-        let ((bundle, guarantor), exports) =
-            try_join(bundle, self.download_exports(guarantee, fetch)).await?;
+        let exports = self.download_exports(guarantee, fetch);
+        // A holder sends one reply at a time, so on a slow link its second would time out.
+        let is_sequential = self.downloaded_len.is_some() && data_len > MAX_CONCURRENT_LEN;
+        let ((bundle, guarantor), exports) = match is_sequential {
+            true => (bundle.await?, exports.await?),
+            false => try_join(bundle, exports).await?,
+        };
 
         let result = check_encoding(guarantee, commitment, bundle, exports.clone(), fetch).await;
         let (Err(_), Some(guarantor)) = (&result, guarantor) else { return result };

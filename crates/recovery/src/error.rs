@@ -26,6 +26,8 @@ pub enum Error {
         to_hex(.package)
     )]
     Unavailable { package: WorkPackageHash, actual: usize, required: usize },
+    #[error("package {} could not be read because {busy_count} validators are overloaded; retry later", to_hex(.package))]
+    Busy { package: WorkPackageHash, busy_count: usize },
     #[error(
         "the guarantors of package {} committed to shards that are not a valid encoding",
         to_hex(.package)
@@ -62,7 +64,7 @@ impl From<Error> for Refusal {
             Error::NoQuorum { .. } => Reason::NoQuorum,
             Error::NotSynced => Reason::NotSynced,
             Error::UnknownEpoch(_) => Reason::UnknownEpoch,
-            Error::Overloaded(_) => Reason::Overloaded,
+            Error::Overloaded(_) | Error::Busy { .. } => Reason::Overloaded,
         }
         .into()
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 
-use coreguard_protocol::{ValIndex, codec::DecodeError};
+use coreguard_protocol::{Reason, ValIndex, codec::DecodeError};
 use coreguard_request::CallError;
 use futures::{
     FutureExt, StreamExt,
@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Recovery,
+    download::Shape,
     hedge::{Hedge, Plan, Policy},
     peers::Holder,
 };
@@ -33,6 +34,8 @@ pub(crate) const MAX_GUARANTOR_SLOWDOWN: u32 = 3;
 pub(crate) enum Failure {
     /// The peer refused or could not be reached. It may be asked again after `retry_delay`.
     Unanswered { retry_delay: Duration },
+    /// The peer refused because it is overloaded.
+    Busy { retry_delay: Duration },
     /// The peer sent something that no honest validator sends.
     Invalid,
 }
@@ -43,9 +46,13 @@ impl From<CallError> for Failure {
         match error {
             CallError::Transport(MessageTooLarge { .. } | UnexpectedData | UnexpectedEnd)
             | CallError::Decode(_) => Self::Invalid,
-            CallError::Refused(refusal) => Self::Unanswered {
-                retry_delay: Duration::from_millis(refusal.retry_after_ms.into()),
-            },
+            CallError::Refused(refusal) => {
+                let retry_delay = Duration::from_millis(refusal.retry_after_ms.into());
+                match refusal.reason {
+                    Reason::Overloaded => Self::Busy { retry_delay },
+                    _ => Self::Unanswered { retry_delay },
+                }
+            }
             _ => Self::Unanswered { retry_delay: Duration::ZERO },
         }
     }
@@ -87,6 +94,7 @@ pub(crate) trait Collector {
 pub(crate) struct Candidates {
     holders: Vec<Holder>,
     plan: Plan,
+    reply_len: usize,
 }
 
 impl Candidates {
@@ -136,16 +144,26 @@ impl Recovery {
             round_trip: round_trips.get(round_trips.len() / 2).copied().unwrap_or_default(),
             max_attempt_count: 1,
         };
-        Candidates { holders, plan }
+        Candidates { holders, plan, reply_len }
     }
 
     /// Asks `candidates` until `collector` has no deficit, nobody is left or `deadline` passes.
     pub(crate) async fn gather(
         &self,
-        Candidates { holders, plan }: Candidates,
+        Candidates { holders, plan, reply_len }: Candidates,
         collector: &mut impl Collector,
         deadline: Instant,
     ) {
+        let shape = Shape {
+            candidate_count: holders.len(),
+            required_count: plan.required_count,
+            reply_len,
+            round_trip: plan.round_trip,
+            max_attempt_count: plan.max_attempt_count,
+        };
+        if let Some(link_len) = self.downloaded_len.as_ref().filter(|_| shape.is_large()) {
+            return self.download(&holders, shape, link_len, collector, deadline).await;
+        }
         let hedge = Hedge::new(Instant::now(), plan, holders.len());
         let mut run = Run { recovery: self, holders, hedge };
         let mut requests = FuturesUnordered::new();
@@ -174,6 +192,24 @@ impl Recovery {
                 next = requests.next().now_or_never().flatten();
             }
         }
+    }
+
+    /// Passes a reply to `collector`, or notes a failure in the history of `holder`.
+    pub(crate) fn add_result<C: Collector>(
+        &self,
+        collector: &mut C,
+        holder: Holder,
+        result: Result<C::Reply, Failure>,
+    ) -> Result<(), Failure> {
+        match result {
+            Err(Failure::Invalid) => self.record_bad_reply(holder.id),
+            Err(Failure::Busy { .. }) => {
+                self.inner.state.lock().history.record_busy(Instant::now(), holder.id)
+            }
+            _ => {}
+        }
+        let is_complete = collector.add_reply(holder, result?);
+        is_complete.then_some(()).ok_or(Failure::Unanswered { retry_delay: Duration::ZERO })
     }
 
     /// Returns the replies to `request` of up to the planned number of distinct validator indices.
@@ -228,14 +264,12 @@ impl Run<'_> {
         result: Result<C::Reply, Failure>,
     ) {
         let (now, holder) = (Instant::now(), self.holders[candidate]);
-        let retry_delay = match result.map(|reply| collector.add_reply(holder, reply)) {
-            Ok(true) => return self.hedge.record_success(now, candidate),
-            Ok(false) => Some(Duration::ZERO),
-            Err(Failure::Unanswered { retry_delay }) => Some(retry_delay),
-            Err(Failure::Invalid) => {
-                self.recovery.record_bad_reply(holder.id);
-                None
+        let retry_delay = match self.recovery.add_result(collector, holder, result) {
+            Ok(()) => return self.hedge.record_success(now, candidate),
+            Err(Failure::Unanswered { retry_delay } | Failure::Busy { retry_delay }) => {
+                Some(retry_delay)
             }
+            Err(Failure::Invalid) => None,
         };
         self.hedge.record_failure(now, candidate, retry_delay);
     }

@@ -8,6 +8,7 @@
 mod bundle;
 mod certificate;
 mod conflicts;
+mod download;
 mod error;
 mod exchange;
 mod gather;

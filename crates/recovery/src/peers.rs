@@ -21,6 +21,8 @@ const UNREACHABLE_LATENCY: Duration = Duration::from_secs(5);
 const BAD_RESPONDER_LATENCY: Duration = Duration::from_secs(10);
 /// How long a bad responder is asked last.
 const BAD_RESPONDER_PERIOD: Duration = Duration::from_secs(600);
+/// It spans a validator's longest wait before it refuses, and the reader's backoff.
+const BUSY_PERIOD: Duration = Duration::from_secs(15);
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(60);
 /// Peers whose latencies differ by less are asked in random order, which spreads the load.
 const LATENCY_RESOLUTION: Duration = Duration::from_millis(4);
@@ -50,6 +52,8 @@ pub(crate) struct PeerHistory {
     /// A delay beyond the median reply, and when it was observed.
     delays: BTreeMap<Public, (Duration, Instant)>,
     bad_reply_times: BTreeMap<Public, Instant>,
+    /// When each peer last refused a request as overloaded.
+    busy_times: BTreeMap<Public, Instant>,
 }
 
 impl PeerHistory {
@@ -63,6 +67,14 @@ impl PeerHistory {
 
     pub fn record_bad_reply(&mut self, now: Instant, peer: PeerId) {
         self.bad_reply_times.insert(peer.0, now);
+    }
+
+    pub fn record_busy(&mut self, now: Instant, peer: PeerId) {
+        self.busy_times.insert(peer.0, now);
+    }
+
+    pub fn count_busy(&self, now: Instant) -> usize {
+        self.busy_times.values().filter(|&&time| now < time + BUSY_PERIOD).count()
     }
 
     /// Fills in the lists of peers.

@@ -1,6 +1,9 @@
 //! The handle that all fetches share: peers' history, counters and the memory limit.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 
 use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
@@ -34,6 +37,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
 pub struct Recovery {
     pub(crate) inner: Arc<Inner>,
     pub(crate) schedule_fetcher: Option<ScheduleFetcher>,
+    /// The bytes that all downloads have received, if the downlink is measured.
+    pub(crate) downloaded_len: Option<Arc<AtomicUsize>>,
 }
 
 pub(crate) struct Inner {
@@ -98,7 +103,7 @@ impl Recovery {
             small_budget: ByteBudget::new(small_limit),
             large_budget: ByteBudget::new(config.memory_limit_bytes - small_limit),
         };
-        Self { inner: Arc::new(inner), schedule_fetcher: None }
+        Self { inner: Arc::new(inner), schedule_fetcher: None, downloaded_len: None }
     }
 
     /// Returns the counters, the bad responders and the slowest peers.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coreguard_network::ReceiveHalf;
 use coreguard_protocol::codec::{self, Decode, Encode};
 
-use crate::CallError;
+use crate::{CallError, progress::receive_message};
 
 /// The encoding of a value as a fixed number of messages, each with a length limit.
 pub trait Format {
@@ -41,7 +41,7 @@ impl<const MAX_LEN: usize> Format for Raw<MAX_LEN> {
     }
 
     async fn receive(receiver: &mut ReceiveHalf, max_len: usize) -> Result<Bytes, CallError> {
-        Ok(receiver.receive(max_len.min(MAX_LEN)).await?)
+        Ok(receive_message(receiver, max_len.min(MAX_LEN)).await?)
     }
 }
 

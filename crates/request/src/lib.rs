@@ -8,7 +8,9 @@ mod call;
 mod fanout;
 pub mod format;
 pub mod methods;
+mod progress;
 
 pub use call::{CallError, Replies, call, find_refusal, start_call, to_refusal};
 pub use fanout::Fanout;
 pub use methods::{Method, ReplyOf, RequestOf};
+pub use progress::observe_progress;

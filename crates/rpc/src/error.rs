@@ -108,6 +108,13 @@ impl From<Error> for ErrorObjectOwned {
             | Error::InvalidStart(_)
             | Error::UnknownCore { .. } => (INVALID_PARAMS_CODE, None),
             Error::Busy { .. } => (SERVER_IS_BUSY_CODE, None),
+            Error::BundleUnavailable(error)
+            | Error::SegmentsUnavailable(error)
+            | Error::Client(error)
+                if error.is_busy() =>
+            {
+                return Self::owned(SERVER_IS_BUSY_CODE, error.to_string(), None::<()>);
+            }
             Error::BundleUnavailable(_) => (BUNDLE_UNAVAILABLE_CODE, None),
             Error::SegmentsUnavailable(_) => (SEGMENT_UNAVAILABLE_CODE, None),
             Error::Submission(failure) => (OTHER_CODE, Some(failure)),

@@ -111,6 +111,11 @@ impl StoredRecord {
     pub fn get_segment_count(&self) -> usize {
         self.layout.segments_len.checked_div(self.layout.segment_shard_len).unwrap_or(0)
     }
+
+    /// Returns the length of the bundle shard.
+    pub fn get_bundle_shard_len(&self) -> usize {
+        self.layout.bundle_len
+    }
 }
 
 /// What the index knows about one report.

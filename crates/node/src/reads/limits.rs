@@ -6,7 +6,10 @@ use coreguard_network::get_transfer_time;
 use coreguard_protocol::{PeerId, Reason, Refusal};
 use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::limits::{MemoryBudget, MemoryPermit, PeerTurns};
 
@@ -16,6 +19,8 @@ const LANE_MEMORY_BYTES: usize = 128 << 20;
 const PEER_MEMORY_BYTES: usize = 16 << 20;
 /// Shorter replies are not counted, so peers that read large ones slowly cannot block them.
 const MIN_COUNTED_REPLY_LEN: usize = 64 << 10;
+/// A longer wait ends in a refusal, which tells the reader that this validator is busy and not mute.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(10);
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replies from the cache get one part in this many of the uplink in the long run.
 const CACHE_RATE_DIVISOR: u32 = 2;
@@ -69,6 +74,16 @@ impl Quota<'_> {
         if len >= MIN_COUNTED_REPLY_LEN {
             let permit = self.lane.memory.acquire_unless_full(self.peer, len).await;
             self.memory = Some(permit.ok_or(Reason::Overloaded.retry_after(MEMORY_RETRY_DELAY))?);
+        }
+        Ok(())
+    }
+
+    /// As [`Self::reserve_memory`], but waits in line, for a reader that has no other source.
+    pub async fn queue_for_memory(&mut self, len: usize) -> Result<(), Refusal> {
+        self.memory = None;
+        if len >= MIN_COUNTED_REPLY_LEN {
+            let permit = timeout(MAX_QUEUE_TIME, self.lane.memory.acquire(self.peer, len)).await;
+            self.memory = Some(permit.map_err(|_| Reason::Overloaded)?);
         }
         Ok(())
     }

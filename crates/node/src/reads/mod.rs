@@ -9,6 +9,7 @@ mod handover;
 mod holdings;
 mod limits;
 mod shards;
+mod streamed;
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,6 +33,9 @@ const BULK_THREAD_COUNT: usize = 2;
 /// At half the link rate, this is a burst of 250 ms: about what 3,072 imports take from shards.
 const MAX_IMPORT_BACKLOG: Duration = Duration::from_millis(500);
 const MAX_BULK_BACKLOG: Duration = Duration::from_secs(1);
+/// Shards for a client start slowly, as if this many validators sent at once. At the full link rate,
+/// a slow downlink would drop megabytes.
+const CLIENT_FAN_IN: usize = 256;
 /// The records that one job looks up. A longer request takes several turns.
 const LOOKUPS_PER_JOB: usize = 128;
 
@@ -92,6 +96,13 @@ impl Reads {
         // Only standard peers use CE 139. Our own readers pace their requests, which is faster.
         if request.kind == kind::GET_SEGMENT_SHARDS {
             request.sender.set_fan_in(self.chain.parameters().recovery_threshold());
+        }
+        let is_shard_request = matches!(
+            request.kind,
+            kind::GET_BUNDLE_SHARD | kind::GET_SEGMENT_SHARDS | kind::GET_HELD_SEGMENT_SHARDS
+        );
+        if is_shard_request && !request.is_validator {
+            request.sender.set_fan_in(CLIENT_FAN_IN);
         }
         Read { reads: self, quota: lane.enter(request.peer), call }
     }

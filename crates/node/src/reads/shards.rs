@@ -16,7 +16,7 @@ use coreguard_store::StoredRecord;
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
     custody::Catalog,
-    request::{Call, RequestError},
+    request::{Call, PART_LEN, RequestError},
 };
 
 /// CE 140 reads and hashes all of a record's segment shards, so its jobs cover fewer records.
@@ -66,11 +66,13 @@ impl Reads {
         mut call: Call<'_, GetBundleShard>,
     ) -> Result<(), RequestError> {
         let requested = call.receive().await?;
-        let read = self.start_read(call);
-        let stored =
-            read.run_job(move |catalog| catalog.read_bundle_shard(&catalog.find_shard(requested)?));
+        let mut read = self.start_read(call);
+        let record = read.run_job(move |catalog| catalog.find_shard(requested)).await?;
+        // The shard has one checksum, so it cannot be read in parts.
+        read.quota.queue_for_memory(record.get_bundle_shard_len()).await?;
+        let stored = read.run_job(move |catalog| catalog.read_bundle_shard(&record));
         let (bundle_shard, digest, justification) = stored.await?;
-        read.reply(&(bundle_shard, justify_bundle_shard(&justification, &digest))).await
+        read.call.reply(&(bundle_shard, justify_bundle_shard(&justification, &digest))).await
     }
 
     /// Serves CE 139, 140 and 207.
@@ -78,7 +80,7 @@ impl Reads {
     where
         M: Method<Request: Format<Value = Vec<SegmentShardsRequest>>, Reply: Format<Value = Bytes>>,
     {
-        let parts = call.receive().await?;
+        let mut parts = call.receive().await?;
         let shard_count: usize = parts.iter().map(|part| part.segment_indices.len()).sum();
         if shard_count.max(parts.len()) > MAX_REQUESTED_SEGMENT_SHARDS {
             return Err(Reason::Oversize.into());
@@ -92,6 +94,10 @@ impl Reads {
         };
         let mut read = self.start_read(call);
         let code = self.chain.parameters().code();
+        let is_long = shard_count * code.segment_shard_len() > PART_LEN;
+        if is_long && parts.len() == 1 && proof_len == 0 && !read.call.request.is_validator {
+            return read.stream_segment_shards(parts.remove(0), code.segment_shard_len()).await;
+        }
         read.quota.reserve_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
 
         let first_recent_anchor = self.chain.get_current_slot().saturating_sub(RECENT_SLOTS);

@@ -24,6 +24,7 @@ mod retention;
 mod schedule;
 mod shard_relays;
 mod signing;
+mod slow_reads;
 mod slow_uploads;
 mod standard_streams;
 mod storage;

@@ -12,7 +12,8 @@ use coreguard_protocol::{
     codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NodeStatus,
-        PackageRequest, ProcessInfo, SegmentShardsRequest, SegmentsRequest, ShardRequest, hash_positions, kind,
+        PackageRequest, ProcessInfo, SegmentShardsRequest, SegmentsRequest, ShardRequest,
+        hash_positions, kind,
     },
 };
 use tokio::time::{Instant, sleep};

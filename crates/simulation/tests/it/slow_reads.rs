@@ -1,0 +1,172 @@
+//! Reads on slow links and in crowds. All times are virtual.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{iter::repeat, sync::Arc, time::Duration};
+
+use coreguard_client::{Client, PackageBuilder, Source};
+use coreguard_network::{TrafficClass, get_transfer_time, simulation::Link};
+use coreguard_protocol::messages::{GuaranteeKey, ShardRequest};
+use coreguard_request::{methods::GetBundleShard, start_call};
+use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_peer};
+use futures::future::join_all;
+use rand::Rng;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+async fn publish_file(cluster: &mut Cluster, len: usize) -> Arc<TestPackage> {
+    let mut file = vec![0; len];
+    cluster.rng.fill(&mut file[..]);
+    let package = cluster.prepare(0, PackageBuilder::publish(file.into()));
+    certify(cluster, &package).await;
+    package
+}
+
+/// Returns a client with the default settings, on a link of `mbit` Mbit/s.
+fn create_reader(cluster: &mut Cluster, mbit: u32) -> Client {
+    let client = cluster.create_client();
+    let link = Link { mbit: mbit.into(), ..cluster.link };
+    cluster.network.set_link(*cluster.list_clients().end(), link);
+    client
+}
+
+/// Returns how long `reader` takes to find `package` and to fetch its exports.
+async fn time_read(reader: &Client, package: &TestPackage) -> Duration {
+    let (start, indices) = (Instant::now(), Vec::from_iter(0..package.exports.count() as u16));
+    let data = reader.fetch_segments_by_key(GuaranteeKey::Package(package.hash()), &indices).await;
+    assert!(data.unwrap() == package.exports.data());
+    start.elapsed()
+}
+
+#[track_caller]
+fn check_slowdown(elapsed: Duration, len: usize, mbit: u32, max_ratio: f64) {
+    let ratio = elapsed.div_duration_f64(get_transfer_time(len, mbit));
+    println!("{len} bytes at {mbit} Mbit/s: {elapsed:.2?}, {ratio:.2} times their transfer time");
+    assert!(ratio <= max_ratio);
+}
+
+#[test]
+fn read_on_a_slow_link_takes_little_more_than_its_transfer_time() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = publish_file(cluster, 12_000_000).await;
+        for mbit in [20, 5, 2] {
+            let elapsed = time_read(&create_reader(cluster, mbit), &package).await;
+            check_slowdown(elapsed, 12_000_000, mbit, 1.3);
+        }
+    });
+}
+
+/// The check of a bundle's encoding needs the exports too.
+#[test]
+fn bundle_read_outlasts_every_fixed_timeout_while_bytes_arrive() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, reader) = (publish_file(cluster, 8_000_000).await, create_reader(cluster, 1));
+        let start = Instant::now();
+        let guarantee = reader.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        let bundle = reader.fetch_bundle(&guarantee, Source::Any).await.unwrap();
+        assert!(bundle.encoded() == package.bundle.encoded());
+        check_slowdown(start.elapsed(), 16_000_000, 1, 1.3);
+    });
+}
+
+#[test]
+fn many_holders_do_not_overflow_a_slow_link() {
+    run_with(ClusterConfig::new(1, 54), async |cluster| {
+        let (package, reader) = (publish_file(cluster, 2_000_000).await, create_reader(cluster, 2));
+        let guarantee = reader.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        let start = Instant::now();
+        reader.fetch_file(&guarantee, Source::Any).await.unwrap();
+        check_slowdown(start.elapsed(), 2_000_000, 2, 1.3);
+    });
+}
+
+#[test]
+fn reader_waits_while_slow_peers_hold_all_reply_memory() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, mut unread_replies) = (publish_file(cluster, 12_580_000).await, Vec::new());
+        cluster.wait_slots(1).await;
+        let erasure_root = package.report.package_spec.erasure_root;
+        let peers = [(); 8].map(|()| create_reader(cluster, 1));
+        let pairs = peers.iter().flat_map(|peer| repeat(peer).zip(0..6));
+        join_all(
+            pairs
+                .clone()
+                .map(async |(peer, host)| peer.endpoint().connect(&get_peer(host)).await.unwrap()),
+        )
+        .await;
+        for (peer, host) in pairs {
+            let request = ShardRequest {
+                erasure_root,
+                shard_index: cluster.parameters().get_shard_index(0, host),
+            };
+            for _ in 0..4 {
+                let (holder, class) = (get_peer(host), TrafficClass::Reads);
+                unread_replies.push(
+                    start_call::<GetBundleShard>(peer.endpoint(), &holder, class, &request)
+                        .await
+                        .unwrap(),
+                );
+            }
+        }
+        sleep(Duration::from_secs(1)).await;
+        let elapsed = time_read(&cluster.create_client(), &package).await;
+        assert!(elapsed > Duration::from_secs(5), "the read did not have to wait: {elapsed:?}");
+    });
+}
+
+#[test]
+fn slow_holders_are_not_taken_for_a_slow_link() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = publish_file(cluster, 6_000_000).await;
+        cluster.wait_slots(1).await;
+        // They are the nearest, so they are asked first.
+        for host in 0..2 {
+            cluster.network.set_link(host, Link { mbit: 1, delay: Duration::ZERO, ..cluster.link });
+        }
+        (2..6).for_each(|host| {
+            cluster
+                .network
+                .set_link(host, Link { delay: Duration::from_millis(50), ..cluster.link })
+        });
+        check_slowdown(time_read(&create_reader(cluster, 20), &package).await, 6_000_000, 20, 2.0);
+    });
+}
+
+fn check_crowd(reader_count: usize, file_len: usize) {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = publish_file(cluster, file_len).await;
+        let readers = Vec::from_iter((0..reader_count).map(|_| create_reader(cluster, 20)));
+        let crowd = join_all(readers.iter().map(|reader| time_read(reader, &package)));
+        let others = async {
+            sleep(Duration::from_millis(300)).await;
+            let (start, reader) = (Instant::now(), cluster.create_client());
+            let submit = async {
+                publish_file(cluster, file_len).await;
+                start.elapsed()
+            };
+            tokio::join!(submit, time_read(&reader, &package))
+        };
+        let (times, (submit_time, read_time)) = tokio::join!(crowd, others);
+        println!("beside the crowd: a receipt in {submit_time:.2?}, a read in {read_time:.2?}");
+        assert!(submit_time < cluster.parameters().slot_duration() / 2);
+        // Each reader has its own link, or its share of the six uplinks.
+        check_slowdown(
+            times.into_iter().max().unwrap(),
+            file_len,
+            20.min(3_000 / reader_count as u32),
+            2.0,
+        );
+    });
+}
+
+#[test]
+fn crowd_of_readers_succeeds_beside_a_builder() {
+    check_crowd(30, 2_000_000);
+}
+
+#[test]
+#[ignore = "it moves 3.6 GB through QUIC"]
+fn full_crowd_succeeds_beside_a_builder() {
+    check_crowd(300, 12_000_000);
+}
