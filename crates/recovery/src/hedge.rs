@@ -6,6 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
 use crate::pacer::{BURST, Pacer};
@@ -25,7 +26,8 @@ const EXTRA_TRANSFER_TIME: Duration = Duration::from_millis(16);
 /// Scales every estimate of the requests needed, so that the slowest few never matter.
 const MARGIN: f64 = 17.0 / 16.0;
 const HARD_TIMEOUT: Duration = Duration::from_secs(3);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);
+const BACKOFF: Backoff = Backoff::new(FIRST_RETRY_DELAY, HARD_TIMEOUT);
 
 /// How many requests beyond the deficit are sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,7 +119,7 @@ impl Hedge {
             reply_offsets: Vec::new(),
             started_at: now,
             failure_count: 0,
-            pacer: Pacer::new(now),
+            pacer: Pacer::new(),
             refunded_count: 0,
         }
     }
@@ -172,7 +174,8 @@ impl Hedge {
         if let Some(min_delay) = min_retry_delay
             && attempt_count < self.plan.max_attempt_count
         {
-            let backoff = FIRST_RETRY_DELAY * (1 << (attempt_count - 1));
+            // The seed differs between readers, and keeps the candidates in order.
+            let backoff = BACKOFF.get_delay(attempt_count - 1, self.plan.round_trip);
             let retry = (now + backoff.max(min_delay.min(HARD_TIMEOUT)), candidate);
             self.retries.insert(self.retries.partition_point(|other| *other < retry), retry);
         }

@@ -10,7 +10,6 @@ mod certificate;
 mod conflicts;
 mod download;
 mod error;
-mod exchange;
 mod gather;
 mod guarantees;
 mod hedge;
@@ -26,9 +25,7 @@ mod survey;
 mod types;
 
 pub use coreguard_protocol::{ProvenSegment, SegmentId};
-pub use coreguard_request::{find_refusal, to_refusal};
 pub use error::Error;
-pub use exchange::{exchange, send_request};
 pub use gather::race_with_fallback;
 pub use recovery::Recovery;
 pub use schedule::{ScheduleFetchError, ScheduleFetcher};

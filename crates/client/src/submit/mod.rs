@@ -27,7 +27,7 @@ use coreguard_protocol::{
     Refusal, ValIndex, VerifiedGuarantee,
     messages::{Progress, Stage},
 };
-use coreguard_recovery::find_refusal;
+use coreguard_request::find_refusal;
 pub use error::{Cause, ClockOffset, SubmitError};
 pub(crate) use guarantors::SlowGuarantors;
 pub use journal::{Journal, JournalEntry, JournalError};

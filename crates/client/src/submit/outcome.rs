@@ -10,8 +10,8 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, GuaranteeLookup},
 };
 use coreguard_refine::BuilderAuthorizer;
-use coreguard_request::methods::FindGuarantees;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use coreguard_request::{Fanout, methods::FindGuarantees};
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::{Cause, SubmitError, observer::Observer};
@@ -130,10 +130,10 @@ impl Client {
             unconfirmed.extend(group.into_iter().flatten());
         }
         let epoch = fetch_epoch(slot).await?;
-        let mut answers = FuturesUnordered::new();
-        for (index, validator) in (0..).zip(&epoch.roster().validators) {
-            answers.push(self.ask_validator(validator, package).map(move |answer| (index, answer)));
-        }
+        let mut answers =
+            Fanout::all((0..).zip(&epoch.roster().validators).map(|(index, validator)| {
+                self.ask_validator(validator, package).map(move |answer| (index, answer))
+            }));
         let mut denial_count = 0;
         while let Some((index, answer)) = answers.next().await {
             match answer {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use coreguard_client::{Error, PackageBuilder, Source, is_published_file};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Parameters, Reason, SEGMENT_LEN, Slot, VerifiedGuarantee, codec,
-    messages::{GuaranteeKey, ListRequest, kind},
+    Parameters, Reason, Refusal, SEGMENT_LEN, Slot, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListRequest},
 };
-use coreguard_recovery::{exchange, find_refusal};
 use coreguard_refine::BuiltinRefiner;
+use coreguard_request::{call, methods::ListGuarantees};
 
 use crate::cluster::{
     AlteredRefiner, Cluster, generate_file, get_group, get_parameters, wait_until,
@@ -111,8 +111,8 @@ async fn listing_of_a_long_history_is_split_into_requests_that_validators_accept
 
     let request =
         ListRequest { first_slot: 0, end_slot: max_slots + 1, core: Some(0), after: None };
-    let (peer, message) = (cluster.genesis.state.validators[0].to_peer(), codec::encode(&request));
-    let (kind, class) = (kind::LIST_GUARANTEES, TrafficClass::Reads);
-    let error = exchange(client.endpoint(), &peer, kind, class, Some(message), 1_024).await;
-    assert_eq!(find_refusal(&error.unwrap_err()).unwrap().reason, Reason::Oversize);
+    let peer = cluster.genesis.state.validators[0].to_peer();
+    let result =
+        call::<ListGuarantees>(client.endpoint(), &peer, TrafficClass::Reads, &request).await;
+    assert_eq!(Refusal::from(result.unwrap_err()).reason, Reason::Oversize);
 }

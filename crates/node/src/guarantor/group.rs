@@ -10,6 +10,7 @@ use coreguard_protocol::{
     messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ReportSignature, kind},
 };
 use coreguard_refine::is_report_of;
+use coreguard_runtime::Backoff;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -31,7 +32,11 @@ impl Guarantor {
         for receiver in job.term.get_co_guarantors() {
             let (guarantor, job, finished) = (self.clone(), job.clone(), finished.clone());
             self.supervisor.spawn("group updates", async move {
-                let mut retry_delay = guarantor.chain.timing.group_retry_delay;
+                let (chain, mut retry_index) = (&guarantor.chain, 0);
+                let backoff = Backoff::new(
+                    chain.timing.group_retry_delay,
+                    chain.parameters().slot_duration(),
+                );
                 while let Ok(Err(error)) = timeout_at(
                     job.deadline,
                     guarantor.send_updates(&job, signed, receiver, &finished),
@@ -39,10 +44,11 @@ impl Guarantor {
                 .await
                 {
                     tracing::debug!(receiver, %error, "a group update failed");
+                    let retry_delay = backoff.get_delay(retry_index, chain.own_key);
                     if finished.run_until_cancelled(sleep(retry_delay)).await.is_none() {
                         break;
                     }
-                    retry_delay *= 2;
+                    retry_index += 1;
                 }
             });
         }

@@ -180,7 +180,7 @@ impl<'a> GuarantorDownload<'a> {
     pub async fn run(&self, sink: &SegmentSink<'_>) -> bool {
         let (mut chunks, mut downloads) =
             (VecDeque::from(self.chunks.clone()), FuturesUnordered::new());
-        let (mut pacer, mut has_all) = (Pacer::new(Instant::now()), true);
+        let (mut pacer, mut has_all) = (Pacer::new(), true);
         let (mut in_flight_len, mut window_time) = (0, Duration::ZERO);
         loop {
             let now = Instant::now();

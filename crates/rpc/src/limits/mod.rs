@@ -11,12 +11,16 @@ use std::{
     net::IpAddr,
     num::NonZeroU32,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
-use coreguard_runtime::{ByteBudget, BytePermit};
-use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use coreguard_runtime::{ByteBudget, BytePermit, RateLimiter};
 use jsonrpsee::server::{BatchRequestConfig, ServerConfig};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 pub use self::{
     call::{Admission, Call},
@@ -24,6 +28,7 @@ pub use self::{
 };
 use crate::error::Error;
 
+const SECOND: Duration = Duration::from_secs(1);
 /// Open HTTP connections. Further ones wait in the kernel's accept queue.
 pub const MAX_HTTP_CONNECTIONS: usize = 64;
 /// WebSocket connections and running HTTP calls together.
@@ -67,7 +72,7 @@ struct MemoryLimit {
 /// One of each budget: the totals, or a client's shares of them.
 struct Budgets {
     max_calls_per_second: NonZeroU32,
-    calls: DefaultDirectRateLimiter,
+    calls: Mutex<RateLimiter>,
     requests: MemoryBudget,
     submissions: MemoryBudget,
     reads: MemoryBudget,
@@ -85,13 +90,17 @@ impl Budgets {
                     bytes: ByteBudget::new(capacity),
                 }
             });
-        let calls = RateLimiter::direct(Quota::per_second(max_calls_per_second));
+        // One second of calls may arrive at once.
+        let calls = Mutex::new(RateLimiter::new(SECOND - SECOND / max_calls_per_second.get()));
         Self { max_calls_per_second, calls, requests, submissions, reads, followers }
     }
 
     fn admit_call(&self) -> Result<(), Error> {
         let limit = self.max_calls_per_second.get() as usize;
-        self.calls.check().map_err(|_| Error::Busy { quantity: "calls per second", limit })
+        self.calls
+            .lock()
+            .try_charge(Instant::now(), SECOND / self.max_calls_per_second.get())
+            .map_err(|_| Error::Busy { quantity: "calls per second", limit })
     }
 }
 

@@ -10,7 +10,7 @@ use coreguard_protocol::{
     Reason, codec,
     messages::{EarlyShardHeader, kind},
 };
-use coreguard_recovery::find_refusal;
+use coreguard_request::find_refusal;
 use coreguard_simulation::{
     Cluster, FaultyPeer, HostIndex, TestPackage, delay_current_job, get_peer,
 };

@@ -11,7 +11,7 @@ use coreguard_protocol::{
     Assurance, CoreIndex, Reason, Refusal, VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
     messages::{GuaranteeKey, ShareHeader, kind},
 };
-use coreguard_recovery::find_refusal;
+use coreguard_request::find_refusal;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_peer, simulate};
 use rand::Rng;
 use tokio::time::Instant;

@@ -8,13 +8,12 @@ use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_node::{ImportPath, Settings};
 use coreguard_protocol::{
     ChainView, CoreIndex, Mappings, Package, Reason, ReportGuarantee, Seed, Slot, ValIndex,
-    ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReport, codec, get_guarantee_message,
+    ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReport, get_guarantee_message,
     messages::{SegmentShardsRequest, ShardRequest, kind},
 };
-use coreguard_recovery::{
-    FetchOptions, Recovery, RecoveryConfig, SegmentSelection, Source, exchange, find_refusal,
-};
+use coreguard_recovery::{FetchOptions, Recovery, RecoveryConfig, SegmentSelection, Source};
 use coreguard_refine::{BuilderAuthorizer, BuiltinRefiner, compute_report};
+use coreguard_request::{CallError, call, methods::GetHeldSegmentShards};
 use coreguard_runtime::SystemClock;
 use futures::future::join_all;
 use jam_std_common::GUARANTEE_MIN_SIGNATURES;
@@ -163,11 +162,11 @@ impl StandIns {
     pub(super) async fn complete_request<T>(
         &self,
         stream_kind: u8,
-        request: impl Future<Output = coreguard_network::Result<T>>,
+        request: impl Future<Output = Result<T, impl Into<CallError>>>,
     ) -> Option<T> {
         use Reason::{LateTicket, LocalFailure, Overloaded, Syncing, Timeout};
-        let result = timeout(REQUEST_TIMEOUT, request).await.ok()?;
-        if let Some(refusal) = result.as_ref().err().and_then(find_refusal) {
+        let result = timeout(REQUEST_TIMEOUT, request).await.ok()?.map_err(Into::into);
+        if let Err(CallError::Refused(refusal)) = &result {
             self.add_to_counter("requests_refused", 1);
             if !matches!(refusal.reason, LateTicket | LocalFailure | Overloaded | Syncing | Timeout)
             {
@@ -244,7 +243,7 @@ impl StandIns {
             .filter(|_| !imports.is_empty() && rng.random_bool(ASKED_ASSURER_SHARE));
         let mut requests = Vec::new();
         for (&assurer, peer) in asked {
-            let message = codec::encode_sequence(imports.iter().map(|(_, selection)| {
+            let parts = Vec::from_iter(imports.iter().map(|(_, selection)| {
                 let guarantee = &selection.guarantees[0];
                 let shard = ShardRequest {
                     erasure_root: guarantee.erasure_root(),
@@ -253,7 +252,9 @@ impl StandIns {
                 SegmentShardsRequest { shard, segment_indices: selection.indices.clone() }
             }));
             let (kind, class) = (kind::GET_HELD_SEGMENT_SHARDS, TrafficClass::Critical);
-            let request = exchange(&lead.endpoint, peer, kind, class, message, usize::MAX);
+            let request = async move {
+                call::<GetHeldSegmentShards>(&lead.endpoint, peer, class, &parts).await
+            };
             requests.push(self.complete_request(kind, request));
         }
         let reply_count = join_all(requests).await.iter().flatten().count();

@@ -14,11 +14,14 @@ use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason, Signature, ValIndex, codec,
     messages::{
-        Delegation, MAX_FETCHED_TICKETS, MAX_SMALL_MESSAGE_LEN, PoolRequest, ProxyReport,
-        TicketEnvelope, TicketId, TicketMessage, kind,
+        Delegation, MAX_FETCHED_TICKETS, PoolRequest, ProxyReport, TicketEnvelope, TicketId,
+        TicketMessage, kind,
     },
 };
-use coreguard_recovery::{exchange, send_request};
+use coreguard_request::{
+    call,
+    methods::{ForwardAcknowledgedTicket, SubmitTicket},
+};
 use coreguard_runtime::{Clock, SystemClock};
 use coreguard_tickets::{Forwarder, Lottery};
 use parking_lot::Mutex;
@@ -81,12 +84,10 @@ impl StandIns {
                 && self.list_faults(**index, f64::INFINITY).all(|fault| fault.is_reachable())
         };
         if let Some(peer) = self.real_validators.get(&proxies[0]) {
-            let (class, message) = (TrafficClass::Background, codec::encode(&message));
-            let request = send_request(&sender.endpoint, peer, kind::SUBMIT_TICKET, class, message);
-            if let Ok(mut stream) = request.await {
-                // The proxy refuses the submissions that are not valid.
-                let _ = stream.receive_end().await;
-            }
+            // The proxy refuses the submissions that are not valid.
+            let _ =
+                call::<SubmitTicket>(&sender.endpoint, peer, TrafficClass::Background, &message)
+                    .await;
         } else if is_valid && let Some(&proxy) = proxies.iter().find(is_reliable) {
             self.assign_duty(
                 lottery,
@@ -188,11 +189,10 @@ impl StandIns {
         let signature = match self.real_validators.get(&recipient) {
             Some(peer) => {
                 let (kind, class) = (kind::FORWARD_ACKNOWLEDGED_TICKET, TrafficClass::Background);
-                let (endpoint, message) =
-                    (&self.members[&duty.proxy].endpoint, codec::encode(&duty.message));
-                let request = exchange(endpoint, peer, kind, class, message, MAX_SMALL_MESSAGE_LEN);
-                let reply = self.complete_request(kind, request).await;
-                reply.and_then(|reply| codec::decode(&reply).ok())
+                let endpoint = &self.members[&duty.proxy].endpoint;
+                let request =
+                    call::<ForwardAcknowledgedTicket>(endpoint, peer, class, &duty.message);
+                self.complete_request(kind, request).await
             }
             None => self.acknowledge_ticket(&self.members[&recipient], &duty.message).ok(),
         };

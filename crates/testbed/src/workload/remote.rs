@@ -11,10 +11,11 @@ use std::{
 use coreguard_client::Client;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Hash, Slot, VerifiedGuarantee, WorkReportHash, codec,
-    messages::{GuaranteeKey, ListRequest, ListResponse, MAX_LIST_RESPONSE_LEN, kind},
+    Hash, Slot, VerifiedGuarantee, WorkReportHash,
+    messages::{GuaranteeKey, ListRequest, ListResponse},
 };
-use coreguard_recovery::{Recovery, exchange};
+use coreguard_recovery::Recovery;
+use coreguard_request::{call, methods::ListGuarantees};
 use rand::Rng;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -88,11 +89,9 @@ impl Follower {
         let peer = epoch.get_validator(validator).to_peer();
         let first_slot = slot.saturating_sub(GIVE_UP_SLOTS as Slot);
         let request = ListRequest { first_slot, end_slot: slot + 1, core: None, after: None };
-        let (class, request) = (TrafficClass::Reads, Some(codec::encode(&request)));
-        let endpoint = self.client.endpoint();
-        let response =
-            exchange(endpoint, &peer, kind::LIST_GUARANTEES, class, request, MAX_LIST_RESPONSE_LEN);
-        let ListResponse { entries, .. } = codec::decode(&response.await?)?;
+        let (endpoint, class) = (self.client.endpoint(), TrafficClass::Reads);
+        let ListResponse { entries, .. } =
+            call::<ListGuarantees>(endpoint, &peer, class, &request).await?;
         let keys: Vec<_> = (entries.iter())
             .filter(|entry| !self.known_reports.contains(&entry.report_hash))
             .map(|entry| GuaranteeKey::Report(entry.report_hash))

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     development::get_seed,
     messages::{Delegation, LotteryStatus, MAX_LOTTERY_STATUS_LEN, TicketMessage, kind},
 };
-use coreguard_recovery::{send_request, to_refusal};
+use coreguard_request::to_refusal;
 use coreguard_runtime::{Pool, enable_inline_execution_with_latency};
 use tokio::time::sleep;
 
@@ -36,7 +36,9 @@ impl<'a> Peer<'a> {
         let peer = self.cluster.lottery.recipients().get_validator(validator).to_peer();
         let exchange = async {
             let (class, message) = (TrafficClass::Background, codec::encode(message));
-            let mut stream = send_request(&self.endpoint, &peer, kind, class, message).await?;
+            let mut stream = self.endpoint.open(&peer, kind, class).await?;
+            stream.send(message).await?;
+            stream.finish();
             stream.receive_optional(MAX_LOTTERY_STATUS_LEN).await
         };
         let reply = exchange.await.map_err(|error| to_refusal(error).reason)?;
