@@ -63,14 +63,30 @@ It follows the same rules with two differences.
 Its first tests pushed false reports under a running validator's key, and that validator's reconnection closed
 the test's connection. The tests now run eight of nine validators and use the ninth key.
 
+## Two wrong answers that were left
+
+- **A sole false report was believed.** With no conflict, nobody looked at the package, so a reader of exports got the
+  forged ones. Every lookup by package hash now fetches the package. CE 247 makes that one small request: guarantors
+  cache the package as long as its exports, and the code is systematic, so shard 0 starts with it. Only if both fail
+  is the bundle decoded, and never the exports.
+- **A guarantor trusted its 16 nearest peers.** At 27 validators, 9 faulty ones and 7 that missed the push are enough.
+  The package alone refutes another core's report, but not a second report of its own core.
+
+| Option for the second | Verdict |
+|---|---|
+| Wait for two thirds, as clients do | Sound, but 1,022 requests per guarantor and import. |
+| Fetch the certificate | 683 signature checks, and both reports may have one. Not built. |
+| Use the guarantor's own result, and otherwise a random sample | Chosen. |
+
+A rollup usually imports its own last package, which the same guarantors refined in nine slots of ten. That now takes no
+request, where it took 24. Otherwise it takes 128 plus one. A certified report has 342 honest holders, and liars control
+who answers first but not who is drawn. So the sample misleads only if all its holders are among its silent members, and
+the hypergeometric tail bounds that. At 2^-43 per sample size, 9 of 128 may be silent, 80 of 402, and 341 of all. The
+price is that the lookup waits for distant peers too. Its latency was not measured at scale.
+
+Candidates for a segments root are raced in order of their holder counts, so the winner need not be the oldest.
+
 ## What remains
 
-- A false report for a package hash of which no other report is retained is believed until someone fetches
-  the bundle. That is the trust in two guarantors that every report needs.
-- A client waits for two thirds of the validators, which is sound: a faulty third plus one honest holder of only
-  the false report defeated "more than a third". A guarantor that resolves an import cannot ask 1,023 validators
-  each time, and accepts a sample of 16 or more near peers. It is misled if it and all of those lack the certified
-  report or lie. Always fetching the package would close this for other cores' reports, at the cost of a bundle
-  per import unless assurers can serve the package alone.
 - Conflicts cost time: a survey of V requests and one bundle for each read by package hash. Nothing caches
   the result.

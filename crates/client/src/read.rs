@@ -20,7 +20,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
-    /// Returns the guarantee that `key` names. Of several with one segments root, it is the oldest
+    /// Returns the guarantee that `key` names. Of several with one segments root, it is any one
     /// whose data can be rebuilt.
     pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
         let (guarantees, slot) = (self.find_guarantees(key).await?, self.get_current_slot());
