@@ -44,6 +44,15 @@ The following runs shared 32 cores with other work, at load averages of 75 to 32
 | 1 KB | One page at a time | 97, 60, 58, 57, 47 |
 | 1 KB | Two chunks at a time | 89, 72, 70, 68, 67, 63 |
 
+Since a page has one confirmation poll, the first shard waits for 4,096 guarantees. On a shared host at load averages
+of 40 to 140, with all seven validators on the same few CPUs:
+
+| Shards | CPUs | Mbit/s in each run | 4658bd1, alternately |
+|---|---|---|---|
+| 77 KB | 6 | 98.7, 98.5, 98.3 | |
+| 1 KB | 8 | 89.8, 89.4, 87.5 | 94.8, 94.6, 94.5 |
+| 1 KB, with 256 guarantees per commit instead of 1,024 | 6 | 92.2, 77.4, 63.4 | |
+
 ## Wrong guesses
 
 - The first 77 KB runs gave 80%. The benchmark measured its baseline before the successor started, so the successor also repaired those packages.

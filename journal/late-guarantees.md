@@ -49,7 +49,7 @@ A current pair could also sign without limit. An assurer now accepts 6 reports p
 from one group, 84 at the default rotation where an ordinary rollup has 10. That is above what three
 independent admission limiters let an honest group sign.
 
-## An open regression: recovery from a large outage
+## A regression: recovery from a large outage
 
 In `outage.toml`, 340 of 1,023 validators return at slot 26, and slots 34 to 43 must be on time again. Each row is
 one run on 8 machines of 8 cores, with 14,960 packages offered. Every invariant held in each.
@@ -65,8 +65,25 @@ one run on 8 machines of 8 cores, with 14,960 packages offered. Every invariant 
 | The same | Both of these | 12,706 | 7% of `light` | 188 |
 
 At cf5d8b1, restarted validators were still `Syncing` in slot 34, the others were overloaded, and the median light
-package waited 17 s for its quorum. I took the polls for the whole cause, and they were only part of it. The rest
-is not isolated, and there is no profile. The candidates are the comparison's hedging, where each peer that times
-out raises the required weight and duplicates a copy; the 30 s page timeout; the recoverability poll; and passes
-that resume after three slots although the overload lasts. The longer deferral restores the number of receipts, so
-backfill traffic is most of the cause. It is not applied, because it has only run on top of the reverted change.
+package waited 17 s for its quorum. I took the polls for the whole cause, and they were only part of it. I then tried
+switches one by one, without a profile.
+
+Counting streams by kind and slot took one run. Live traffic is 53,000 streams per slot. From slot 34 on there were
+also 130,000 to 210,000 poll queries and up to 190,000 surveys.
+
+- **A page was polled many times.** Its guarantees counted as supplied only after their poll, which waited 3 s for its
+  turn. After 1 s the other listers were asked for the same guarantees, and each copy had its own poll.
+- **Spans failed without any fault.** A span left out the entries that the validator already held, so it matched
+  nobody's listing, and was split only after all 1,022 had said so.
+- **Deferring the recent pass was an amplifier.** After six slots every validator was unsynced. Its imports then had
+  to ask peers, and a slow sample ended in a survey of all validators.
+
+A page now has one poll, its spans include the held entries, and 48 answers decide a split. The newest six slots are
+never deferred. `overload.md` has the pacing and the runs.
+
+## Three empty listings
+
+The settled pass took the word of three synced peers, so three faulty ones made it skip a page until the sweep. It
+now needs a weight of 4V/3: more than a faulty third at 3 each, plus the unsynced validators outside a quorum at 1.
+The cap of 40 is 14 synced peers. To keep its cost, the pass runs every 10 slots instead of 4, and peers with an equal
+page answer with two bytes (CE 252). Certainty at 1,023 would take 682 answers per page, and was not built.

@@ -82,3 +82,37 @@ one commit, per shard; batching those is the next thing to try. The restart cost
 host. A third of that is curve arithmetic in `ring`. With AWS-LC (`08da4fd`), a 300-process mesh took 54.2 to 55.6
 CPU-seconds against 43.5 to 43.9, and 77 KB exchanges cost the same (26.2 to 26.4 against 26.1 to 26.6), in three
 alternating runs. Dialing the last third of the mesh only when the overload has ended was not tried.
+
+## A budget and a delay in place of the flag
+The flag had three faults. Background work ignored it after its deferral had run out, and ran at full speed below its
+threshold. Without a quorum no node was overloaded, so retries were unlimited: 113,000 pushes per slot against 11,000.
+Retries now draw on one budget, and the other limits follow the queueing delay (`docs/architecture.md`).
+
+Each row is one run of `outage.toml` on 8 machines of 8 cores, without LTO and with stream counters. The machines
+were new for rows 1, 2, 3 and 4, and other work landed between the rows, so no row gives one change's own gain.
+"Recovered" is the first slot that ends with a mean queueing delay below 5 ms. The restart is in slot 26.
+
+| Commit | Receipts | Recovered | `heavy`, `medium`, `light` in slots 34-43 |
+|---|---|---|---|
+| 4658bd1 | 7,999 | Never | 0, 0, 0% |
+| "Record monitoring events in batches, and ping only when idle", after "Keep backfill and retries from sustaining an overload" | 12,159 | 35 | 100, 100, 99.9%: passes |
+| "Pace backfill by its cost, and slow the heartbeat of large networks" | 11,788 | 35 | 94, 100, 100% |
+| "Charge retries by the queueing delay, and do not pace the pass before signing" | 11,825 | 36 | 94, 98, 99.3% |
+| "Admit a backlog only while there is spare CPU time", with connections that reuse a known MTU | 12,418 | 31 | 100, 100, 100%: passes |
+
+| Count | 4658bd1 | Last row |
+|---|---|---|
+| Pushes to relays in slot 24, without a quorum | 113,500 | 32,400 |
+| Poll queries in the busiest slot | 228,000 | 54,000 |
+| Surveys in the busiest slot | 191,000 | Under 2,500 from slot 32 on |
+| Overloaded validators in slots 34 to 43 | 953 to 996 | 0 to 6 |
+
+In those last slots, backfill and repair double the validators' CPU time, and the mean queueing delay stays below 2 ms.
+
+- I expected one admission limit to do for all packages. The backlog then held the delay at that limit, because a
+  builder tries three guarantors and one is always below it. The old flag's hysteresis had hidden this.
+- Pacing by cost also paced the pass before signing, which kept validators `Syncing`.
+- Rows 3 and 4 had MTU discovery on every new connection. Parsing the probes' padding took 46 of 270 CPU-seconds per
+  slot while the mesh formed, and delayed it by a slot.
+- Left: under overload the transport sends 1.0 million datagrams per slot, against 0.2 when healthy. Repair still copies
+  one shard per request, 48 per slot, so these validators need about 100 slots to be whole.
