@@ -27,9 +27,8 @@ use crate::{
     signer::Signer,
     supervisor::{Supervisor, TaskFailure},
     tickets::{self, Tickets},
+    timing::UNLOCK_POLL_INTERVAL,
 };
-
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A running validator. Dropping it stops its tasks without telling its peers, like a crash.
 pub struct Node {
@@ -331,7 +330,7 @@ impl Node {
         drop(self);
         // A blocking job outlives its cancelled task, and keeps the directory locked.
         while directory.is_open() {
-            sleep(RELEASE_POLL_INTERVAL).await;
+            sleep(UNLOCK_POLL_INTERVAL).await;
         }
     }
 

@@ -1,6 +1,6 @@
 //! An incoming stream, and the error with which its handler refuses it.
 
-use std::{fmt::Display, marker::PhantomData, time::Duration};
+use std::{fmt::Display, marker::PhantomData};
 
 use bytes::Bytes;
 use coreguard_network::{Incoming, PeerId, ReceiveHalf, SendHalf, TrafficClass};
@@ -11,14 +11,13 @@ use coreguard_protocol::{
 use coreguard_request::{CallError, Method, ReplyOf, RequestOf, format::Format, to_refusal};
 use tokio::time::{error::Elapsed, timeout};
 
-use crate::limits::{MemoryBudget, MemoryPermit};
-
-/// How long a peer may take over one message of a request, or to read a reply.
-pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
+use crate::{
+    limits::{MemoryBudget, MemoryPermit},
+    timing::{MESSAGE_TIMEOUT, PART_TIMEOUT},
+};
 
 /// A client has `PART_TIMEOUT` to read each part of this length, which takes 35 kbit/s.
 pub const PART_LEN: usize = 128 << 10;
-const PART_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Request {
     pub peer: PeerId,

@@ -2,7 +2,7 @@
 //!
 //! Each method enforces the rules for its kind of signature, so no caller can skip them.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use coreguard_protocol::{
     Assurance, ChainView, Package, Reason, Refusal, Seed, Signature, SigningKey, Slot,
@@ -19,9 +19,9 @@ use crate::{
     chain::Chain,
     custody::{AssurableShard, Catalog, Custody, SyncProgress},
     request::RequestError,
+    timing::SYNCING_RETRY_DELAY,
 };
 
-const SYNCING_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Over two days at the admission limit of 6 s slots. Slots that were signed by a clock that was
 /// ahead occur again, and can be signed then only if the log still has them.
 const MAX_LOGGED_REPORTS: usize = 65_536;

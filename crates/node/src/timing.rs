@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use coreguard_protocol::{Parameters, SCATTER_SLOTS};
 
+// Guarantor
+
 /// How long a stream waits for the job that it names, which another stream may be about to create.
 pub const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a former lead waits for one guarantor of the next group to admit a slow upload.
@@ -21,6 +23,87 @@ pub const CHAIN_CHECK_INTERVAL: Duration = LEN_ANNOUNCEMENT_INTERVAL.saturating_
 pub const STRIPE_QUEUE_TIME: Duration = Duration::from_millis(10);
 /// No stripe is late before this, which a wait for the CPU can take on any link.
 pub const MIN_STRIPE_TIMEOUT: Duration = Duration::from_millis(60);
+
+// Streams
+
+/// How long a peer may take over one message of a request, or to read a reply.
+pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a client may take to read one part of a long reply.
+pub const PART_TIMEOUT: Duration = Duration::from_secs(30);
+/// When a peer that was refused as `Syncing` may return.
+pub const SYNCING_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// At half the link rate, this is a burst of 250 ms: about what 3,072 imports take from shards.
+pub const MAX_IMPORT_BACKLOG: Duration = Duration::from_millis(500);
+/// The burst of all other reads, at their share of the link rate.
+pub const MAX_BULK_BACKLOG: Duration = Duration::from_secs(1);
+/// A longer wait ends in a refusal, which tells the reader that this validator is busy and not mute.
+pub const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(10);
+/// When a reader that found no memory for its reply may return.
+pub const READ_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+// Relays
+
+/// How long a relay waits for one member to assure a batch.
+pub const RELAY_BATCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time between two checks of a relay that is unreachable.
+pub const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+// Custody
+
+/// How long a repair may fetch shards.
+pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
+/// The first delay after a page of listings has failed.
+pub const PAGE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A page that takes longer starts again with a new sample of peers. What it copied stays stored.
+pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a page waits for a peer before it asks another for the same.
+pub const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A batch is one commit, which live shards may wait behind, so it is short.
+pub const HANDOVER_BATCH_DURATION: Duration = Duration::from_millis(50);
+/// The time after which a confirmation poll doubles its queries in flight.
+pub const POLL_WIDENING_INTERVAL: Duration = Duration::from_secs(2);
+/// A third of the validators may poll at once, so the time between a validator's queries grows
+/// with V squared: 21 ms at 1,023.
+pub const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
+
+// Chain
+
+/// How long a validator may take to answer a small request.
+pub const PEER_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The nearest peers answer first, and are the likeliest to share this clock's error.
+pub const MIN_CLOCK_POLL_DURATION: Duration = Duration::from_millis(300);
+/// The longest delay before a clock poll without a verdict is repeated.
+pub const MAX_CLOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often a waiter for a confirmed time reads the clock.
+pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+// Load
+
+/// The time between two samples of how late timers fire.
+pub const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+/// One long pause, such as a stopped process, must not count as lasting overload.
+pub const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
+/// A sample during a commit older than this counts as `MAX_SAMPLED_LAG`.
+pub const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
+/// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
+pub const HEALTHY_LAG: Duration = Duration::from_millis(3);
+/// At this queueing delay, timeouts double and a lead admits one package at a time.
+pub const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
+/// Below this queueing delay, a lead also admits old packages. A builder tries three guarantors, so
+/// a backlog keeps the network's mean delay above the limit that applies to it.
+pub const BACKLOG_DELAY: Duration = Duration::from_millis(4);
+/// A retry is charged once more for each this much queueing delay, since what it repeats is ever
+/// likelier to be queued than lost.
+pub const RETRY_COST_DELAY: Duration = Duration::from_millis(4);
+/// A timer that is later than this shows that several threads are waiting for each CPU.
+pub const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
+
+// Shutdown
+
+/// How often a shutdown checks whether the data directory is unlocked.
+pub const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+// Inputs of `Timing`
 
 /// Short slots do not make a link or a disk faster.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
@@ -116,8 +199,12 @@ impl Timing {
     }
 
     fn assert_relations(&self) {
-        // A package that waits for one turn can still meet its slot.
-        assert!(self.max_cpu_turn < self.slot);
+        assert!(PAGE_HEDGE_DELAY < PEER_REQUEST_TIMEOUT && PEER_REQUEST_TIMEOUT < PAGE_TIMEOUT);
+        // Backlogs are refused before new packages, and sustained lag can reach both limits.
+        assert!(BACKLOG_DELAY < OVERLOAD_DELAY && HEALTHY_LAG + OVERLOAD_DELAY < MAX_SAMPLED_LAG);
+        // A relay gives up on a member before the guarantor gives up on the relay.
+        assert!(RELAY_BATCH_TIMEOUT < self.push_timeout);
+        // Early bytes outlast a refine that fits one turn.
         assert!(self.max_cpu_turn < self.early_shard_timeout);
         assert!(self.forward_interval < self.forward_delay);
         // The second backup pushes, and retries through another relay, before the scatter ends.

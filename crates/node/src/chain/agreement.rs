@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+use crate::timing::CLOCK_CHECK_INTERVAL;
 
 pub struct ClockAgreement {
     clock: Arc<dyn Clock>,
@@ -58,7 +58,7 @@ impl ClockAgreement {
                 return time;
             }
             // A clock that jumps back is agreed again without any change of `progress`.
-            let _ = timeout(POLL_INTERVAL, progress.changed()).await;
+            let _ = timeout(CLOCK_CHECK_INTERVAL, progress.changed()).await;
         }
     }
 

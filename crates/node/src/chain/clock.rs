@@ -10,14 +10,14 @@ use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Chain, Peers, ScheduleFollower};
-use crate::supervisor::Supervisor;
+use crate::{
+    supervisor::Supervisor,
+    timing::{MAX_CLOCK_RETRY_DELAY, MIN_CLOCK_POLL_DURATION},
+};
 
 /// A restarted validator signs nothing until R peers have answered: six round trips at most.
 const CONCURRENT_QUERY_COUNT: usize = 64;
-/// The nearest peers answer first, and are the likeliest to share this clock's error.
-const MIN_POLL_DURATION: Duration = Duration::from_millis(300);
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_RETRY_DELAY);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_CLOCK_RETRY_DELAY);
 /// This many disagreeing peers in a row suggest that the local clock has drifted.
 const MAX_CONSECUTIVE_DISAGREEMENTS: usize = 3;
 
@@ -48,7 +48,8 @@ impl ClockChecker {
             let interval = self.chain.parameters().slot_duration();
             let is_schedule_behind =
                 self.chain.get_epoch_at(self.chain.get_current_slot().saturating_add(1)).is_none();
-            sleep(if is_schedule_behind { interval.min(MAX_RETRY_DELAY) } else { interval }).await;
+            sleep(if is_schedule_behind { interval.min(MAX_CLOCK_RETRY_DELAY) } else { interval })
+                .await;
             if let Some(peer) = self.peers.sample(&mut rng).next() {
                 match self.compare_with(&peer).await {
                     Some(true) => disagreement_count = 0,
@@ -112,7 +113,7 @@ impl ClockChecker {
                 .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) });
             let mut comparisons = Fanout::new(comparisons, CONCURRENT_QUERY_COUNT);
             let mut disagreeing_count = 0;
-            let earliest_end = Instant::now() + MIN_POLL_DURATION;
+            let earliest_end = Instant::now() + MIN_CLOCK_POLL_DURATION;
             loop {
                 // A shared time source can mislead R peers, so each disagreement widens the poll.
                 let is_decided = agreeing.len() >= required_count + disagreeing_count
@@ -152,7 +153,7 @@ impl ClockChecker {
                 );
                 self.chain.agreement.distrust_clock();
                 agreeing.clear();
-                retry_delay = MAX_RETRY_DELAY.max(parameters.slot_duration() / 2);
+                retry_delay = MAX_CLOCK_RETRY_DELAY.max(parameters.slot_duration() / 2);
             }
             sleep(retry_delay).await;
         }

@@ -29,7 +29,7 @@ pub use self::{
     agreement::ClockAgreement, clock::ClockChecker, peers::Peers, schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
-use crate::timing::Timing;
+use crate::timing::{PEER_REQUEST_TIMEOUT, Timing};
 
 /// The schedule and the slot clock, as one validator sees them.
 pub struct Chain {
@@ -74,7 +74,7 @@ impl Chain {
     /// Returns the earliest slot that the network can be in at `confirmed_time`, which can be ahead
     /// by the allowed skew plus the confirmation's round trip.
     pub fn get_earliest_slot(&self, confirmed_time: Duration) -> Slot {
-        let margin = peers::REQUEST_TIMEOUT + MAX_CLOCK_SKEW;
+        let margin = PEER_REQUEST_TIMEOUT + MAX_CLOCK_SKEW;
         self.parameters().get_slot(confirmed_time.saturating_sub(margin))
     }
 

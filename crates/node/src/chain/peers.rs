@@ -1,6 +1,6 @@
 //! Requests to randomly chosen peers.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{ChainView, PeerDetails};
@@ -9,9 +9,7 @@ use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
 use super::Chain;
-use crate::request::RequestError;
-
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::{request::RequestError, timing::PEER_REQUEST_TIMEOUT};
 
 #[derive(Clone)]
 pub struct Peers {
@@ -53,6 +51,6 @@ impl Peers {
         request: &RequestOf<M>,
     ) -> Result<ReplyOf<M>, RequestError> {
         let reply = call::<M>(&self.endpoint, peer, TrafficClass::Background, request);
-        Ok(timeout(REQUEST_TIMEOUT, reply).await??)
+        Ok(timeout(PEER_REQUEST_TIMEOUT, reply).await??)
     }
 }

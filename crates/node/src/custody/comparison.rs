@@ -6,10 +6,7 @@
 //!
 //! A poll costs hundreds of requests, so the page's late guarantees are confirmed together.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -27,12 +24,10 @@ use tokio::{
 };
 
 use super::{Origin, Synchronizer};
-use crate::{limits::Urgency, request::RequestError};
+use crate::{limits::Urgency, request::RequestError, timing::PAGE_HEDGE_DELAY};
 
 /// A listing from a peer that has synced the range counts as this many from peers that have not.
 pub const SYNCED_WEIGHT: usize = 3;
-/// How long a page waits for a peer before it asks another for the same.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PEERS_PER_HEDGE: usize = 2;
 /// Small enough that a busy peer answers within the request's timeout.
 const COPY_BATCH_SIZE: usize = 256;
@@ -149,7 +144,7 @@ impl<'a> Comparison<'a> {
         slow_peers: &mut BTreeSet<Public>,
     ) -> Result<Option<ListPosition>, RequestError> {
         let load = &self.synchronizer.load;
-        let mut hedge_delay = load.scale_duration(HEDGE_DELAY);
+        let mut hedge_delay = load.scale_duration(PAGE_HEDGE_DELAY);
         let (mut hedge_time, mut is_overdue) = (Instant::now() + hedge_delay, false);
         let (mut running, mut is_exhausted) = (FuturesUnordered::new(), false);
         while !self.tally.lock().has_weight(required_weight) {
@@ -312,7 +307,7 @@ impl<'a> Comparison<'a> {
         let mut needs_turn = self.is_backfill;
         loop {
             let (now, mut batch) = (Instant::now(), Vec::new());
-            let hedge_time = now + load.scale_duration(HEDGE_DELAY);
+            let hedge_time = now + load.scale_duration(PAGE_HEDGE_DELAY);
             let mut wake_time = hedge_time;
             {
                 let copies = changes.borrow_and_update();

@@ -8,7 +8,6 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     iter::repeat,
-    time::Duration,
 };
 
 use coreguard_network::TrafficClass;
@@ -23,14 +22,13 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::{Arrival, Origin, Synchronizer};
-use crate::request::RequestError;
+use crate::{
+    request::RequestError,
+    timing::{POLL_WIDENING_INTERVAL, QUERY_INTERVAL_PER_PAIR},
+};
 
-/// The queries in flight. It doubles at each `WIDENING_INTERVAL`.
+/// The queries in flight. It doubles at each `POLL_WIDENING_INTERVAL`.
 const INITIAL_QUERY_COUNT: usize = 64;
-const WIDENING_INTERVAL: Duration = Duration::from_secs(2);
-/// A third of the validators may poll at once, so the time between a validator's queries grows
-/// with V squared: 21 ms at 1,023.
-const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
 /// Once this many have answered, a span is split unless `MIN_SAMPLED_HOLDER_COUNT` hold it.
 const SAMPLE_SIZE: usize = 48;
 const MIN_SAMPLED_HOLDER_COUNT: usize = SAMPLE_SIZE / 4;
@@ -142,7 +140,8 @@ impl Synchronizer {
             self.wait_for_query_turn().await;
             (validator, self.check_spans(&peer, entries, request).await)
         });
-        let mut replies = Fanout::new(queries, INITIAL_QUERY_COUNT).widen_every(WIDENING_INTERVAL);
+        let mut replies =
+            Fanout::new(queries, INITIAL_QUERY_COUNT).widen_every(POLL_WIDENING_INTERVAL);
         let (threshold, mut responders) =
             (self.chain.parameters().confirmation_threshold(), BTreeSet::new());
         while spans.iter().any(|span| span.holders.len() < threshold)

@@ -3,7 +3,7 @@
 //! It loads no other validator, so only `repair_mbit` limits it. The newest shards go first,
 //! because the oldest expire in the meantime. See `journal/handover.md`.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use coreguard_coding::Shard;
 use coreguard_network::{TrafficClass, get_transfer_time};
@@ -23,10 +23,11 @@ use super::{
     inventory::Queue,
     transfers::{Claim, Lookup},
 };
-use crate::request::{MESSAGE_TIMEOUT, RequestError};
+use crate::{
+    request::RequestError,
+    timing::{HANDOVER_BATCH_DURATION, MESSAGE_TIMEOUT},
+};
 
-/// A batch is one commit, which live shards may wait behind, so it is short.
-const BATCH_DURATION: Duration = Duration::from_millis(50);
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// The full rate needs a batch to be requested, received and stored within this many durations.
 const CONCURRENT_BATCH_COUNT: usize = 12;
@@ -102,7 +103,7 @@ impl Synchronizer {
             .unzip();
         let has_room = |batch: &mut Batch| {
             let duration = get_transfer_time(batch.shard_bytes, self.settings.repair_mbit.get());
-            duration < BATCH_DURATION && batch.shard_bytes < MAX_BATCH_BYTES
+            duration < HANDOVER_BATCH_DURATION && batch.shard_bytes < MAX_BATCH_BYTES
         };
         let mut batches = Vec::new();
         for (lookup, claim) in self.look_up(positions).await.into_iter().flatten().zip(claims) {

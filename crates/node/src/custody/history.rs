@@ -5,7 +5,7 @@
 //! that pass is the backfill. The *sweep* cycles slowly through the whole retention window and
 //! finds what both missed. The last two resume after a restart where they were.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use coreguard_protocol::{
     Parameters, PeerDetails, Public, Reason, SCATTER_SLOTS, Slot,
@@ -27,7 +27,10 @@ use super::{
     comparison::{Comparison, SYNCED_WEIGHT, continue_after},
     progress::{MAX_RECENT_LAG_SLOTS, SETTLED_END_STATE, SWEEP_STATE},
 };
-use crate::request::RequestError;
+use crate::{
+    request::RequestError,
+    timing::{PAGE_RETRY_DELAY, PAGE_TIMEOUT},
+};
 
 /// The shards of younger anchor slots are normally still being pushed.
 const RECENT_AGE_SLOTS: Slot = 1;
@@ -42,10 +45,6 @@ const MAX_CHUNK_COUNT: usize = 1_024;
 const CONCURRENT_CHUNK_COUNT: usize = 2;
 /// One page per interval sweeps a full 28-day window in about 19 days.
 const SWEEP_INTERVAL_SLOTS: Slot = 8;
-
-const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A page that takes longer starts again with a new sample of peers. What it copied stays stored.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a pass requires before it moves on from a page.
 #[derive(Clone, Copy)]
@@ -257,7 +256,7 @@ impl Synchronizer {
         if request.after.is_none() {
             order.slow_peers.clear();
         }
-        let backoff = Backoff::new(RETRY_DELAY, self.chain.parameters().slot_duration());
+        let backoff = Backoff::new(PAGE_RETRY_DELAY, self.chain.parameters().slot_duration());
         let mut retry_index = 0;
         loop {
             match self.try_reconcile_page(request, requirements, order).await {

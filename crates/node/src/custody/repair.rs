@@ -19,13 +19,13 @@ use super::{
     recoverability::Verdict,
     transfers::{Claim, Claims, Lookup},
 };
+use crate::timing::REPAIR_TIMEOUT;
 
 const CONCURRENT_REPAIR_COUNT: usize = 4;
 /// The default for all validators together. When a third of 1,023 repair at once, their requests
 /// then stay below the number that live packages cause.
 const NETWORK_REQUESTS_PER_SLOT: u32 = 49_152;
 const HOLDER_SAMPLE_SIZE: usize = 8;
-const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 enum Method {
@@ -145,7 +145,7 @@ impl Synchronizer {
         let own_index = self.chain.get_own_index().ok_or(Verdict::Undecided)?;
         let index = self.chain.parameters().get_shard_index(guarantee.core(), own_index);
         let to_options =
-            |class| FetchOptions { source: Source::Any, class, timeout: FETCH_TIMEOUT };
+            |class| FetchOptions { source: Source::Any, class, timeout: REPAIR_TIMEOUT };
         let result = match method {
             Method::Copy(class) => {
                 self.recovery.copy_shard(guarantee, index, to_options(class)).await

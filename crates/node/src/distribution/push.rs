@@ -1,6 +1,6 @@
 //! Delivers one shard directly (CE 204 and 241), or the shards of a row through its relay (CE 212).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Shard};
@@ -12,7 +12,7 @@ use coreguard_protocol::{
 use coreguard_request::{call, methods::GetNodeStatus};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Collector, Distributor, Provenance,
@@ -23,10 +23,10 @@ use crate::{
     custody::Arrival,
     limits::Urgency,
     relay::Rows,
-    request::{MESSAGE_TIMEOUT, RequestError},
+    request::RequestError,
+    timing::{MESSAGE_TIMEOUT, RELAY_CHECK_INTERVAL},
 };
 
-const LIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// With a third of the validators down, all of these are dead in one of 729 cases.
 const PROBED_RELAY_COUNT: usize = 6;
 /// Under overload, live relays look unreachable too, so one must stay so for this many queueing delays.
@@ -150,15 +150,16 @@ impl<'a> Pusher<'a> {
     /// Returns once `relay` is unreachable, and the retry budget allows resending `shard_count` shards.
     async fn wait_until_lost(&self, relay: &PeerDetails, shard_count: usize) {
         let Distributor { endpoint, load, .. } = self.distributor;
-        let mut unreachable_duration = Duration::ZERO;
         loop {
-            sleep(LIVENESS_POLL_INTERVAL).await;
-            if !endpoint.get_peer_state(&relay.id).is_unreachable {
-                unreachable_duration = Duration::ZERO;
-            } else if unreachable_duration < load.get_queueing_delay() * UNREACHABLE_DELAY_FACTOR {
-                unreachable_duration += LIVENESS_POLL_INTERVAL;
-            } else if load.try_retry(shard_count, Urgency::Critical) {
-                return;
+            endpoint.wait_until_unreachable(&relay.id).await;
+            let start = Instant::now();
+            while endpoint.get_peer_state(&relay.id).is_unreachable {
+                if start.elapsed() >= load.get_queueing_delay() * UNREACHABLE_DELAY_FACTOR
+                    && load.try_retry(shard_count, Urgency::Critical)
+                {
+                    return;
+                }
+                sleep(RELAY_CHECK_INTERVAL).await;
             }
         }
     }

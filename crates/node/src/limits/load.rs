@@ -11,26 +11,15 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Urgency, retry::RetryBudget};
+use crate::timing::{
+    BACKLOG_DELAY, HEALTHY_LAG, LAG_SAMPLE_INTERVAL, MAX_SAMPLED_LAG, OVERLOAD_DELAY,
+    RETRY_COST_DELAY, STALLED_COMMIT_AGE,
+};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 /// The moving average forgets a sample after about this many.
 const SMOOTHING: u32 = 4;
-/// One long pause, such as a stopped process, must not count as lasting overload.
-const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
-/// A sample during a commit older than this counts as `MAX_SAMPLED_LAG`.
-const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
-/// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
-const HEALTHY_LAG: Duration = Duration::from_millis(3);
-/// At this queueing delay, timeouts double and a lead admits one package at a time.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
-/// Below this queueing delay, a lead also admits old packages. A builder tries three guarantors, so
-/// a backlog keeps the network's mean delay above the limit that applies to it.
-const BACKLOG_DELAY: Duration = Duration::from_millis(4);
 /// Background requests start this many queueing delays apart: 12 in 6 s at `OVERLOAD_DELAY`.
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
-/// A retry is charged once more for each this much queueing delay, since what it repeats is ever
-/// likelier to be queued than lost.
-const RETRY_COST_DELAY: Duration = Duration::from_millis(4);
 
 pub struct LoadMonitor {
     retries: RetryBudget,
@@ -47,7 +36,7 @@ impl LoadMonitor {
 
     pub async fn run(&self) {
         loop {
-            let deadline = Instant::now() + SAMPLE_INTERVAL;
+            let deadline = Instant::now() + LAG_SAMPLE_INTERVAL;
             sleep_until(deadline).await;
             let is_stalled =
                 self.commit_start.lock().is_some_and(|start| start.elapsed() > STALLED_COMMIT_AGE);
@@ -131,7 +120,7 @@ mod tests {
         let monitor = start_monitor();
         let sample = async |lag: Duration| {
             yield_now().await;
-            advance(SAMPLE_INTERVAL + lag).await;
+            advance(LAG_SAMPLE_INTERVAL + lag).await;
             yield_now().await;
             monitor.has_capacity(1)
         };
@@ -139,7 +128,7 @@ mod tests {
         assert!(!sample(MAX_SAMPLED_LAG).await);
         assert!(monitor.has_capacity(0));
         assert!(!monitor.try_retry(500, Urgency::Critical));
-        sleep(12 * SAMPLE_INTERVAL).await;
+        sleep(12 * LAG_SAMPLE_INTERVAL).await;
         assert_eq!(monitor.get_queueing_delay(), Duration::ZERO);
         assert!(monitor.try_retry(500, Urgency::Critical));
     }

@@ -11,7 +11,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::limits::{MemoryBudget, MemoryPermit, PeerTurns};
+use crate::{
+    limits::{MemoryBudget, MemoryPermit, PeerTurns},
+    timing::{MAX_READ_QUEUE_TIME, READ_RETRY_DELAY},
+};
 
 /// The replies of one lane that are being built or sent.
 const LANE_MEMORY_BYTES: usize = 128 << 20;
@@ -19,9 +22,6 @@ const LANE_MEMORY_BYTES: usize = 128 << 20;
 const PEER_MEMORY_BYTES: usize = 16 << 20;
 /// Shorter replies are not counted, so peers that read large ones slowly cannot block them.
 const MIN_COUNTED_REPLY_LEN: usize = 64 << 10;
-/// A longer wait ends in a refusal, which tells the reader that this validator is busy and not mute.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(10);
-const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replies from the cache get one part in this many of the uplink in the long run.
 const CACHE_RATE_DIVISOR: u32 = 2;
 
@@ -73,7 +73,7 @@ impl Quota<'_> {
         self.memory = None;
         if len >= MIN_COUNTED_REPLY_LEN {
             let permit = self.lane.memory.acquire_unless_full(self.peer, len).await;
-            self.memory = Some(permit.ok_or(Reason::Overloaded.retry_after(MEMORY_RETRY_DELAY))?);
+            self.memory = Some(permit.ok_or(Reason::Overloaded.retry_after(READ_RETRY_DELAY))?);
         }
         Ok(())
     }
@@ -82,7 +82,8 @@ impl Quota<'_> {
     pub async fn queue_for_memory(&mut self, len: usize) -> Result<(), Refusal> {
         self.memory = None;
         if len >= MIN_COUNTED_REPLY_LEN {
-            let permit = timeout(MAX_QUEUE_TIME, self.lane.memory.acquire(self.peer, len)).await;
+            let permit =
+                timeout(MAX_READ_QUEUE_TIME, self.lane.memory.acquire(self.peer, len)).await;
             self.memory = Some(permit.map_err(|_| Reason::Overloaded)?);
         }
         Ok(())

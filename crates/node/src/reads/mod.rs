@@ -11,7 +11,7 @@ mod limits;
 mod shards;
 mod streamed;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use self::limits::{Lane, Quota};
 use bytes::Bytes;
@@ -25,14 +25,12 @@ use crate::{
     custody::{Catalog, Custody},
     request::{Call, RequestError},
     signer::Signer,
+    timing::{MAX_BULK_BACKLOG, MAX_IMPORT_BACKLOG},
 };
 
 /// Both lanes together leave three of `Pool::Short`'s eight threads to the assurer and guarantor.
 const IMPORT_THREAD_COUNT: usize = 3;
 const BULK_THREAD_COUNT: usize = 2;
-/// At half the link rate, this is a burst of 250 ms: about what 3,072 imports take from shards.
-const MAX_IMPORT_BACKLOG: Duration = Duration::from_millis(500);
-const MAX_BULK_BACKLOG: Duration = Duration::from_secs(1);
 /// Shards for a client start slowly, as if this many validators sent at once. At the full link rate,
 /// a slow downlink would drop megabytes.
 const CLIENT_FAN_IN: usize = 256;

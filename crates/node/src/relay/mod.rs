@@ -32,6 +32,7 @@ use crate::{
     limits::{LoadMonitor, MemoryBudget, MemoryPermit},
     request::{Request, RequestError},
     supervisor::Supervisor,
+    timing::RELAY_BATCH_TIMEOUT,
 };
 
 /// A relay forwards at most this often per slot. An idle one forwards at once.
@@ -43,7 +44,6 @@ const MAX_RELAYED_LEN: usize = 4 << 10;
 /// Smaller networks have too few packages per slot to fill batches.
 const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
 const QUEUE_MEMORY_BYTES: usize = 128 << 20;
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Returns the time between a relay's rounds, if the shards of `guarantee` go through relays.
 pub fn get_relay_interval(
@@ -190,7 +190,7 @@ impl Relay {
                     self.supervisor.spawn("relay batch", async move {
                         // The guarantor sends again whatever stays unassured.
                         let _ = timeout(
-                            relay.load.scale_duration(FORWARD_TIMEOUT),
+                            relay.load.scale_duration(RELAY_BATCH_TIMEOUT),
                             relay.forward(&holder, batch),
                         )
                         .await;

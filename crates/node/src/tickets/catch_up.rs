@@ -16,7 +16,7 @@ use rand::{Rng, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
 use super::{recipient::MAX_QUEUED_TICKETS_PER_PEER, session::Session};
-use crate::request::{MESSAGE_TIMEOUT, RequestError};
+use crate::{request::RequestError, timing::MESSAGE_TIMEOUT};
 
 /// One peer's pool may be incomplete too.
 const PEER_COUNT: usize = 3;

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::{Instant, sleep_until};
 
+use crate::timing::MAX_TIMER_LAG;
+
 /// Timers that must fire on time in a row before a job leaves [`Pool::Idle`].
 const PUNCTUAL_TIMER_COUNT: u32 = 12;
-/// A timer that is later than this shows that several threads are waiting for each CPU.
-const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
 
 /// Runs the pure `job` on [`Pool::Idle`], where a single busy thread can starve it. If timers are
 /// punctual for all of `timeout`, the host can afford the job, which is then repeated on

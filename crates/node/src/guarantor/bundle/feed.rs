@@ -6,10 +6,7 @@ use coreguard_protocol::{BundlePrefix, Reason, Refusal, VerifiedBundle};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::{sync::watch, time::timeout};
 
-use crate::{
-    guarantor::handle::Job,
-    request::{MESSAGE_TIMEOUT, RequestError},
-};
+use crate::{guarantor::handle::Job, request::RequestError, timing::MESSAGE_TIMEOUT};
 
 /// Each hop delays a streamed bundle by one part: 1 ms at 500 Mbit/s.
 pub const PART_LEN: usize = 64 << 10;

@@ -14,8 +14,8 @@ use tokio::time::{sleep_until, timeout, timeout_at};
 use super::feed::{Feed, PART_LEN};
 use crate::{
     guarantor::{Guarantor, handle::Job},
-    request::{MESSAGE_TIMEOUT, Request, RequestError},
-    timing::FORWARDING_ADMISSION_TIMEOUT,
+    request::{Request, RequestError},
+    timing::{FORWARDING_ADMISSION_TIMEOUT, MESSAGE_TIMEOUT},
 };
 
 impl Guarantor {

@@ -17,7 +17,8 @@ use super::{resolution::ResolvedImports, sharing::wait_until_supplied, stripes::
 use crate::{
     ImportPath,
     guarantor::{Guarantor, handle::Job},
-    request::{Call, MESSAGE_TIMEOUT, RequestError},
+    request::{Call, RequestError},
+    timing::MESSAGE_TIMEOUT,
 };
 
 /// Fewer imports occupy a link for under 20 ms, which does not repay two more fetches.

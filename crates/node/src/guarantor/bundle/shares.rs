@@ -16,7 +16,8 @@ use super::{
 use crate::{
     Milestone,
     guarantor::{Guarantor, admission::Origin, handle::Job},
-    request::{MESSAGE_TIMEOUT, Request, RequestError},
+    request::{Request, RequestError},
+    timing::MESSAGE_TIMEOUT,
 };
 
 impl Guarantor {

@@ -18,7 +18,8 @@ use super::{
 use crate::{
     Milestone,
     guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState},
-    request::{MESSAGE_TIMEOUT, Request, RequestError},
+    request::{Request, RequestError},
+    timing::MESSAGE_TIMEOUT,
 };
 
 /// Anyone who has seen a package can submit it, so concurrent uploads of one package are limited.
