@@ -30,7 +30,7 @@ enum Stage {
     Verified(VerifiedBundle),
     Computing,
     Signed,
-    /// The scatter has ended with a quorum, which may be unverified.
+    /// The package has a quorum, which may be unverified.
     Finished,
     /// A resubmission gets a new job.
     Failed(Refusal),
@@ -150,6 +150,15 @@ impl JobState {
         self.signatures.get(&signer).copied()
     }
 
+    /// Returns this guarantor's signature, or why there will be none.
+    pub fn get_signature_outcome(&self) -> Option<Result<ReportSignature, Refusal>> {
+        match self.get_signature(self.own_index) {
+            Some(signed) => Some(Ok(signed)),
+            // A job finishes unsigned if the package became available before its turn on a CPU.
+            None => Some(self.get_result()?.and(Err(Reason::Overloaded.into()))),
+        }
+    }
+
     /// Returns the signatures for a guarantee of `report_hash`, once there are enough.
     pub fn select_signatures(&self, report_hash: WorkReportHash) -> Option<Vec<ValSignature>> {
         let signatures: Vec<_> = (self.signatures.iter())
@@ -253,6 +262,14 @@ mod tests {
         state.handle_signature(2, build_signature(7));
         state.handle_share(2, ShareState::Failed(Reason::DiskFull.into()));
         assert_eq!(get_reason(&state), None);
+    }
+
+    #[test]
+    fn skipped_job_ends_the_wait_for_its_signature() {
+        let mut state = JobState::new(0, false);
+        assert_eq!(state.get_signature_outcome(), None);
+        state.handle_end(Ok(()));
+        assert_eq!(state.get_signature_outcome(), Some(Err(Reason::Overloaded.into())));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Milestone,
-    guarantor::{Guarantor, admission::Origin, handle::Job},
+    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState},
     request::{Request, RequestError},
     timing::MESSAGE_TIMEOUT,
 };
@@ -132,11 +132,7 @@ impl Guarantor {
         if !was_read {
             request.receiver.stop(CANCELLED);
         }
-        let signed = job.wait_for(|state| match state.get_signature(job.term.own_index) {
-            Some(signed) => Some(Ok(signed)),
-            None => state.get_failure().map(Err),
-        });
-        let signed = signed.await?;
+        let signed = job.wait_for(JobState::get_signature_outcome).await?;
         job.term.check_release(self.chain.parameters(), self.chain.now())?;
         request.reply(&signed).await
     }
