@@ -135,21 +135,21 @@ impl<'a> GuarantorDownload<'a> {
             && recovery.inner.local.is_some()
             && segment_count > CHUNK_SEGMENT_COUNT;
         let (mut chunks, mut fallback_delay) = (Vec::new(), Duration::ZERO);
+        let mut remaining_len = segment_count * SEGMENT_LEN;
         for selection in &selections.0 {
             let guarantee = &selection.guarantees[0];
             let holders = recovery.rank_guarantors(guarantee);
-            let max_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default()
-                + recovery.get_transfer_time(segment_count * SEGMENT_LEN);
-            let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
+            let min_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default();
             let is_refusable =
                 is_refusable && holders.iter().filter(|holder| is_close(holder)).count() > 1;
-            chunks.extend(selection.indices.chunks(CHUNK_SEGMENT_COUNT).map(|indices| Chunk {
-                guarantee,
-                indices,
-                holders: holders.clone(),
-                near_count,
-                is_refusable,
-            }));
+            for indices in selection.indices.chunks(CHUNK_SEGMENT_COUNT) {
+                let max_latency =
+                    min_latency + WINDOW.max(recovery.get_transfer_time(remaining_len));
+                let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
+                let holders = holders.clone();
+                chunks.push(Chunk { guarantee, indices, holders, near_count, is_refusable });
+                remaining_len -= indices.len() * SEGMENT_LEN;
+            }
             let candidates = recovery.plan_single_request(holders, 0);
             fallback_delay = fallback_delay.max(candidates.get_fallback_delay());
         }
