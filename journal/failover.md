@@ -35,3 +35,10 @@ The p99 is close to the silence timeout plus the median, which is what a lead th
 - The first state machine abandoned an attempt after 4 s of silence, to force a new dial. The transport already probes dead peers and replaces their connections, so the rule was removed before it ran.
 - The first upload projection used any count. A lead resolves imports before it reads the upload, so a slow lookup would have looked like a rate of zero. Only a count that has advanced between two statuses is judged now.
 - The example rollup first anchored at the current slot and committed to those bytes. Started together with its 6 validators, it anchored at slot 0, which none of them signs, and its first block came in slot 16, after the window had ended. With `wait_for_signable_slot` it came in slot 1, and 20 blocks took 20 slots while each validator and the builder were killed in turn.
+
+## A restart beside a dead guarantor
+`simulation::guarantors::restart_beside_a_dead_guarantor_costs_less_than_a_slot` took 21 s, a whole rotation, although
+`submit_work` already asked the group before it anchored. Its one probe used the connection to the restarted guarantor's
+previous process, failed, and was taken for a second death. It now repeats the probe for up to two slots. Each
+submission also probes its group in the background, so that the next one knows of a member that was never its lead.
+Probing before every anchor would also cover a death that the client has not seen, but costs every package a round trip.

@@ -37,3 +37,7 @@ A slow relay costs at most one upload time. In `scenarios/rotation.toml`, with f
 
 ## Wrong guess
 That the extra hop would lose on the WAN. It won there too at the median; the tails overlap.
+
+## Later
+The relayed stream now ends with the extrinsics, and the direct copy starts where the relayed one stopped. See
+`striped-imports.md`.
