@@ -61,6 +61,8 @@ The first change cut the executor from 225 to 196 CPU-ms per validator and slot,
 - Each hop of a chain lost about 15 ms even in simulation, since it cannot make up for any pause.
 - On 128 machines, the co-guarantors of 9 of 10 sampled slow uploads had the bundle about when the lead did. That
   tail is the builder's own hop.
+- In the `imports` example, 1,000 segments of ten packages across regions take 134 ms, where an earlier table had 96.
+  The cause was not found. With three dead guarantors among those of 256 packages, the fetch takes 1,751 ms there.
 - On fast links the path is probably limited by packet processing. That was not established.
 
 ## Faulty co-guarantors
