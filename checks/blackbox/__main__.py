@@ -59,11 +59,15 @@ def main() -> int:
     parser.add_argument("binary", type=Path, help="the coreguard binary")
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--seed", type=int, default=1, help="of the faults and the load")
+    parser.add_argument("--previous-binary", type=Path, help="the release to upgrade from")
     arguments = parser.parse_args()
 
     history = History(PROFILES[arguments.profile])
+    previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
+    if history.profile.has_upgrade != bool(previous_binary):
+        parser.error("the upgrade profile requires --previous-binary, and no other accepts it")
     directory = Path(tempfile.mkdtemp(prefix=f"coreguard-{arguments.profile}-"))
-    cluster = Cluster(arguments.binary.resolve(), directory, history)
+    cluster = Cluster(arguments.binary.resolve(), previous_binary, directory, history)
     try:
         cluster.start()
         if history.profile.has_procedures:

@@ -26,6 +26,9 @@ DEFECTS = ("unknown_root", "unknown_package", "bad_index", "unauthorized", "expi
 SUBMIT_TIMEOUT_SECS = 8
 # Guarantors relay bundles of 2 MiB or more.
 RELAYED_FILE_LEN = 2_200_000
+LARGE_FILE_LENS = range(3_000_000, 6_000_000)
+# Guarantors stripe 256 imports or more. Four such ranges fit into a bundle beside a large file.
+MAX_IMPORT_RANGE_LEN = 400
 
 
 class Clients:
@@ -56,6 +59,8 @@ class Clients:
         boundary_count = rng.choice([1, 2, 63, 64, 65]) * SEGMENT_LEN + rng.choice([-1, 0, 1])
         random_count = min(int(rng.lognormvariate(9.5, 1.5)) + 16, 3_000_000)
         [byte_count] = rng.choices([random_count, boundary_count, RELAYED_FILE_LEN], [84, 15, 1])
+        if self.profile.has_large_packages and rng.random() < 0.6:
+            byte_count = rng.choice(LARGE_FILE_LENS)
         content = Content(rng.getrandbits(64), byte_count)
         cores = rng.sample(range(self.profile.core_count), rng.choice([1, 1, 2]))
         sources = self.find_certified(self.profile.window_slots + 4)
@@ -64,8 +69,10 @@ class Clients:
             source = rng.choice(rng.choice([sources, sources[-3:]]))
             result, is_by_hash = source.call.result, rng.random() < 0.5
             index = rng.randrange(result["export_count"])
-            imports.append(Import(source.content, result["package_hash"], index, is_by_hash))
-            options += format_import(source, index, is_by_hash)
+            count = rng.randint(1, MAX_IMPORT_RANGE_LEN) if self.profile.has_large_packages else 1
+            indices = range(index, result["export_count"])[:count]
+            imports.append(Import(source.content, result["package_hash"], indices, is_by_hash))
+            options += format_import(source, index, is_by_hash, len(indices))
         imports.sort(key=lambda item: item.is_by_hash)
 
         defect = rng.choice(DEFECTS) if rng.random() < 0.1 else None
@@ -242,11 +249,12 @@ def flip_bit(data: bytes, rng: random.Random) -> bytes:
     return bytes(altered)
 
 
-def format_import(source: Submission, index: int, is_by_hash: bool) -> list[str]:
+def format_import(source: Submission, index: int, is_by_hash: bool, count: int = 1) -> list[str]:
     option, name = (
         ("--import-package", "package_hash") if is_by_hash else ("--import", "segments_root")
     )
-    return [option, f"{source.call.result[name]}:{index}"]
+    indices = str(index) if count == 1 else f"{index}-{index + count - 1}"
+    return [option, f"{source.call.result[name]}:{indices}"]
 
 
 def select_segments(content: Content, rng: random.Random) -> tuple[list[int], bytes]:
@@ -261,6 +269,7 @@ def encode_imports(imports: list[Import]) -> bytes:
     data, proofs = b"", b""
     for item in imports:
         segments = split_segments(item.content.generate_bytes())
-        data += segments[item.index]
-        proofs += encode_proof(build_tree(segments), item.index)
+        tree = build_tree(segments)
+        data += b"".join(segments[index] for index in item.indices)
+        proofs += b"".join(encode_proof(tree, index) for index in item.indices)
     return data + proofs

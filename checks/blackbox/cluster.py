@@ -24,7 +24,7 @@ class Node:
     """One validator process, with its key and data directory."""
 
     def __init__(self, cluster: "Cluster", number: int) -> None:
-        self.cluster = cluster
+        self.cluster, self.binary = cluster, cluster.binary
         self.name = f"node-{number}"
         self.directory = cluster.directory / self.name
         self.data_directory = self.directory / "data"
@@ -58,7 +58,7 @@ class Node:
     def spawn(self) -> None:
         self.begin_outage().spawn_time = self.cluster.get_time()
         arguments = ["node", "--config", f"{self.name}/config.toml", "--exit-on-stdin-close"]
-        self.process = self.cluster.spawn(arguments, self.directory / "node.log")
+        self.process = self.cluster.spawn(self.binary, arguments, self.directory / "node.log")
 
     def wait_until_listening(self) -> None:
         """The RPC port opens once the node serves peers."""
@@ -101,8 +101,12 @@ class Node:
 class Cluster:
     """Owns every process of a run. `nodes` are the first validators; `successors` replace some."""
 
-    def __init__(self, binary: Path, directory: Path, history: History) -> None:
-        self.binary, self.directory, self.history = binary, directory, history
+    def __init__(
+        self, binary: Path, previous_binary: Path | None, directory: Path, history: History
+    ) -> None:
+        # Clients run `self.binary`. Each validator has its own.
+        self.binary, self.new_binary = previous_binary or binary, binary
+        self.directory, self.history = directory, history
         self.profile = history.profile
         # An address of its own lets runs share a machine.
         self.host = "127." + ".".join(str(random.randrange(2, 255)) for _ in range(3))
@@ -159,10 +163,11 @@ class Cluster:
         files = ["--key", self.authority_key_file, "--desired-state", "desired-state.toml"]
         return files + HORIZON_ARGUMENTS
 
-    def start_authority(self) -> None:
+    def start_authority(self, binary: Path | None = None) -> None:
         arguments = ["network", "authority", "--network", "network.json"]
+        arguments += self.get_plan_arguments()
         log_path = self.directory / "authority.log"
-        self.authority = self.spawn(arguments + self.get_plan_arguments(), log_path)
+        self.authority = self.spawn(binary or self.binary, arguments, log_path)
 
     def kill_authority(self) -> None:
         if self.authority:
@@ -180,9 +185,9 @@ class Cluster:
     def sleep_until(self, slot: float) -> None:
         self.sleep_slots(slot - self.get_time())
 
-    def spawn(self, arguments: list[str], log_path: Path) -> subprocess.Popen[bytes]:
+    def spawn(self, binary: Path, arguments: list[str], log_path: Path) -> subprocess.Popen[bytes]:
         with log_path.open("ab") as log:
-            command = [str(self.binary), *arguments]
+            command = [str(binary), *arguments]
             return subprocess.Popen(
                 command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log
             )

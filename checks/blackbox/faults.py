@@ -33,6 +33,8 @@ class FaultInjector:
     def plan_tasks(self) -> list[Callable[[], None]]:
         """Keeps up to quorum - R validators under a fault, apart from restarts of all."""
         profile, rng = self.profile, self.rng
+        if profile.has_upgrade:
+            return [self.upgrade_network]
         tasks: list[Callable[[], None]] = []
         end_slots = dict.fromkeys(self.stable_nodes, 0.0)
         slot = float(profile.fault_slots.start)
@@ -130,6 +132,21 @@ class FaultInjector:
     def wipe_all_unrecorded(self) -> None:
         slot = self.profile.fault_slots.start + 5
         self.restart_all(slot, lambda node: shutil.rmtree(node.data_directory))
+
+    def upgrade_network(self) -> None:
+        """Follows the changelog's order: the validators, then the authority and the clients."""
+        cluster, slots = self.cluster, self.profile.fault_slots
+        for position, node in enumerate(self.rng.sample(cluster.nodes, len(cluster.nodes))):
+            cluster.sleep_until(slots.start + position * len(slots) / len(cluster.nodes))
+            node.stop(signal.SIGTERM)
+            node.binary = cluster.new_binary
+            self.record_fault("upgrade", node.name)
+            node.start()
+        cluster.sleep_until(slots.stop)
+        cluster.kill_authority()
+        cluster.start_authority(cluster.new_binary)
+        cluster.sleep_slots(self.profile.window_slots)
+        cluster.binary = cluster.new_binary
 
     def replace_validators(self) -> None:
         """Predecessors leave at different times after the handover, the first one at once."""

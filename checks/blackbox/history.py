@@ -37,7 +37,7 @@ class Content:
 class Import:
     content: Content
     package_hash: str
-    index: int
+    indices: range
     is_by_hash: bool
 
 
@@ -120,6 +120,8 @@ class History:
     outages: list[Outage] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
+    # What `follow` printed over all its restarts, if it ran.
+    followed_hashes: list[str] | None = None
     # After the last fault: a submission per core, and reads with R validators left.
     final_submissions: list[Submission] = field(default_factory=list)
     final_reads: list[Read] = field(default_factory=list)

@@ -103,4 +103,7 @@ def falsify_history(history: History) -> tuple[History, list[str]]:
     for mutate, names in PACKAGE_MUTATIONS + (TICKET_MUTATIONS if has_tickets else []):
         mutate(falsified)
         expected_names += names
+    if falsified.followed_hashes:
+        falsified.followed_hashes.append(falsified.followed_hashes[0])
+        expected_names.append(packages.FOLLOWED_ONCE)
     return falsified, expected_names

@@ -1,7 +1,7 @@
 """Checks a history against P1, P2, P3 and P5."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from .history import Call, History, Read, Submission
 from .receipts import Receipt, Record, Verifier
@@ -16,6 +16,7 @@ READ_EXACT = "P2 read is byte-exact"
 READ_SUCCEEDS = "P2 read succeeds while R assurers are intact"
 NEVER_UNKNOWN = "P2 retained package is never called unknown"
 LISTING_COMPLETE = "P2 listing has each certified package"
+FOLLOWED_ONCE = "P2 follow prints each certified package once"
 EXPIRED_REFUSED = "P2 expired package is refused"
 REPAIRED = "P2 R validators suffice after repair"
 ROOTS_MATCH = "P3 segments root and mappings match the files"
@@ -26,6 +27,7 @@ VERIFY_DECIDES = "P5 verify accepts exactly the intact inputs"
 VALID_NOT_REJECTED = "P5 valid package is not rejected"
 FINAL_IS_TRUE = "P5 rejected or expired package is never certified"
 RECOVERS = "liveness: each core certifies after the last fault"
+UPGRADE_CERTIFIES = "liveness: an upgrade fails no valid submission"
 NO_CRASH = "liveness: no process panics, exits or hangs"
 
 REJECTED_TEXT = "rejected the package"
@@ -67,6 +69,7 @@ class PackageChecker:
         for read in history.reads:
             self.check_read(read)
         self.check_listings()
+        self.check_followed_hashes()
         self.check_final_outcomes()
         for submission in history.submissions:
             if submission.defect:
@@ -112,6 +115,8 @@ class PackageChecker:
         evidence = describe_call(call)
         if not submission.defect:
             check_item(VALID_NOT_REJECTED, REJECTED_TEXT not in call.log, evidence)
+            if self.profile.has_upgrade:
+                check_item(UPGRADE_CERTIFIES, call.is_success, evidence)
         if not call.is_success or submission.receipt is None:
             check_item(RESULT_MATCHES, not call.is_success and submission.receipt is None, evidence)
             return
@@ -196,6 +201,18 @@ class PackageChecker:
             )
         if is_required:
             check_item(READ_SUCCEEDS, call.is_success, evidence)
+
+    def check_followed_hashes(self) -> None:
+        """A package may be certified although its builder timed out."""
+        if self.history.followed_hashes is None:
+            return
+        counts = Counter(self.history.followed_hashes)
+        valid_submissions = [item for item in self.history.submissions if not item.defect]
+        valid_hashes = set().union(*map(find_sent_hashes, valid_submissions))
+        for package_hash in counts.keys() | self.receipts.keys():
+            is_correct = counts[package_hash] == 1 and package_hash in valid_hashes
+            evidence = f"{package_hash} was printed {counts[package_hash]} times"
+            self.verdict.check_item(FOLLOWED_ONCE, is_correct, evidence)
 
     def check_listings(self) -> None:
         check_item = self.verdict.check_item

@@ -23,6 +23,10 @@ class Profile:
     is_control: bool = False
     # Runs the operator's procedures in sequence, instead of load with random faults.
     has_procedures: bool = False
+    # Files of 3 MB and more, and ranges of imports: chained shares, stripes and early shards.
+    has_large_packages: bool = False
+    # Starts with the previous release and upgrades each validator in turn, with no other fault.
+    has_upgrade: bool = False
 
     @property
     def core_count(self) -> int:
@@ -52,6 +56,22 @@ PROFILES = {
         Profile("expiry", 9, retention_slots=30, restart_all_slots=(75, 121)),
         Profile("replacement", 24, restart_all_slots=(97,), has_schedule_changes=True),
         Profile("lottery", 9, epoch_slots=56, tickets_per_validator=2, restart_all_slots=(126,)),
+        Profile(
+            "large",
+            9,
+            slot_ms=1_000,
+            fault_slots=range(10, 45),
+            restart_all_slots=(31,),
+            has_large_packages=True,
+        ),
+        Profile(
+            "upgrade",
+            9,
+            slot_ms=1_500,
+            fault_slots=range(12, 48),
+            has_large_packages=True,
+            has_upgrade=True,
+        ),
         Profile("procedures", 15, has_procedures=True),
         Profile("control", 6, fault_slots=range(20, 40), is_control=True),
     ]

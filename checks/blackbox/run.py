@@ -8,6 +8,7 @@ from functools import partial
 from .clients import Clients
 from .cluster import Cluster
 from .faults import FaultInjector
+from .follower import Follower
 from .history import Content
 from .package_checks import find_final_hashes
 
@@ -32,6 +33,7 @@ def run_profile(cluster: Cluster, seed: int) -> None:
     profile, history = cluster.profile, cluster.history
     clients, injector = Clients(cluster), FaultInjector(cluster, seed)
     end_slot = profile.fault_slots.stop + DRAIN_SLOTS
+    follower, is_all_retained = Follower(cluster), profile.retention_slots > REPAIR_SLOTS
 
     def repeat_action(action: Callable[[random.Random], None], index: int, gap: float) -> None:
         rng = random.Random(f"{seed} {action.__name__} {index}")
@@ -55,6 +57,7 @@ def run_profile(cluster: Cluster, seed: int) -> None:
         (clients.submit_random_package, BUILDER_COUNT, submit_gap),
         (clients.read_random_package, READER_COUNT, 0.7),
         (clients.list_random_core, 2, 2.0),
+        (follower.follow_briefly, int(is_all_retained and not profile.has_upgrade), 1.0),
     ]:
         tasks += [partial(repeat_action, action, index, gap) for index in range(count)]
     if profile.tickets_per_validator:
@@ -70,11 +73,13 @@ def run_profile(cluster: Cluster, seed: int) -> None:
 
     cores = range(profile.core_count)
     run_concurrently([partial(submit_final_package, core) for core in cores])
-    cluster.sleep_until(end_slot + min(REPAIR_SLOTS, profile.retention_slots / 2))
+    if not profile.has_upgrade:
+        cluster.sleep_until(end_slot + min(REPAIR_SLOTS, profile.retention_slots / 2))
     final_hashes = set().union(*map(find_final_hashes, history.submissions))
     run_concurrently([partial(clients.request_receipt, item) for item in final_hashes], 24)
     run_concurrently([partial(clients.list_core, core) for core in cores])
-    if profile.retention_slots > REPAIR_SLOTS:
+    if is_all_retained:
+        follower.follow_to_end(RECOVERY_TIMEOUT_SECS)
         read_from_repaired_validators(cluster, clients, injector)
 
 
