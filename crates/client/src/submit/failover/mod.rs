@@ -190,9 +190,29 @@ impl Failover {
             && self.cancelled_upload_rate.is_none_or(|cancelled_rate| rate < cancelled_rate / 2.0)
         {
             self.cancelled_upload_rate = Some(rate);
-            self.pending_actions.push_back(Action::Cancel(key));
-            self.handle_failure(now, key, AttemptError::SlowUpload);
+            self.cancel_upload(now, key);
+        } else if slow_rate.is_some() {
+            self.reserve_link(now, key);
         }
+    }
+
+    /// Leaves a slow link to the upload of `key`: cancels those that started while it was late.
+    fn reserve_link(&mut self, now: Instant, key: Public) {
+        let Some(attempt) = self.attempts.get_mut(&key) else { return };
+        attempt.is_late = false;
+        let start_time = attempt.start_time;
+        let later_keys: Vec<_> = (self.attempts.iter())
+            .filter(|(_, other)| {
+                other.start_time > start_time && other.progress.stage == Stage::Receiving
+            })
+            .map(|(key, _)| *key)
+            .collect();
+        later_keys.into_iter().for_each(|key| self.cancel_upload(now, key));
+    }
+
+    fn cancel_upload(&mut self, now: Instant, key: Public) {
+        self.pending_actions.push_back(Action::Cancel(key));
+        self.handle_failure(now, key, AttemptError::SlowUpload);
     }
 
     pub(super) fn handle_guarantee(&mut self, now: Instant, key: Public) {

@@ -127,6 +127,22 @@ fn slow_link_of_the_builder_cancels_only_one_upload() {
 }
 
 #[test]
+fn slow_upload_that_resumes_after_a_silence_gets_the_link_back() {
+    let mut harness = Harness::new();
+    harness.report_progress(0, Stage::Receiving, 312_500, 2);
+    harness.report_progress(1, Stage::Receiving, 300_000, 8);
+    harness.now += Duration::from_secs(1);
+    let (now, failover) = (harness.now, &mut harness.failover);
+    assert_eq!(std::iter::from_fn(|| failover.poll_action(now)).last(), Some(start(2)));
+
+    let progress = Progress { stage: Stage::Receiving, count: 3_600_000 };
+    failover.handle_progress(now, get_key(1), progress);
+
+    assert_eq!(failover.poll_action(now), Some(Action::Cancel(get_key(2))));
+    assert_eq!(failover.poll_action(now), None);
+}
+
+#[test]
 fn upload_is_not_judged_during_slow_start() {
     let mut harness = Harness::new();
     harness.failover.handle_connected(harness.now, get_key(0), Duration::from_millis(200));
