@@ -1,5 +1,7 @@
 # Congestion control
 
+`measured-paths.md` describes the controller that replaced this one.
+
 ## Problem
 A 12 MB bundle takes 202 ms on a 500 Mbit/s link, about one round trip between distant regions. Connections are idle
 between slots, and a rotation changes which ones carry bundles. Slow start from 10 packets needs 10 round trips.
