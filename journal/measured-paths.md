@@ -71,4 +71,4 @@ half a second to learn whose link is slow, which is a tenth of the transfer time
 |---|---|---|---|---|
 | Before, one run | Timeout | Timeout | 3.70 | 1.35 |
 | Three runs | 1.10 and two timeouts | 1.05-1.06 | 1.08, 1.39, 1.08 | 1.40, 3.42, 1.29 |
-| Four runs | 1.05-1.19 | | | 1.27, 1.28, 1.28, 1.33 |
+| Three or four runs | 1.05-1.19 | 1.05 | 1.08-1.09 | 1.27, 1.28, 1.28, 1.33 |
