@@ -373,7 +373,8 @@ mod tests {
             .for_each(|push| plan.handle_completion(start, push.target_index));
         assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.is_empty());
         model.is_budget_empty = false;
-        assert!(plan.poll(start + 2 * parameters.slot_duration(), &model).pushes.len() >= 341);
+        let deadline = start + parameters.slot_duration() + plan.timing.push_retry_delay;
+        assert!(plan.poll(deadline, &model).pushes.len() >= 341);
     }
 
     #[test]

@@ -65,14 +65,14 @@ async fn liars_are_found_within_a_second_and_then_avoided() {
         cluster.set_behavior(liars, behavior);
         let client = cluster.create_recovery(endpoint.clone(), None, RecoveryConfig::default());
         // Only a liar whose reply is altered can be found, and a fetch takes one reply of each.
-        for fetch_count in 1..=2 {
+        for (fetch_count, min_found_count) in [(1, 21), (2, 31)] {
             let time = import(&client, &packages, 10).await;
             assert!(time < Duration::from_secs(1), "{time:?} with {behavior:?}");
             assert!(client.get_stats().request_count < 900 * fetch_count);
+            let found = client.get_stats().bad_responders;
+            assert!(found.len() >= min_found_count, "{} found with {behavior:?}", found.len());
+            assert!(found.iter().all(|id| liar_ids.contains(id)));
         }
-        let found = client.get_stats().bad_responders;
-        assert!(found.len() > 30, "{} found with {behavior:?}", found.len());
-        assert!(found.iter().all(|id| liar_ids.contains(id)));
     }
 }
 

@@ -90,6 +90,8 @@ struct Attempt {
     last_message_time: Instant,
     last_advance_time: Instant,
     progress: Progress,
+    /// Whether both the furthest stage and the last reported one are `Refining`.
+    is_refining: bool,
     is_late: bool,
     is_verifying: bool,
 }
@@ -185,6 +187,7 @@ impl Failover {
         if (progress.stage, progress.count) > (attempt.progress.stage, attempt.progress.count) {
             (attempt.progress, attempt.last_advance_time) = (progress, now);
         }
+        attempt.is_refining = [progress.stage, attempt.progress.stage] == [Stage::Refining; 2];
         // If this upload is about as slow as the last one, the builder's own link is the limit.
         if let Some(rate) = slow_rate
             && self.cancelled_upload_rate.is_none_or(|cancelled_rate| rate < cancelled_rate / 2.0)
@@ -295,8 +298,7 @@ impl Failover {
     }
 
     fn get_timeouts(&self) -> Timeouts {
-        let refining =
-            self.attempts.values().filter(|attempt| attempt.progress.stage == Stage::Refining);
+        let refining = self.attempts.values().filter(|attempt| attempt.is_refining);
         Timeouts {
             stage: self.stage_timeout,
             // Two guarantors that refine will sign, and the next group would repeat their work.
@@ -381,6 +383,7 @@ impl Attempt {
             last_message_time: now,
             last_advance_time: now,
             progress: Progress { stage: Stage::Receiving, count: 0 },
+            is_refining: false,
             is_late: false,
             is_verifying: false,
         }
@@ -389,7 +392,7 @@ impl Attempt {
     /// Returns when the attempt becomes late, unless it already is or is being verified.
     fn get_timeout(&self, timeouts: Timeouts) -> Option<(Instant, Lateness)> {
         let Self { round_trip_time, progress: Progress { stage, .. }, .. } = *self;
-        let stage_timeout = if stage == Stage::Refining { timeouts.refine } else { timeouts.stage };
+        let stage_timeout = if self.is_refining { timeouts.refine } else { timeouts.stage };
         let deadlines = [
             (self.last_message_time + SILENCE_TIMEOUT + round_trip_time, Lateness::Silent),
             (self.last_advance_time + stage_timeout + round_trip_time, Lateness::Stalled(stage)),

@@ -105,11 +105,13 @@ fn stage_without_advance_starts_the_next_guarantor_after_a_third_of_a_slot() {
 
 #[test]
 fn alternating_stages_do_not_count_as_advance() {
-    let mut harness = Harness::new();
-    let stages = [Stage::Signed, Stage::Importing].repeat(5);
-    let actions: Vec<_> =
-        stages.into_iter().flat_map(|stage| harness.report_progress(0, stage, 0, 1)).collect();
-    assert!(actions.contains(&start(1)));
+    for later_stage in [Stage::Refining, Stage::Signed] {
+        let mut harness = Harness::new();
+        let stages = [later_stage, Stage::Importing].repeat(5);
+        let actions: Vec<_> =
+            stages.into_iter().flat_map(|stage| harness.report_progress(0, stage, 0, 1)).collect();
+        assert!(actions.contains(&start(1)), "{later_stage:?}");
+    }
 }
 
 #[test]
