@@ -36,8 +36,9 @@ Six validators on a shared host, without LTO, one run of `cargo run --release -p
 - All of 300 readers at 20 Mbit/s succeeded, in 9.1 s at the median and 11.5 s at most, with 8 CPUs for everything. Beside
   them, an unlimited read took 4.6 s and a 12 MB submission 0.7 s.
 - A single read took 1.03 times its transfer time at 20 Mbit/s, but **1.75 at 5 Mbit/s (1.51 in a second run) and 1.63 at
-  2 Mbit/s, which misses the target of 1.3.** The likely cause, not confirmed, is loopback's datagrams of 16,000 bytes:
-  three minimum windows of four datagrams exceed the emulated queue of 128 KiB.
+  2 Mbit/s, which misses the target of 1.3.** Loopback's datagrams of 16,000 bytes explain part of that. With `mtu = 1452`
+  on the validators, the three reads took 1.06, 1.05 and **1.53** times their transfer time. The last is not explained.
+  The emulated queue holds 500 ms at that rate, against 50 ms in the simulation, and may outlast a rate sample.
 
 ## The cost
 
