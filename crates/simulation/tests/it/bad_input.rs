@@ -246,7 +246,11 @@ fn unknown_stream_kind_and_wrong_role_are_refused() {
             }
             expect_refusal(Reason::Forbidden, share(endpoint, target, &package, |_| {})).await;
         }
-        for kind in [131, 132, 135, 137, 202, 203, 204, 212, 213] {
+        let validator_kinds = [
+            131, 132, 135, 137, 202, 203, 204, 212, 213, 220, 221, 223, 231, 240, 241, 244, 245,
+            246, 254,
+        ];
+        for kind in validator_kinds {
             expect_refusal(Reason::Forbidden, exchange(client.endpoint(), target, kind, &[])).await;
         }
         submit_to(&client, target, &package.signed).await.unwrap();

@@ -68,3 +68,17 @@ fn slow_guarantor_still_scatters_the_packages_whose_signers_cannot() {
         }
     });
 }
+
+#[test]
+fn skipped_packages_leave_no_tasks() {
+    run(async |cluster| {
+        let mut task_counts = Vec::new();
+        for _ in 0..4 {
+            certify_burst(cluster, [100, 100, 2_500]).await;
+            cluster.wait_slots(24).await;
+            cluster.wait_for_rotation().await;
+            task_counts.push(tokio::runtime::Handle::current().metrics().num_alive_tasks());
+        }
+        assert!(task_counts[3] <= task_counts[0], "{task_counts:?}");
+    });
+}

@@ -182,18 +182,31 @@ fn full_disks_are_named_as_the_cause() {
     });
 }
 
+async fn check_full_disks_of_assurers(cluster: &mut Cluster, package: &SignedPackage) {
+    fill_disks(cluster, list_non_guarantors(cluster, 0));
+    let options = SubmitOptions { timeout: Duration::from_secs(60), ..Default::default() };
+    assert_failure(cluster.create_client().submit(package, options).await, UNKNOWN, "disk is full");
+}
+
 #[test]
 fn full_disks_of_assurers_are_named_as_the_cause() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.rotation_slots = 12;
+    run_with(config, async |cluster| {
+        let package = prepare_small(cluster, 0);
+        check_full_disks_of_assurers(cluster, &package.signed).await;
+    });
+}
+
+#[test]
+fn full_disks_of_assurers_are_named_with_and_without_relays() {
     for shard_relay in [ShardRelay::Never, ShardRelay::Always] {
         let mut config = ClusterConfig::new(1, 9);
         config.parameters.rotation_slots = 12;
         config.settings.shard_relay = shard_relay;
         run_with(config, async |cluster| {
-            fill_disks(cluster, list_non_guarantors(cluster, 0));
-            let (client, package) =
-                (cluster.create_client(), cluster.prepare(0, PackageBuilder::compute(1)));
-            let options = SubmitOptions { timeout: Duration::from_secs(60), ..Default::default() };
-            assert_failure(client.submit(&package.signed, options).await, UNKNOWN, "disk is full");
+            let package = cluster.prepare(0, PackageBuilder::compute(1));
+            check_full_disks_of_assurers(cluster, &package.signed).await;
         });
     }
 }
