@@ -14,6 +14,7 @@ mod follow;
 mod guarantors;
 mod handover;
 mod imports;
+mod large_faults;
 mod late_guarantees;
 mod outcomes;
 mod peer_budgets;

@@ -189,3 +189,10 @@ pub async fn wait_for_shards(
 pub fn encode_key(package: &TestPackage) -> Bytes {
     codec::encode(&GuaranteeKey::Package(package.hash()))
 }
+
+/// Returns the number of tasks at the first rotation after every job has ended.
+pub async fn count_idle_tasks(cluster: &Cluster) -> usize {
+    cluster.wait_slots(24).await;
+    cluster.wait_for_rotation().await;
+    tokio::runtime::Handle::current().metrics().num_alive_tasks()
+}
