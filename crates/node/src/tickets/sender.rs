@@ -20,7 +20,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout};
 
 use super::session::Session;
-use crate::{Event, request::RequestError};
+use crate::{Event, request::RequestError, timing::MESSAGE_TIMEOUT};
 
 impl Session {
     /// Proves and submits each attempt that this validator has not submitted yet.
@@ -87,7 +87,8 @@ impl Session {
         let peer = self.lottery.members().get_validator(proxy).to_peer();
         let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
         let submission = self.call::<SubmitTicket>(&peer, &message);
-        timeout(self.lottery.timing().request_timeout(), submission).await?
+        // No retry follows, so `request_timeout` would only hide the answer of a busy proxy.
+        timeout(MESSAGE_TIMEOUT, submission).await?
     }
 
     async fn supervise(self: Arc<Self>, body: TicketBody, ticket: TicketEnvelope) {
