@@ -30,8 +30,6 @@ pub struct AppendFile {
     prefilled_len: u64,
     /// Whether a failed append may have left bytes after `len`.
     has_failed: bool,
-    /// The data from the last aligned offset to `len`, if the last append was direct.
-    direct_tail: Option<Vec<u8>>,
     /// Kept between direct appends, so that its pages stay mapped.
     direct_buffer: Vec<u8>,
 }
@@ -39,14 +37,7 @@ pub struct AppendFile {
 impl AppendFile {
     /// Continues `file`, whose whole content is `len` durable bytes.
     pub fn new(file: NamedFile, len: u64) -> Self {
-        Self {
-            file,
-            len,
-            prefilled_len: len,
-            has_failed: false,
-            direct_tail: None,
-            direct_buffer: Vec::new(),
-        }
+        Self { file, len, prefilled_len: len, has_failed: false, direct_buffer: Vec::new() }
     }
 
     pub fn get_len(&self) -> u64 {
@@ -56,7 +47,6 @@ impl AppendFile {
     /// Appends `data` durably. After an error the length is unchanged and a retry is safe.
     pub fn append(&mut self, mut data: Vec<u8>) -> Result<(), Error> {
         self.trim_after_failure()?;
-        self.direct_tail = None;
         let end = self.len + data.len() as u64;
         let evicted_range = get_cache_start(self.len)..get_cache_start(end);
         if !evicted_range.is_empty() {
@@ -82,10 +72,8 @@ impl AppendFile {
         self.trim_after_failure()?;
         let tail_len = get_misalignment(self.len);
         let offset = self.len - tail_len as u64;
-        let mut tail = match self.direct_tail.take() {
-            Some(tail) => tail,
-            None => self.file.read(offset, tail_len)?.into(),
-        };
+        // A copy from memory would hide damage to these bytes from readers, even if the sync fails.
+        let mut tail = self.file.read_direct(offset, tail_len)?.to_vec();
         // The read is short if the file was truncated from outside, which must not shift new data.
         tail.resize(tail_len, 0);
 
@@ -95,7 +83,6 @@ impl AppendFile {
         buffer.append(&mut tail);
         encode(buffer);
         let data_len = buffer.len() - start;
-        tail.extend_from_slice(&buffer[buffer.len() - data_len % DIRECT_ALIGNMENT..]);
         let padded_len = data_len.next_multiple_of(DIRECT_ALIGNMENT);
         buffer.resize(start + padded_len, 0);
 
@@ -103,9 +90,7 @@ impl AppendFile {
         if buffer.capacity() > MAX_KEPT_BUFFER_LEN {
             *buffer = Vec::new();
         }
-        self.sync_append(write, offset + data_len as u64, offset + padded_len as u64)?;
-        self.direct_tail = Some(tail);
-        Ok(())
+        self.sync_append(write, offset + data_len as u64, offset + padded_len as u64)
     }
 
     /// Acknowledges the data up to `end`, if `write`, which ends at `padded_end`, becomes durable.
