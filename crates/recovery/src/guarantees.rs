@@ -198,7 +198,7 @@ impl Recovery {
         }
         let mut rotation = holders.iter().copied().cycle();
         let mut waves = WAVES.iter().peekable();
-        let mut requests = FuturesUnordered::new();
+        let (mut requests, mut pending_peers) = (FuturesUnordered::new(), BTreeSet::new());
         while !searches.iter().all(Search::is_resolved) {
             // If most requests are unanswered, the network is slow, and further ones would slow it more.
             let is_backlogged = searches.iter().all(|search| {
@@ -214,6 +214,8 @@ impl Recovery {
             tokio::select! {
                 biased;
                 Some((holder, reply)) = requests.next() => {
+                    let holder: Holder = holder;
+                    pending_peers.remove(&holder.id.0);
                     if let Err(Failure::Invalid) = self.add_lookups(searches, holder, reply).await {
                         self.record_bad_reply(holder.id);
                     }
@@ -259,6 +261,8 @@ impl Recovery {
                 let former_holders = timeout_at(end_time, self.fetch_former_holders()).await;
                 wave.extend(former_holders.unwrap_or(Ok(Vec::new()))?);
             }
+            // A second request would queue behind the first, and take a stream from other lookups.
+            wave.retain(|holder| pending_peers.insert(holder.id.0));
             self.update_stats(|stats| stats.request_count += wave.len() as u64);
             requests.extend(wave.into_iter().map(|holder| {
                 let keys = keys.clone();
