@@ -47,6 +47,8 @@ pub fn count_threads(byte_count: usize) -> usize {
     FIXED_THREAD_COUNT.get().unwrap_or_else(|| match byte_count / MIN_BYTES_PER_THREAD {
         0 | 1 => 1,
         _ if has_low_priority() => 1,
+        // A Rayon worker that waits for `POOL` starts other jobs, until its stack overflows.
+        _ if rayon_core::current_thread_index().is_some() => 1,
         useful_count => useful_count.min(*CPU_COUNT),
     })
 }
@@ -94,6 +96,8 @@ mod tests {
     fn only_large_foreground_work_uses_several_threads() {
         assert_eq!(count_threads(MIN_BYTES_PER_THREAD), 1);
         assert_eq!(count_threads(usize::MAX), *CPU_COUNT);
+        let other_pool = ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        assert_eq!(other_pool.install(|| count_threads(usize::MAX)), 1);
         let count_in_background = || {
             let [before, after] = [0, 1].map(|increment| rustix::process::nice(increment).unwrap());
             // A process at the lowest priority has no background.
