@@ -1,13 +1,13 @@
 # The baseline
 
-**Changes to the data path and the transport are compared with `d275d16`,** which can sample the target and
-report its critical path. Alternate it with the change, at least three times each:
+**Changes to the data path and the transport are compared with `4658bd1`,** which has the old data path, can sample the target and
+reports its critical path. Alternate it with the change, at least three times each:
 
 ```sh
 target/release/coreguard-testbed run scenarios/target.toml --sample-groups 3 --mtu 8900
 ```
 
-On an idle 32-core host, that sample's median was 1,144 ms (1,090 to 1,224) and its p99 1,475 ms (1,434 to 1,567).
+On an idle 32-core host, at `d275d16`, that sample's median was 1,144 ms (1,090 to 1,224) and its p99 1,475 ms (1,434 to 1,567).
 `sample.md` compares it with the full network.
 
 Earlier gains, below, were measured against `98e3966`, the first commit on which `scenarios/smoke.toml` passed.

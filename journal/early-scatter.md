@@ -72,3 +72,36 @@ milliseconds late. It now starts after one round.
 With one package per validator and slot, the queue changes nothing. It matters for backlogs: three refines of 1 s now end after 1, 2
 and 3 s, instead of all after 3. An order by arrival would differ between the three guarantors, so it is by anchor slot and hash.
 A running refine is not cancelled when the other two finish, because `Refiner` has no such call, and its exports are worth caching.
+
+## Result
+With the changes to imports, coding, ingest and the transport, which have their own pages. `4658bd1` against `d3cab78`, alternately on the
+steady host, `--slots 12`; p99 of three runs.
+
+| Scenario | Class | Before | After |
+|---|---|---|---|
+| `full-size` | `data` | 999, 898, 973 | 618, 602, 644 |
+| | `imports` | 1,156, 1,050, 1,111 | 643, 618, 615 |
+| `full-size-wan` | `data` | 1,413, 1,424, 1,413 | 1,094, 1,074, 1,082 |
+| | `imports` | 2,445, 2,405, 2,504 | 2,182, 2,278, 2,237 |
+| | `light` | 606, 610, 609 | 510, 587, 512 |
+| `fast-links` | `data` | 225, 216, 238 | 131, 145, 128 |
+| | `imports` | 242, 219, 249 | 118, 127, 117 |
+
+Memory per validator rose from 507 to 601 MB in `full-size`. `target.toml` on 128 VMs went from 3,242 (`a849c27`) to 2,180 (`630c0fc`), one run
+each and on different machines. `docs/performance.md` has its critical path.
+
+## What remains at the full target
+- **The scatter, 522 ms at the median.** Eight validators send 210 MB through one tunnel in about 1.1 s, and write as much to one disk.
+- **Uploads, 348 ms at the median and 653 in the tail, against 192.** In nine of ten slow packages that were examined, the slow hop was the builder's own. It has not been traced.
+- **Waiting for the CPU, 553 ms in the tail,** of which 339 belong to processes outside the validator.
+- **Wrong guess: that the CPU which takes the tunnel's interrupts explains the miss.** Without the groups that have two validators on it, the p99 was 2,100
+  instead of 2,263, and without those that have one, 2,120.
+
+With a refine of 1 ms and 24 validators on 12 shared CPUs, the median `data` receipt took 1,040 to 1,093 ms, against 805 to 859 before, although the bundle
+arrived no later. A later build took 890 in one run on 10 CPUs. Early shards compete with hashing there; the cause has not been isolated.
+
+## Faults that these changes introduced
+- A job that was skipped left its share handlers waiting for a signature. An independent review found it.
+- Seed 4150 of 10,000: a direct append rewrote the previous record's last block from memory. With a failing sync, that apparently hid damage from the read
+  before an assurance, until a power loss. The block is now read from the disk.
+- Seed 102: concurrent lookups repeated unanswered requests until they had used up a client's streams.
