@@ -4,6 +4,7 @@
 //! later auditors, reach the same report hash.
 
 mod authorizer;
+mod control;
 mod development;
 mod programs;
 mod pvm;
@@ -11,6 +12,7 @@ mod refiner;
 mod report;
 
 pub use authorizer::BuilderAuthorizer;
+pub use control::RefineControl;
 pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
 pub use pvm::{Pvm, PvmConfig, PvmMode, get_pvm_code_hash, is_pvm_item};

@@ -1,5 +1,7 @@
 //! The built-in programs: deterministic, integer-only and gas-metered.
 
+use std::{convert::Infallible, ops::Range};
+
 use coreguard_protocol::{CodeHash, SEGMENT_LEN, hex::to_hex};
 use jam_std_common::hash_raw;
 
@@ -7,6 +9,8 @@ use crate::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
 
 /// Reading or writing this many bytes costs one unit of gas, as one round does.
 const BYTES_PER_GAS: usize = 8;
+/// The bytes or rounds between two checkpoints. Either takes about a millisecond.
+const CHUNK_LEN: usize = 1 << 20;
 
 /// A built-in program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,26 +43,22 @@ impl Program {
 
     /// Runs `round_count` rounds of [`Program::Compute`]. Each depends on the one before it.
     pub fn run_rounds(state: u64, round_count: u64) -> u64 {
-        const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        (0..round_count).fold(state, |state, round| {
-            (state ^ state >> 32).wrapping_mul(MULTIPLIER).wrapping_add(round)
-        })
+        run_round_range(state, 0..round_count)
     }
 
     /// Returns the exports of a run of [`Program::Compute`] whose output is `digest`. A checker
     /// can thus derive a package's imports from reports, without running their ancestors.
     pub fn derive_exports(digest: &[u8], export_count: u16) -> Vec<u8> {
-        let mut exports = vec![0; usize::from(export_count) * SEGMENT_LEN];
-        blake3::Hasher::new().update(digest).finalize_xof().fill(&mut exports);
+        let Ok(exports) = expand_digest(digest, export_count, || Ok::<_, Infallible>(()));
         exports
     }
 
-    fn run(self, input: &ItemInput<'_>) -> ItemOutput {
+    fn run(self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
         let item = input.item;
         let round_count = match (self, item.payload.first_chunk()) {
             (Self::Publish, _) => 0,
             (Self::Compute, Some(bytes)) => u64::from_le_bytes(*bytes),
-            (Self::Compute, None) => return ItemOutput::from_error(WorkError::Panic, 0),
+            (Self::Compute, None) => return Ok(ItemOutput::from_error(WorkError::Panic, 0)),
         };
         let exports_len = usize::from(item.export_count) * SEGMENT_LEN;
         let input_len = item.payload.len()
@@ -67,39 +67,76 @@ impl Program {
         let gas_used =
             round_count.saturating_add((input_len + exports_len).div_ceil(BYTES_PER_GAS) as u64);
         if gas_used > item.refine_gas_limit {
-            return ItemOutput::from_error(WorkError::OutOfGas, item.refine_gas_limit);
+            return Ok(ItemOutput::from_error(WorkError::OutOfGas, item.refine_gas_limit));
         }
         let (output, exports) = match self {
-            Self::Compute => run_compute(input, round_count),
-            Self::Publish => run_publish(input),
+            Self::Compute => run_compute(input, round_count)?,
+            Self::Publish => run_publish(input)?,
         };
-        ItemOutput { result: Ok(output), exports, gas_used }
+        Ok(ItemOutput { result: Ok(output), exports, gas_used })
     }
 }
 
-fn run_compute(input: &ItemInput<'_>, round_count: u64) -> (Vec<u8>, Vec<u8>) {
-    let mut hasher = blake3::Hasher::new();
-    for part in [&input.item.payload[..]].iter().chain(&input.extrinsics) {
-        // Hashing each part apart keeps part boundaries in the result and BLAKE3's input aligned.
-        hasher.update(blake3::hash(part).as_bytes());
+fn run_round_range(state: u64, rounds: Range<u64>) -> u64 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    rounds.fold(state, |state, round| {
+        (state ^ state >> 32).wrapping_mul(MULTIPLIER).wrapping_add(round)
+    })
+}
+
+fn expand_digest<E>(
+    digest: &[u8],
+    export_count: u16,
+    checkpoint: impl Fn() -> Result<(), E>,
+) -> Result<Vec<u8>, E> {
+    let mut exports = vec![0; usize::from(export_count) * SEGMENT_LEN];
+    let mut reader = blake3::Hasher::new().update(digest).finalize_xof();
+    for chunk in exports.chunks_mut(CHUNK_LEN) {
+        checkpoint()?;
+        reader.fill(chunk);
     }
-    hasher.update(blake3::hash(input.imports.as_flattened()).as_bytes());
-    let mut state = [0; 8];
-    hasher.finalize_xof().fill(&mut state);
-    hasher.update(&Program::run_rounds(u64::from_le_bytes(state), round_count).to_le_bytes());
+    Ok(exports)
+}
+
+fn run_compute(
+    input: &ItemInput<'_>,
+    round_count: u64,
+) -> Result<(Vec<u8>, Vec<u8>), RefineFailure> {
+    let mut hasher = blake3::Hasher::new();
+    let (payload, imports) = (&input.item.payload[..], input.imports.as_flattened());
+    for part in [payload].iter().chain(&input.extrinsics).chain([&imports]) {
+        // Hashing each part apart keeps part boundaries in the result and BLAKE3's input aligned.
+        let mut part_hasher = blake3::Hasher::new();
+        for chunk in part.chunks(CHUNK_LEN) {
+            input.checkpoint()?;
+            part_hasher.update(chunk);
+        }
+        hasher.update(part_hasher.finalize().as_bytes());
+    }
+    let mut seed = [0; 8];
+    hasher.finalize_xof().fill(&mut seed);
+    let mut state = u64::from_le_bytes(seed);
+    for start in (0..round_count).step_by(CHUNK_LEN) {
+        input.checkpoint()?;
+        state = run_round_range(state, start..round_count.min(start + CHUNK_LEN as u64));
+    }
+    hasher.update(&state.to_le_bytes());
 
     let digest = hasher.finalize().as_bytes().to_vec();
-    let exports = Program::derive_exports(&digest, input.item.export_count);
-    (digest, exports)
+    let exports = expand_digest(&digest, input.item.export_count, || input.checkpoint())?;
+    Ok((digest, exports))
 }
 
-fn run_publish(input: &ItemInput<'_>) -> (Vec<u8>, Vec<u8>) {
+fn run_publish(input: &ItemInput<'_>) -> Result<(Vec<u8>, Vec<u8>), RefineFailure> {
     let data_len = input.item.extrinsic_size();
     let exports_len = (data_len as usize).next_multiple_of(SEGMENT_LEN);
     let mut exports = Vec::with_capacity(exports_len);
-    input.extrinsics.iter().for_each(|extrinsic| exports.extend_from_slice(extrinsic));
+    for chunk in input.extrinsics.iter().flat_map(|extrinsic| extrinsic.chunks(CHUNK_LEN)) {
+        input.checkpoint()?;
+        exports.extend_from_slice(chunk);
+    }
     exports.resize(exports_len, 0);
-    (data_len.to_le_bytes().to_vec(), exports)
+    Ok((data_len.to_le_bytes().to_vec(), exports))
 }
 
 /// The [`Refiner`] of the built-in programs.
@@ -116,6 +153,6 @@ impl Refiner for BuiltinRefiner {
         let program = Program::from_code_hash(code_hash).ok_or_else(|| {
             RefineFailure(format!("this build lacks program {}", to_hex(code_hash)))
         })?;
-        Ok(program.run(input))
+        program.run(input)
     }
 }

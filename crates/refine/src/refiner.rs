@@ -4,14 +4,15 @@ use coreguard_protocol::{CodeHash, SEGMENT_LEN, VerifiedBundle, WorkPackage};
 pub use jam_types::WorkError;
 use jam_types::WorkItem;
 
-use crate::is_pvm_item;
+use crate::{RefineControl, is_pvm_item};
 
 /// Runs native programs. Every guarantor and auditor must get the same output from the same input.
 pub trait Refiner: Send + Sync + 'static {
     /// Returns whether this build has the program `code_hash`.
     fn has_program(&self, code_hash: &CodeHash) -> bool;
 
-    /// Runs one work item. It may block its thread.
+    /// Runs one work item. It may block its thread, and should call [`ItemInput::checkpoint`] every
+    /// few milliseconds.
     fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure>;
 }
 
@@ -32,18 +33,28 @@ pub struct ItemInput<'a> {
     pub extrinsics: Vec<&'a [u8]>,
     /// The item's imported segments, in order.
     pub imports: &'a [[u8; SEGMENT_LEN]],
+    control: &'a RefineControl,
 }
 
 impl<'a> ItemInput<'a> {
+    /// Blocks while the validator has paused this refine. A program must return the error, which
+    /// means that the refine is cancelled.
+    pub fn checkpoint(&self) -> Result<(), RefineFailure> {
+        self.control.checkpoint()
+    }
+
     /// Returns the input of each work item of `bundle`.
-    pub(crate) fn split_bundle(bundle: &'a VerifiedBundle) -> Vec<Self> {
+    pub(crate) fn split_bundle(
+        bundle: &'a VerifiedBundle,
+        control: &'a RefineControl,
+    ) -> Vec<Self> {
         let package = bundle.package();
         let (mut extrinsics, mut remaining_imports) = (bundle.extrinsics(), bundle.imports());
         let inputs = package.contents().items.iter().map(|item| {
             let imports;
             (imports, remaining_imports) = remaining_imports.split_at(item.import_segments.len());
             let extrinsics = extrinsics.by_ref().take(item.extrinsics.len()).collect();
-            Self { package, item, extrinsics, imports }
+            Self { package, item, extrinsics, imports, control }
         });
         inputs.collect()
     }

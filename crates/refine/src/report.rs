@@ -7,7 +7,8 @@ use jam_std_common::{WorkPackageSpec, hash_raw};
 use jam_types::{RefineLoad, WorkDigest, WorkItem};
 
 use crate::{
-    BuilderAuthorizer, ItemInput, ItemOutput, Pvm, RefineFailure, Refiner, WorkError, is_pvm_item,
+    BuilderAuthorizer, ItemInput, ItemOutput, Pvm, RefineControl, RefineFailure, Refiner,
+    WorkError, is_pvm_item,
 };
 
 /// Why no report was computed.
@@ -42,13 +43,14 @@ pub fn compute_report(
     code: Code,
     bundle: &VerifiedBundle,
 ) -> Result<ComputedReport, ReportError> {
-    Ok(refine_bundle(refiner, bundle)?.encode(code))
+    Ok(refine_bundle(refiner, bundle, &RefineControl::default())?.encode(code))
 }
 
-/// Checks the authorization token and runs every work item of `bundle`.
+/// Checks the authorization token and runs every work item of `bundle` under `control`.
 pub fn refine_bundle(
     refiner: &dyn Refiner,
     bundle: &VerifiedBundle,
+    control: &RefineControl,
 ) -> Result<RefinedBundle, ReportError> {
     let package = bundle.package();
     let authorizer = BuilderAuthorizer::parse(package.contents())?;
@@ -56,12 +58,15 @@ pub fn refine_bundle(
 
     let mut output_capacity = jam_types::max_report_elective_data() as usize;
     let (mut digests, mut exports) = (Vec::new(), Vec::new());
-    for (index, input) in ItemInput::split_bundle(bundle).iter().enumerate() {
+    for (index, input) in ItemInput::split_bundle(bundle, control).iter().enumerate() {
+        control.checkpoint()?;
         let output = if is_pvm_item(input.item) {
-            Pvm::get_shared().refine(bundle, index)?
+            Pvm::get_shared().refine_with_control(bundle, index, control)?
         } else {
             refiner.refine(input)?
         };
+        // A refiner may have turned the error of a checkpoint into an output.
+        control.checkpoint()?;
         let (digest, item_exports) = summarize_item(input.item, output, &mut output_capacity);
         digests.push(digest);
         // Moving the first item's exports saves a 12 MB copy in the usual case of one item.

@@ -4,7 +4,7 @@ use std::{future::pending, sync::Arc};
 
 use coreguard_coding::{BundleShards, EncodedPackage, SegmentShards};
 use coreguard_protocol::VerifiedBundle;
-use coreguard_refine::{ComputedReport, ReportError, refine_bundle};
+use coreguard_refine::{ComputedReport, RefineControl, ReportError, refine_bundle};
 use coreguard_runtime::{Pool, get_thread_cpu_time, run_blocking};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
@@ -57,7 +57,7 @@ impl Guarantor {
             let (refiner, job, bundle) = (self.refiner.clone(), job.clone(), bundle.clone());
             move || {
                 let start = get_thread_cpu_time();
-                let refined = refine_bundle(&*refiner, &bundle)?;
+                let refined = refine_bundle(&*refiner, &bundle, &RefineControl::default())?;
                 job.record_refine(get_thread_cpu_time() - start);
                 Ok::<_, ReportError>(job.measure_encoding(|| {
                     let exports = refined.hash_exports();

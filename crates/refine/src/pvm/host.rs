@@ -95,6 +95,7 @@ impl<'a> Host<'a> {
         should_pause: impl Fn(Usage) -> bool,
     ) -> Result<Option<ItemOutput>, RefineFailure> {
         while !should_pause(self.usage) {
+            self.data.get_input().checkpoint()?;
             let (result, exports) = match self.run_step(deadline) {
                 Ok(None) => continue,
                 Ok(Some(output)) => (Ok(output), mem::take(&mut self.exports)),

@@ -25,7 +25,7 @@ use polkavm::{BackendKind, Config};
 use self::{
     backend::Backend, deadline::Deadline, fetch::PackageData, host::Host, tiering::run_tiered,
 };
-use crate::{ItemOutput, Program, RefineFailure};
+use crate::{ItemOutput, Program, RefineControl, RefineFailure};
 
 // The next three limits are not in the Gray Paper. They determine reports, so a change to one needs
 // a new `get_pvm_code_hash`.
@@ -118,7 +118,16 @@ impl Pvm {
         bundle: &VerifiedBundle,
         item_index: usize,
     ) -> Result<ItemOutput, RefineFailure> {
-        let data = PackageData::new(bundle, item_index)?;
+        self.refine_with_control(bundle, item_index, &RefineControl::default())
+    }
+
+    pub(crate) fn refine_with_control(
+        &self,
+        bundle: &VerifiedBundle,
+        item_index: usize,
+        control: &RefineControl,
+    ) -> Result<ItemOutput, RefineFailure> {
+        let data = PackageData::new(bundle, item_index, control)?;
         // A builder chooses the code that `polkavm` decodes, and must not be able to end a validator.
         catch_unwind(AssertUnwindSafe(|| self.run_program(&data)))
             .unwrap_or_else(|_| Err(RefineFailure("the PVM engine panicked".into())))

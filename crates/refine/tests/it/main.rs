@@ -1,6 +1,8 @@
 //! Bundle verification and report computation, against `jam-std-common`'s own bundle encoder.
 #![allow(clippy::unwrap_used)]
 
+mod control;
+
 use coreguard_coding::{Code, Exports};
 use coreguard_protocol::{
     BundlePrefix, ImportBuffer, ImportSpec, Mappings, Package, PackageError, ProvenSegment, Reason,
