@@ -88,7 +88,7 @@ steady host, `--slots 12`; p99 of three runs.
 | | `imports` | 242, 219, 249 | 118, 127, 117 |
 
 Memory per validator rose from 507 to 601 MB in `full-size`. `target.toml` on 128 VMs went from 3,242 (`a849c27`) to 2,180 (`630c0fc`), one run
-each and on different machines. `docs/performance.md` has its critical path.
+each and on different machines. `runs-up-to-6912f48.md` has its critical path.
 
 ## What remains at the full target
 - **The scatter, 522 ms at the median.** Eight validators send 210 MB through one tunnel in about 1.1 s, and write as much to one disk.

@@ -61,12 +61,12 @@ For 1,023 validators, beside refine, on Zen 5.
 
 | Work | Count | Unit cost | Source | CPU-s |
 |---|---|---|---|---|
-| Encode | 3 | 130 ms | Fastest run in `docs/coding.md` | 0.39 |
+| Encode | 3 | 130 ms | Fastest run in `runs-up-to-6912f48.md` | 0.39 |
 | Verify the bundle | 3 | 13 ms | Mean `verified` stage | 0.04 |
-| Verify a shard | 1,023 | 186 µs | `docs/coding.md` | 0.19 |
+| Verify a shard | 1,023 | 186 µs | `runs-up-to-6912f48.md` | 0.19 |
 | Check a guarantee and sign | 1,023 | 70 µs | Estimate | 0.07 |
 | Store a shard | 1,023 | 70 µs | `store.md` | 0.07 |
-| QUIC, both ends | 0.12 GB | 1.4 s per GB | `docs/transport.md`, MTU 8,900 on loopback | 0.17 |
+| QUIC, both ends | 0.12 GB | 1.4 s per GB | `runs-up-to-6912f48.md`, MTU 8,900 on loopback | 0.17 |
 | **Sum** | | | | **0.93** |
 
 The target of 1.5 is above that, but these machines do not reach it: 111 validators use 1.7 to 1.9. One

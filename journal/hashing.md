@@ -64,4 +64,4 @@ The specifier for a maximum package, in three benchmark runs (min, median, max o
 | 125, 153, 254 | 407, 481, 511 | 0.32 |
 
 The target ratio, for AVX-512, is 0.5. None of these runs had an idle host. On an idle one without
-AVX-512, the AVX2 level takes 262 ms against 447, a ratio of 0.59. `docs/coding.md` has the other cases.
+AVX-512, the AVX2 level takes 262 ms against 447, a ratio of 0.59. `runs-up-to-6912f48.md` has the other cases.

@@ -38,7 +38,7 @@ One binary, alternating the flag, at load average 31 to 35:
 This gains nothing on a link of 500 Mbit/s, and on a faster one only with the flag. The RPC server's
 client has no such setting: off loopback it starts at 500 Mbit/s and adapts.
 
-What remains is RPC's 80 ms over the CLI (`docs/rpc.md`). A second series for 12 MB gave the same gap:
+What remains is RPC's 80 ms over the CLI (`runs-up-to-6912f48.md`). A second series for 12 MB gave the same gap:
 Rust 245 ms (141–437), CLI 289 ms (180–468), RPC 369 ms (257–565). A 16 MB request that is refused right
 after decoding takes 68 ms (50–96, 7 runs with `curl`). `jsonrpsee` buffers the whole body and scans
 it twice, so nothing overlaps with the upload. Streaming would need a JSON-RPC parser of our own; it

@@ -27,7 +27,7 @@ a third of its class for a few slots.
 must change both. A stream kind that they lack ends the run.
 
 ## The sample beside 128 machines
-`docs/sample.md` has the table, from `d275d16`, whose order of transfer, refine, encoding and scatter is that of the
+`runs-up-to-6912f48.md` has the table, from `d275d16`, whose order of transfer, refine, encoding and scatter is that of the
 128-machine run. Its stages are medians, and those of the machines are means of the middle fifth. CPU time and flushes
 cover slots 5 to 15, in which tickets are forwarded. Each real validator stored 340 shards per slot, and no push was late.
 

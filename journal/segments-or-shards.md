@@ -8,7 +8,7 @@ shards, which is the only source that retention promises. Which should an import
 ## Measurements
 
 The `imports` example, as described in `hedged-fetch.md`; both paths are in the tree. Medians of ten fetches, in
-virtual time without CPU cost. The complete table is in `docs/recovery.md`.
+virtual time without CPU cost. The complete table is in `runs-up-to-6912f48.md`.
 
 | Imports / packages | Round trip | Segments: ms | requests | MB | Shards: ms | requests | MB |
 |---|---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 //! One [`Recovery`] serves a guarantor's imports, a validator's repair and a client's reads. It
 //! tries the cheapest source first: the local cache, then the exporting package's guarantors, then
 //! the assurers' shards. A slower source starts on a soft timeout, and late replies still count.
-//! `docs/recovery.md` describes the policy.
+//! `docs/architecture.md` describes the policy.
 
 mod bundle;
 mod certificate;

@@ -1,4 +1,4 @@
-//! Measures the store on a real disk. `docs/storage.md` lists the commands and their results.
+//! Measures the store on a real disk. `docs/performance.md` lists commands and results.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 """Finds a package's report by its package hash, which any two guarantors can repeat.
 
 A quorum holds a certified report. With at most a third of the validators faulty, more than a third
-therefore list it, and any two thirds include one of those. See "Repeated keys" in docs/recovery.md.
+therefore list it, and any two thirds include one of those. See "Repeated keys" in docs/protocol.md.
 """
 
 from collections.abc import Iterable, Sequence
