@@ -18,6 +18,19 @@ verifications per package, for certificates of which one is ever read. Now a gua
 when a builder waits on it, once, as one batch of exactly a quorum. A co-guarantor that forwards one
 invalid assurance loses all its unverified entries, and their shards are pushed again.
 
+**Unverified assurances ended duties.** A faulty lead forwarded an invalid assurance of every validator. Its co-guarantors had no
+builder waiting, so they verified nothing, pushed nothing, and finished. A false quorum also excused a late guarantor from its refine.
+
+| Option | Signature checks per package at 1,023 | |
+|---|---|---|
+| Every guarantor verifies a quorum | 2,049 | Three times as many as before |
+| A quorum that survives the loss of either co-guarantor's assurances | 687 | Still trusts relays, of which a third may be faulty |
+| A secret random sample, and everything if it has a fault | 751 | Chosen |
+
+`Collector::audit` draws as many as a set without a valid quorum passes with probability 1e-6: 34 of a full set, and all of a bare
+quorum. It waits up to `backup_delay` for the set to fill. No job ends, and no refine is skipped, before the audit has passed.
+The counts are computed, not measured. A certificate is still verified in full.
+
 **Epochs.** "Signed by the holder in the guarantee's epoch or the next" cannot give a fresh receipt
 after a third of the indices have changed hands. The certificate therefore names its own epoch, at or
 after the guarantee's.

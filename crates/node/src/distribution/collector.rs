@@ -1,7 +1,7 @@
 //! Collects the assurances of one package, and turns them into its certificate.
 //!
-//! They are verified only when a builder waits for the certificate, which spares two of the three
-//! guarantors a thousand signature checks per package.
+//! Only a guarantor with a waiting builder verifies a whole quorum. The others verify a secret
+//! random sample before they stop working on the package. See `journal/certificates.md`.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -9,15 +9,18 @@ use coreguard_protocol::{
     Assurance, Certificate, Parameters, Signature, ValIndex, VerifiedGuarantee,
 };
 use coreguard_runtime::{Pool, run_blocking};
+use rand::seq::IndexedRandom;
 use tokio::{
     sync::{SetOnce, watch},
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 use crate::chain::Chain;
 
 /// Assurances are verified as they arrive, so that only the last batch delays the certificate.
 const VERIFICATION_BATCH_LEN: usize = 128;
+/// The probability that a set without a valid quorum passes its sample.
+const MAX_SAMPLE_ERROR: f64 = 1e-6;
 
 pub struct Collector {
     assurances: watch::Sender<AssuranceSet>,
@@ -52,9 +55,29 @@ impl Collector {
         })
     }
 
-    /// Waits for a quorum that no waiter can still find invalid.
+    /// Waits until the set [is settled](AssuranceSet::is_settled).
     pub async fn wait_until_settled(&self) {
-        drop(self.subscribe().wait_for(|set| set.has_quorum() && set.waiter_count == 0).await);
+        drop(self.subscribe().wait_for(AssuranceSet::is_settled).await);
+    }
+
+    /// Checks each quorum that the set claims, until one is valid. One invalid assurance in the
+    /// sample has all of them verified, so that the scatter resumes for every false one.
+    pub async fn audit(&self, chain: &Arc<Chain>, guarantee: &VerifiedGuarantee) {
+        let (mut receiver, mut rng) = (self.subscribe(), chain.create_rng("audit"));
+        loop {
+            drop(receiver.wait_for(AssuranceSet::has_quorum).await);
+            // A bare quorum would be its own sample, while a full set of 1,023 needs 34.
+            let completion = receiver.wait_for(AssuranceSet::is_complete);
+            drop(timeout(chain.timing.backup_delay, completion).await);
+            let Some(sample_len) = self.borrow().get_sample_len() else { continue };
+            let unverified = self.borrow().list_unverified();
+            let sample = unverified.choose_multiple(&mut rng, sample_len).copied().collect();
+            if self.verify(chain, guarantee, sample).await {
+                return self.assurances.send_modify(|set| set.is_audited = true);
+            }
+            let unverified = self.borrow().list_unverified();
+            self.verify(chain, guarantee, unverified).await;
+        }
     }
 
     /// Waits until a call of [`Self::certify`] has returned.
@@ -83,16 +106,31 @@ impl Collector {
                 continue;
             }
             selected.retain(|entry| !is_verified(entry));
-            let unverified: Vec<_> = selected.iter().map(|&(assurance, _)| assurance).collect();
-            let (chain, guarantee) = (chain.clone(), guarantee.clone());
-            let verify = move || Assurance::verify_all(&*chain, &guarantee, epoch, &unverified);
-            let validity = run_blocking(Pool::Short, verify).await;
-            self.assurances.send_modify(|set| {
-                for ((assurance, provenance), is_valid) in selected.into_iter().zip(validity) {
-                    set.resolve(assurance, provenance, is_valid);
-                }
-            });
+            self.verify(chain, guarantee, selected).await;
         }
+    }
+
+    /// Marks each of `entries` as verified or removes it. Returns whether all were valid.
+    async fn verify(
+        &self,
+        chain: &Arc<Chain>,
+        guarantee: &VerifiedGuarantee,
+        entries: Vec<(Assurance, Provenance)>,
+    ) -> bool {
+        if entries.is_empty() {
+            return true;
+        }
+        let epoch = chain.parameters().get_epoch_index(guarantee.slot());
+        let assurances: Vec<_> = entries.iter().map(|&(assurance, _)| assurance).collect();
+        let (chain, guarantee) = (chain.clone(), guarantee.clone());
+        let verify = move || Assurance::verify_all(&*chain, &guarantee, epoch, &assurances);
+        let validity = run_blocking(Pool::Short, verify).await;
+        self.assurances.send_modify(|set| {
+            for ((assurance, provenance), &is_valid) in entries.into_iter().zip(&validity) {
+                set.resolve(assurance, provenance, is_valid);
+            }
+        });
+        !validity.contains(&false)
     }
 }
 
@@ -120,6 +158,8 @@ pub struct AssuranceSet {
     quorum: usize,
     /// Builders that wait for the certificate.
     waiter_count: usize,
+    /// Whether [`Collector::audit`] has found a valid quorum.
+    is_audited: bool,
     quorum_instant: Option<Instant>,
     completion_instant: Option<Instant>,
 }
@@ -135,6 +175,7 @@ impl AssuranceSet {
             rejected: BTreeSet::new(),
             quorum,
             waiter_count: 0,
+            is_audited: false,
             quorum_instant: None,
             completion_instant: None,
         }
@@ -148,9 +189,13 @@ impl AssuranceSet {
         self.len >= self.quorum
     }
 
-    /// Returns whether every validator has assured, and no waiter can still find an assurance invalid.
-    pub fn is_final(&self) -> bool {
-        self.len == self.provenances.len() && self.waiter_count == 0
+    pub fn is_complete(&self) -> bool {
+        self.len == self.provenances.len()
+    }
+
+    /// Returns whether the set has an audited quorum, in which no waiter can still find a fault.
+    pub fn is_settled(&self) -> bool {
+        self.is_audited && self.has_quorum() && self.waiter_count == 0
     }
 
     /// Returns when the set first had a quorum.
@@ -188,18 +233,40 @@ impl AssuranceSet {
         if self.has_quorum() {
             self.quorum_instant.get_or_insert_with(Instant::now);
         }
-        if self.len == self.provenances.len() {
+        if self.is_complete() {
             self.completion_instant.get_or_insert_with(Instant::now);
         }
     }
 
+    fn list(&self) -> impl Iterator<Item = (Assurance, Provenance)> {
+        ((0..).zip(&self.signatures).zip(&self.provenances)).filter_map(
+            |((validator, &signature), &provenance)| {
+                Some((Assurance { validator, signature }, provenance?))
+            },
+        )
+    }
+
+    fn list_unverified(&self) -> Vec<(Assurance, Provenance)> {
+        self.list().filter(|&(_, provenance)| provenance != Provenance::Verified).collect()
+    }
+
+    /// Returns how many random unverified assurances must be valid to show that a quorum is, or
+    /// `None` if the set has no quorum.
+    fn get_sample_len(&self) -> Option<usize> {
+        let deficit = self.quorum.saturating_sub(self.verified_count);
+        let unverified_count = self.len - self.verified_count;
+        // Without a valid quorum, at most `deficit - 1` of the unverified assurances are valid.
+        let mut error = 1.0;
+        let is_conclusive = |&index: &usize| {
+            error *= (deficit - 1 - index) as f64 / (unverified_count - index) as f64;
+            error <= MAX_SAMPLE_ERROR
+        };
+        self.has_quorum().then(|| (0..deficit).find(is_conclusive).map_or(0, |index| index + 1))
+    }
+
     /// Returns the `count` most trusted assurances in index order, with their provenance.
     fn select(&self, count: usize) -> Vec<(Assurance, Provenance)> {
-        let mut selected: Vec<_> = ((0..).zip(&self.signatures).zip(&self.provenances))
-            .filter_map(|((validator, &signature), &provenance)| {
-                Some((Assurance { validator, signature }, provenance?))
-            })
-            .collect();
+        let mut selected: Vec<_> = self.list().collect();
         selected.sort_by_key(|&(_, provenance)| std::cmp::Reverse(provenance));
         selected.truncate(count);
         selected.sort_by_key(|(assurance, _)| assurance.validator);
@@ -230,6 +297,18 @@ mod tests {
 
     fn build_assurance(validator: ValIndex, byte: u8) -> Assurance {
         Assurance { validator, signature: Signature([byte; 64].into()) }
+    }
+
+    #[test]
+    fn sample_shrinks_with_the_margin_over_the_quorum() {
+        let get_sample_len = |len, provenance| {
+            let mut set = AssuranceSet::new(1_023, 683);
+            (0..len).for_each(|validator| set.insert(build_assurance(validator, 1), provenance));
+            set.get_sample_len()
+        };
+        let sample_lens = [682, 683, 1_023].map(|len| get_sample_len(len, Provenance::Collected));
+        assert_eq!(sample_lens, [None, Some(683), Some(34)]);
+        assert_eq!(get_sample_len(683, Provenance::Verified), Some(0));
     }
 
     #[test]

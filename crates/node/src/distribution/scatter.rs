@@ -75,6 +75,7 @@ impl Distributor {
         let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();
+        let is_finished = |set: &AssuranceSet| set.is_complete() && set.is_settled();
         loop {
             let now = Instant::now();
             let actions = plan.poll(
@@ -89,7 +90,7 @@ impl Distributor {
                 Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),
                 None => (TrafficClass::Shards, task.deadline.min(start + timing.scatter_timeout)),
             };
-            if now >= deadline || collector.borrow().is_final() {
+            if now >= deadline || is_finished(&collector.borrow()) {
                 break;
             }
             for push in actions.pushes {

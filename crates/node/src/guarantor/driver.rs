@@ -16,7 +16,11 @@ use crate::{Event, Milestone, request::RequestError};
 impl Guarantor {
     pub(super) async fn run_job(self: Arc<Self>, job: Arc<Job>) {
         let (package_hash, core) = (to_hex(&job.package.hash()), job.core);
-        let result = self.run_stages(&job).await.map_err(|error| error.0);
+        let result = tokio::select! {
+            biased;
+            result = self.run_stages(&job) => result.map_err(|error| error.0),
+            never = self.audit_assurances(&job) => match never {},
+        };
         job.update(|state| state.handle_end(result));
         if let Err(refusal) = result {
             job.record_refusal(refusal);

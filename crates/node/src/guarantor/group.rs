@@ -2,7 +2,7 @@
 //!
 //! Each guarantor ends up with everything, so any of them can finish the builder's receipt.
 
-use std::sync::Arc;
+use std::{convert::Infallible, future::pending, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -21,6 +21,13 @@ use crate::{
 };
 
 impl Guarantor {
+    /// Runs beside every stage, since forwarded assurances can also excuse `job` from its refine.
+    pub(super) async fn audit_assurances(&self, job: &Job) -> Infallible {
+        let guarantee = job.wait_for(|state| state.guarantee().cloned()).await;
+        job.collector.audit(&self.chain, &guarantee).await;
+        pending().await
+    }
+
     /// Sends `signed` and later updates to both co-guarantors until `work` ends.
     pub(super) async fn inform_group_during<T>(
         self: &Arc<Self>,

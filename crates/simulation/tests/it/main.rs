@@ -8,6 +8,7 @@ mod clock_errors;
 mod cpu_order;
 mod early_shards;
 mod failover;
+mod false_assurances;
 mod false_listings;
 mod faulty_third;
 mod follow;
