@@ -2,6 +2,7 @@
 
 use coreguard_protocol::CodeHash;
 use jam_program_blob_common::{ProgramBlob as JamBlob, read_metadata_slice};
+use jam_types::PAGE_SIZE;
 use lru::LruCache;
 use parking_lot::Mutex;
 use polkavm::{
@@ -77,7 +78,17 @@ fn parse_program(bytes: &[u8]) -> Result<ProgramBlob, WorkError> {
     }
     // In the Gray Paper, a preimage without metadata is not code, and malformed code panics.
     read_metadata_slice(&mut &*bytes).ok_or(WorkError::BadCode)?;
-    JamBlob::from_bytes(bytes).and_then(|blob| validate_parts(blob.into())).ok_or(WorkError::Panic)
+    let blob = JamBlob::from_bytes(bytes).ok_or(WorkError::Panic)?;
+    let rw_page_count =
+        (blob.rw_data.len() as u32).div_ceil(PAGE_SIZE) + u32::from(blob.rw_data_padding_pages);
+    let mut parts = ProgramParts::empty(InstructionSetKind::JamV1);
+    parts.ro_data_size = blob.ro_data.len() as u32;
+    parts.rw_data_size = rw_page_count * PAGE_SIZE;
+    parts.stack_size = blob.stack_size;
+    parts.ro_data = blob.ro_data.into();
+    parts.rw_data = blob.rw_data.into();
+    parts.code_and_jump_table = blob.code_blob.into();
+    validate_parts(parts).ok_or(WorkError::Panic)
 }
 
 /// The Gray Paper's `deblob`: parses a jump table, instructions and their bitmask.

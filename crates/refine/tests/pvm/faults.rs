@@ -85,11 +85,11 @@ fn memory_hog_panics_at_the_limit() {
 
 #[test]
 fn each_item_reports_its_own_error() {
-    let valid = Item::from_source("a1 = 0; ret");
+    let valid = Item { gas_limit: 999, ..Item::from_source("a1 = 0; ret") };
     let from_code = |code: &[u8]| {
         let mut parts = assemble_parts("ret");
         parts.code_and_jump_table = code.into();
-        Item::from_parts(&parts)
+        Item { gas_limit: 999, ..Item::from_parts(&parts) }
     };
     let (items, expected): (Vec<_>, Vec<_>) = [
         (Item::new(&vec![0; 4_000_001]), Some(CodeOversize)),
@@ -102,6 +102,11 @@ fn each_item_reports_its_own_error() {
         (from_code(&[0, 0, 4, 50, 0, 255, 0, 0b1101]), Some(Panic)),
         (from_code(&[0, 0, 4, 50, 0, 100, 0, 0b101]), Some(Panic)),
         (from_code(&[0xe0, 0, 0, 0x20, 0, 2, 50, 0, 0b1]), None),
+        // Deviations: the Gray Paper permits jump table entries of 5 bytes, and `a0 = 2; jump [a0]`
+        // would loop through an entry of 0 bytes.
+        (from_code(&[1, 5, 2, 0, 0, 0, 0, 0, 50, 0, 0b1]), Some(Panic)),
+        (from_code(&[1, 0, 5, 51, 7, 2, 50, 7, 0b1001]), Some(Panic)),
+        (from_code(&[1, 1, 5, 0, 51, 7, 2, 50, 7, 0b1001]), Some(OutOfGas)),
         (Item { export_count: 1, ..valid.clone() }, Some(BadExports)),
         (
             Item::from_source("%rw_data_size = 200000000; a0 = 0x20000; a1 = 200000000; ret"),
@@ -131,4 +136,17 @@ fn roster_permits_every_pvm_program_or_single_ones() {
     assert_eq!(authorizer.check_roster(&any, &package), Err(Reason::UnknownCode));
     package.items[0].extrinsics[0].hash = Program::Publish.code_hash().0.into();
     assert!(!is_pvm_item(&package.items[0]));
+}
+
+/// The interpreter of `polkavm` 0.37 rounded the stack up to a power of two.
+#[test]
+fn stack_of_12288_bytes_keeps_its_contents_and_its_end() {
+    let run_blob = |blob| {
+        let output = run_item(Item { gas_limit: jam_types::max_refine_gas(), ..Item::new(blob) });
+        (output.result, output.gas_used)
+    };
+    let read = run_blob(include_bytes!("blobs/stack-read-12288.jam"));
+    let overflow = run_blob(include_bytes!("blobs/stack-overflow-12288.jam"));
+    assert_eq!(read, (Ok(vec![0, 0, 0, 0, 0x11, 0x22, 0x33, 0x44]), 2_100_000_028));
+    assert_eq!(overflow, (Err(Panic), 2_100_000_028));
 }

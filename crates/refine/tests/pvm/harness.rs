@@ -6,7 +6,9 @@ use coreguard_protocol::{ImportSpec, Mappings, Package, SigningKey, VerifiedBund
 use coreguard_refine::{BuilderAuthorizer, ItemOutput, Pvm, PvmConfig, PvmMode::*};
 use jam_program_blob_common::ProgramBlob;
 use jam_std_common::{ImportData, build_encoded_bundle, hash_raw, import_proofs};
-use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, SEGMENT_LEN, Segment, WorkItem};
+use jam_types::{
+    Authorizer, ExtrinsicSpec, PAGE_SIZE, RefineContext, SEGMENT_LEN, Segment, WorkItem,
+};
 use parking_lot::Mutex;
 use polkavm::{
     ProgramParts,
@@ -34,7 +36,19 @@ impl Item {
     }
 
     pub fn from_parts(parts: &ProgramParts) -> Self {
-        Self::new(&ProgramBlob::from_pvm(parts, Default::default()).to_vec().unwrap())
+        let mut ro_data = parts.ro_data.to_vec();
+        ro_data.resize(parts.ro_data_size as usize, 0);
+        let [page_count, initialized_count] =
+            [parts.rw_data_size, parts.rw_data.len() as u32].map(|len| len.div_ceil(PAGE_SIZE));
+        let blob = ProgramBlob {
+            metadata: Default::default(),
+            ro_data: ro_data.into(),
+            rw_data: parts.rw_data[..].into(),
+            code_blob: parts.code_and_jump_table[..].into(),
+            rw_data_padding_pages: (page_count - initialized_count).try_into().unwrap(),
+            stack_size: parts.stack_size,
+        };
+        Self::new(&blob.to_vec().unwrap())
     }
 
     pub fn from_source(source: &str) -> Self {

@@ -165,6 +165,11 @@ fn invoke_reports_each_exit_and_refunds_unused_gas() {
         expect_value(format!("a0 = u64 [{}]", FRAME + 8 * 8), 5),
     ];
     check_machine("a0 = 5; u8 [0x30010] = a0; ecalli 0; trap", &steps);
+
+    // A deviation that reports depend on: the Gray Paper names the lower, read-only page.
+    let steps =
+        [expect_call(12, &[0, 0x30, 1, 1], OK, 396), expect_exit(fault), expect_detail(0x3_1000)];
+    check_machine("u16 [0x30fff] = a0; trap", &steps);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod faults;
+mod generator;
 mod guests;
 mod harness;
 mod host_calls;
