@@ -336,3 +336,33 @@ validators; see performance.
 | 15 ms round trip | 15.4 to 15.7 ms |
 | 30, 85 or 180 ms round trip | 0.3 to 0.7 ms more |
 | CPU of sender and receiver together at 500 Mbit/s | 8.2% to 10.5% of one CPU; 6.6% to 9.5% without emulation |
+
+## Python
+
+```sh
+cargo build --release
+target/release/coreguard devnet --dir devnet --validators 24 &
+python python/benchmark.py target/release/coreguard devnet   # once the devnet is ready
+```
+
+Milliseconds from reading the file to the verified receipt, including the handshake: the median and
+range of five, alternating with the CLI. Both check the report. The clients and 24 validators share four
+CPUs of a host that is busy with other work, so compare within a row.
+
+| File | Python | CLI |
+|---|---|---|
+| 1 KB | 40 (31-60) | 26 (22-35) |
+| 12 MB | 807 (561-1,126) | 246 (225-325) |
+
+With `report_check=False`, 12 MB took 312 ms (292-349). The check's CPU time grows with the network:
+
+| File | 24 validators | 99 | 1,023 |
+|---|---|---|---|
+| 1 KB | under 1 ms | 1 ms | 11 ms |
+| 12 MB | 0.26 s | 0.48 s | 2.0 s |
+
+A follower returned 100,000 past packages in 35 s from a cold start, and a live one about 0.1 s after
+its builder had the receipt.
+
+aioquic's CPU time is per datagram, so the client uses 16,000-byte datagrams on loopback. The 1,452-byte
+datagrams of other paths added about 400 ms to a 12 MB upload.
