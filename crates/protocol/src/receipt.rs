@@ -73,7 +73,7 @@ impl Receipt {
 
     /// Verifies the receipt against `network` and the records that it embeds.
     ///
-    /// A retired authority key can forge records that omit its handover, which only
+    /// A retired authority key can forge records that omit the change of authority, which only
     /// [`verify_with_schedule`](Self::verify_with_schedule) detects.
     pub fn verify(self, network: &Network) -> Result<VerifiedReceipt, ReceiptError> {
         self.verify_with_schedule(&Schedule::new(network.clone()))

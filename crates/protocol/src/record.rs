@@ -109,7 +109,7 @@ impl Roster {
     }
 
     /// Checks that the roster may follow `previous`. Shard custody belongs to an index, so a key
-    /// keeps its index, and few indices change hands at once.
+    /// keeps its index, and at most [`Self::get_replacement_limit`] indices get a new key.
     pub fn validate_succession(&self, previous: &Self) -> Result<(), RosterError> {
         let new_keys: BTreeSet<Public> = (self.validators.iter().zip(&previous.validators))
             .filter(|(new, old)| new.ed25519 != old.ed25519)

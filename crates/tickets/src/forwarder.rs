@@ -19,9 +19,10 @@ use jam_std_common::hash_encoded;
 
 use crate::{Lottery, Timing, lottery::get_phase};
 
-/// A late first pass runs at most this much faster. An on-time ticket needs up to 85 / 35.
+/// The limit on how much faster a late first pass runs. One that starts at [`Timing::on_time_end`]
+/// has 35% of the window in place of 85%, and so needs 85 / 35.
 const MAX_FIRST_PASS_SPEEDUP: f64 = 2.5;
-/// A forward that is overdue by more becomes a retry, because catching up would be a burst.
+/// Sending all overdue forwards would be a burst, so one that is later than this becomes a retry.
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// During the first pass, there is at most one retry for this many scheduled forwards.
 const FORWARDS_PER_RETRY: u32 = 10;
@@ -222,7 +223,8 @@ impl Forwarder {
 
     fn get_next_retry_time(&self, now: Duration, ready_count: u32) -> Duration {
         let (timing, window) = (&self.timing, self.timing.window());
-        // An idle turn takes as long as a retry, or a healed partition would release all proxies at once.
+        // The interval also applies if `ready_count` is 0, or all proxies would retry at once when a
+        // partition ends.
         if now < timing.first_pass_end() {
             let interval = timing.get_forward_interval(self.validator_count) * FORWARDS_PER_RETRY;
             return (now + interval).min(timing.first_pass_end());

@@ -138,7 +138,7 @@ impl Lottery {
     ) -> bool {
         let key = self.next.get_validator(member).bandersnatch;
         let message = get_seal_message(self.entropy(), ticket.attempt);
-        // The ticket's own verification checks the subgroup of the output that both share.
+        // The ticket's own verification checks the subgroup of the output, which is equal in both.
         ownership.0[..PREOUT_SERIALIZED_SIZE] == ticket.signature.0[..PREOUT_SERIALIZED_SIZE]
             && key.vrf_verify(&message, &self.get_owner_context(), ownership).is_ok()
     }

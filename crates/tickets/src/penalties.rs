@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::Timing;
 
 /// Invalid proofs in a row that a peer may send before it is limited.
-const BURST: u32 = 4;
+const MAX_CONSECUTIVE_FAILURES: u32 = 4;
 /// Further invalid proofs that it may send per forwarding window.
 const FAILURES_PER_WINDOW: u32 = 20;
 
@@ -36,7 +36,7 @@ impl Penalties {
 
     /// Records an invalid proof from `peer`, or a request that costs as much.
     pub fn charge(&mut self, peer: ValIndex, now: Instant) {
-        let limiter = RateLimiter::new(self.cost * (BURST - 1));
+        let limiter = RateLimiter::new(self.cost * (MAX_CONSECUTIVE_FAILURES - 1));
         self.limiters.entry(peer).or_insert(limiter).reserve(now, self.cost);
     }
 }

@@ -28,7 +28,7 @@ pub struct Assignment {
     pub recipients: BTreeSet<ValIndex>,
 }
 
-/// A fact to store.
+/// An input of [`TicketPool::commit`].
 #[derive(Clone, Debug)]
 pub enum Entry {
     /// The validator received this ticket.
@@ -43,7 +43,7 @@ pub enum Entry {
 
 /// An [`Entry`] as it is stored.
 #[derive(Encode, Decode)]
-enum Record {
+enum LogItem {
     Received(TicketEnvelope),
     Assigned(Assignment),
     Submitted(TicketEnvelope),
@@ -72,15 +72,15 @@ pub struct TicketPool {
 impl TicketPool {
     /// Opens the pool of `epoch`, which is empty if `files` has none.
     pub fn open(files: &StateFiles, epoch: EpochIndex) -> Result<(Self, Recovered), Error> {
-        let log_name = format!("{LOG_PREFIX}{epoch}");
+        let log_name = format_log_name(epoch);
         let (log, items) = files.open_log(&log_name)?;
         let (mut attempts, mut recovered) = (BTreeMap::new(), Recovered::default());
-        for record in items.iter().filter_map(|item| codec::decode(item).ok()) {
-            match record {
-                Record::Received(ticket) => _ = attempts.insert(ticket.id(), ticket.attempt),
-                Record::Assigned(assignment) => recovered.assignments.push(assignment),
-                Record::Submitted(ticket) => _ = recovered.undecided.insert(ticket.id(), ticket),
-                Record::Decided(own_ticket) => {
+        for log_item in items.iter().filter_map(|item| codec::decode(item).ok()) {
+            match log_item {
+                LogItem::Received(ticket) => _ = attempts.insert(ticket.id(), ticket.attempt),
+                LogItem::Assigned(assignment) => recovered.assignments.push(assignment),
+                LogItem::Submitted(ticket) => _ = recovered.undecided.insert(ticket.id(), ticket),
+                LogItem::Decided(own_ticket) => {
                     recovered.undecided.remove(&own_ticket.body.id);
                     recovered.decided.push(own_ticket);
                 }
@@ -98,23 +98,24 @@ impl TicketPool {
     /// Removes the pools of all epochs before `first_kept_epoch`.
     pub fn expire(files: &StateFiles, first_kept_epoch: EpochIndex) -> Result<(), Error> {
         (Self::list_epochs(files)?.range(..first_kept_epoch))
-            .try_for_each(|epoch| files.remove_log(&format!("{LOG_PREFIX}{epoch}")))
+            .try_for_each(|epoch| files.remove_log(&format_log_name(*epoch)))
     }
 
     /// Stores `entries` with one sync, and returns the received tickets that are new to the pool.
     pub fn commit(&self, entries: Vec<Entry>) -> Result<Vec<TicketBody>, Error> {
         let log = self.log.lock();
         let mut new_tickets = BTreeSet::new();
-        let to_record = |entry| match entry {
+        let to_log_item = |entry| match entry {
             Entry::Received(ticket) => {
                 let is_new = !self.contains(ticket.body().id) && new_tickets.insert(ticket.body());
-                is_new.then(|| Record::Received(ticket.envelope().clone()))
+                is_new.then(|| LogItem::Received(ticket.envelope().clone()))
             }
-            Entry::Assigned(assignment) => Some(Record::Assigned(assignment)),
-            Entry::Submitted(ticket) => Some(Record::Submitted(ticket.envelope().clone())),
-            Entry::Decided(own_ticket) => Some(Record::Decided(own_ticket)),
+            Entry::Assigned(assignment) => Some(LogItem::Assigned(assignment)),
+            Entry::Submitted(ticket) => Some(LogItem::Submitted(ticket.envelope().clone())),
+            Entry::Decided(own_ticket) => Some(LogItem::Decided(own_ticket)),
         };
-        let items: Vec<_> = entries.into_iter().filter_map(to_record).map(|r| r.encode()).collect();
+        let items: Vec<_> =
+            entries.into_iter().filter_map(to_log_item).map(|item| item.encode()).collect();
         log.append(&items)?;
         self.attempts.lock().extend(new_tickets.iter().map(|body| (body.id, body.attempt)));
         Ok(new_tickets.into_iter().collect())
@@ -128,7 +129,7 @@ impl TicketPool {
     /// Reads the tickets, with their proofs, from `files`.
     pub fn read_tickets(&self, files: &StateFiles) -> Result<Vec<TicketEnvelope>, Error> {
         let decode = |item: &[u8]| match codec::decode(item) {
-            Ok(Record::Received(ticket)) => Some(ticket),
+            Ok(LogItem::Received(ticket)) => Some(ticket),
             _ => None,
         };
         Ok(files.read_log(&self.log_name)?.iter().filter_map(|item| decode(item)).collect())
@@ -138,4 +139,8 @@ impl TicketPool {
     pub fn list_tickets(&self) -> Vec<TicketBody> {
         self.attempts.lock().iter().map(|(&id, &attempt)| TicketBody { id, attempt }).collect()
     }
+}
+
+fn format_log_name(epoch: EpochIndex) -> String {
+    format!("{LOG_PREFIX}{epoch}")
 }

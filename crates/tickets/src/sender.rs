@@ -14,9 +14,10 @@ use coreguard_protocol::{
 
 use crate::{Lottery, Timing, lottery::get_phase};
 
-/// Progress is judged once this many acknowledgements are due, which makes chance unlikely.
+/// `detect_stall` waits until this many forwards are due, so that a stall is rarely random.
 const MIN_EXPECTED_COUNT: f64 = 12.0;
-/// A healthy proxy achieves at least 2/3 of its schedule, and one in a minority at most 1/3.
+/// Separates a proxy that reaches a quorum, and so at least 2/3 of its scheduled recipients, from
+/// one in a minority partition, which reaches at most 1/3.
 const MIN_PROGRESS_RATIO: f64 = 0.4;
 /// If this many proxies stall, the cause is the network, to which more proxies would only add load.
 const MAX_STALL_COUNT: u8 = 2;
@@ -200,14 +201,15 @@ impl Sender {
     /// proxy fail a ticket that its first proxy delivered.
     fn is_missing_confirmed(&self) -> bool {
         let timing = &self.timing;
-        let witnesses = self.proxies.iter().filter(|p| p.answered_at >= timing.first_pass_end());
+        let serving_proxies =
+            self.proxies.iter().filter(|proxy| proxy.answered_at >= timing.first_pass_end());
         let retry_duration =
             timing.get_min_retry_interval(self.validator_count) * self.missing.len() as u32;
         let has_finished = |proxy: &Proxy| {
             proxy.accepted_at.is_some_and(|time| time + retry_duration < proxy.answered_at)
                 && proxy.answered_at >= timing.retry_end()
         };
-        witnesses.clone().count() >= 2 && witnesses.into_iter().any(has_finished)
+        serving_proxies.clone().count() >= 2 && serving_proxies.into_iter().any(has_finished)
     }
 
     /// Returns the position of each proxy that has a request coming, and the time of that request.

@@ -92,8 +92,8 @@ impl Timing {
         (self.first_pass_end() - self.window_start) / validator_count.into()
     }
 
-    /// Returns the shortest time between two retries of a ticket: all validators fit into a tenth
-    /// of the window. A network of fewer than 100 validators has the limit of one with 100.
+    /// Returns the shortest time between two retries of a ticket, at which `validator_count`
+    /// retries, and at least 100, fit between [`Self::first_pass_end`] and [`Self::retry_end`].
     pub fn get_min_retry_interval(&self, validator_count: u16) -> Duration {
         self.window() / 10 / validator_count.max(100).into()
     }
@@ -115,7 +115,7 @@ impl Timing {
     }
 
     /// Returns when proxies send the forwards of the slot that contains `time`. One time for all
-    /// gives each recipient one batch, and lets the forwards and their replies share wake-ups.
+    /// gives each recipient one batch, and lets one wake-up handle many forwards and replies.
     pub fn get_batch_time(&self, time: Duration) -> Duration {
         let slot_index = time.saturating_sub(self.start).as_nanos() / self.slot_duration.as_nanos();
         self.start
@@ -125,7 +125,7 @@ impl Timing {
 
     /// Returns when a validator that runs from `now` on builds its ring and proves its tickets.
     ///
-    /// `phase`, from 0 to 1, spreads validators that share a host over the last two thirds of the
+    /// `phase`, from 0 to 1, spreads validators on one host over the last two thirds of the
     /// time until submission. The first third is left for a starting network to form its mesh.
     pub fn get_proving_time(&self, now: Duration, phase: f64) -> Duration {
         let lead_time = self.submission - self.start;

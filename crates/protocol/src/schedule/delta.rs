@@ -102,7 +102,7 @@ impl Schedule {
     pub fn encode_page(&self, request: &ScheduleRequest) -> Bytes {
         let first_epoch = request.first_epoch.min(self.end_epoch() - 1).max(request.gap_start);
         let (mut base, mut page) = (self.get_first_roster(), Vec::new());
-        let records = (self.iter_handovers(request.gap_start..first_epoch))
+        let records = (self.iter_authority_changes(request.gap_start..first_epoch))
             .chain(self.iter_records(first_epoch))
             .take_while(|signed| signed.record.first_epoch < request.end_epoch);
         for signed in records.take(MAX_PAGE_RECORDS) {

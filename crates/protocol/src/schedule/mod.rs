@@ -68,7 +68,7 @@ impl Schedule {
                 return Err(ScheduleError::Overlap(first_epoch));
             }
             let is_signer_retired =
-                self.iter_handovers(first_epoch..EpochIndex::MAX).next().is_some();
+                self.iter_authority_changes(first_epoch..EpochIndex::MAX).next().is_some();
             if merged.insert(signed)? && is_signer_retired {
                 return Err(ScheduleError::RetiredSigner(first_epoch));
             }
@@ -161,7 +161,10 @@ impl Schedule {
     }
 
     /// Builds one record at a time of those inside `epochs` that name a next authority.
-    fn iter_handovers(&self, epochs: Range<EpochIndex>) -> impl Iterator<Item = SignedRecord> {
+    fn iter_authority_changes(
+        &self,
+        epochs: Range<EpochIndex>,
+    ) -> impl Iterator<Item = SignedRecord> {
         let first_epochs: Vec<_> = (self.history.read().get_headers(epochs.start).iter())
             .take_while(|header| header.epochs().end <= epochs.end)
             .filter(|header| header.next_authority.is_some())
