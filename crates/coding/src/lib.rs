@@ -52,7 +52,7 @@ pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;
 pub use package::{EncodedPackage, ErasureTree, verify_encoding};
-pub use parallel::{count_threads, run_with_threads, run_workers};
+pub use parallel::{count_threads, run_with_threads, run_workers, start_helper_threads};
 pub use rows::{BundleShards, SegmentShards};
 pub use segments::{
     Exports, ProofPage, SEGMENTS_PER_PAGE, SegmentClaim, count_proof_pages, get_segment_proof_len,

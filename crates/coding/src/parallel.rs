@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::num::NonZero;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, Mutex};
 use std::{iter, thread};
 
@@ -11,23 +12,32 @@ use crate::SimdLevel;
 
 /// Hashing or coding this many bytes takes several times as long as waking a thread.
 const MIN_BYTES_PER_THREAD: usize = 1 << 20;
-/// The cores of JAM's reference validator.
-const MAX_THREAD_COUNT: usize = 16;
-/// This many computations run at once without queueing, so a short one need not wait for a long one.
-const CONCURRENT_JOB_COUNT: usize = 3;
+/// Constant, because 1,023 validators on one host have 32 process IDs each.
+const MAX_HELPER_COUNT: usize = 4;
 
-static CPU_COUNT: LazyLock<usize> =
-    LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREAD_COUNT));
+/// The helpers and the caller.
+static CPU_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    thread::available_parallelism().map_or(1, NonZero::get).min(MAX_HELPER_COUNT + 1)
+});
+/// A computation uses only idle helpers, so a short one never waits for a long one.
+static IDLE_HELPER_COUNT: LazyLock<AtomicUsize> = LazyLock::new(|| (*CPU_COUNT - 1).max(1).into());
 
-/// Starts with the first large computation. `None` if its threads cannot start.
+/// `None` if its threads cannot start.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let thread_count = CONCURRENT_JOB_COUNT * (*CPU_COUNT - 1).max(1);
+    let thread_count = IDLE_HELPER_COUNT.load(Relaxed);
     ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .thread_name(|_| "parallel".into())
         .build()
         .ok()
 });
+
+/// Starts the helper threads now. Otherwise the first large computation does.
+pub fn start_helper_threads() {
+    if *CPU_COUNT > 1 {
+        LazyLock::force(&POOL);
+    }
+}
 
 thread_local! {
     /// Overrides [`count_threads`] on this thread.
@@ -83,9 +93,30 @@ pub fn run_workers<Task>(
         level.run_with(|| run_with_threads(1, || run_worker(&mut tasks)));
     };
     pool.in_place_scope(|scope| {
-        (1..thread_count).for_each(|_| scope.spawn(|_| run_thread()));
+        for helper in (1..thread_count).map_while(|_| HelperPermit::try_acquire()) {
+            scope.spawn(|_| {
+                let _helper = helper;
+                run_thread();
+            });
+        }
         run_thread();
     });
+}
+
+/// One of `IDLE_HELPER_COUNT`, returned on drop.
+struct HelperPermit;
+
+impl HelperPermit {
+    fn try_acquire() -> Option<Self> {
+        IDLE_HELPER_COUNT.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).ok()?;
+        Some(Self)
+    }
+}
+
+impl Drop for HelperPermit {
+    fn drop(&mut self) {
+        IDLE_HELPER_COUNT.fetch_add(1, Relaxed);
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

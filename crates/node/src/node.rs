@@ -8,7 +8,7 @@ use coreguard_protocol::{
     messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
 use coreguard_recovery::{Recovery, RecoveryConfig};
-use coreguard_runtime::{Pool, get_cpu_count, run_blocking};
+use coreguard_runtime::{Pool, get_cpu_count, run_blocking, start_validator_pools};
 use coreguard_store::{Identity, StoreConfig};
 use rand::Rng;
 use tokio::{sync::broadcast, time::sleep};
@@ -47,6 +47,8 @@ pub struct Node {
 pub enum StartError {
     #[error("the key is a well-known development key; make a secret one with `coreguard keygen`")]
     DevelopmentKey,
+    #[error("cannot start the validator's threads")]
+    Threads(#[source] std::io::Error),
     #[error(transparent)]
     Store(#[from] coreguard_store::Error),
     #[error(transparent)]
@@ -92,6 +94,8 @@ impl Node {
         if development::is_well_known(&seed) && !network.parameters().is_development {
             return Err(StartError::DevelopmentKey);
         }
+        start_validator_pools().map_err(StartError::Threads)?;
+        coreguard_coding::start_helper_threads();
         let Environment { socket, clock, file_system, refiner, interceptor } = environment;
         let (key, network_id) = (seed.derive_signing_key(), network.id());
         let store_config = StoreConfig {

@@ -1,6 +1,6 @@
 //! Routes each incoming stream to its service, and turns a handler's error into a refusal.
 
-use std::sync::Arc;
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use coreguard_network::Endpoint;
 use coreguard_protocol::{
@@ -20,7 +20,7 @@ use crate::{
     relay::Relay,
     request::{Call, Request, RequestError},
     signer::Signer,
-    supervisor::Supervisor,
+    supervisor::{Supervisor, get_panic_message},
     tickets::Tickets,
 };
 
@@ -106,7 +106,14 @@ impl Server {
         if access == Access::Validators && !is_validator {
             return Err(Reason::Forbidden.into());
         }
-        handler.await
+        if is_validator {
+            return handler.await;
+        }
+        // Anyone can open a stream, so input that causes a panic must not stop the validator.
+        AssertUnwindSafe(handler).catch_unwind().await.unwrap_or_else(|payload| {
+            let message = get_panic_message(&*payload);
+            Err(RequestError::from_local(format!("a client's stream handler panicked: {message}")))
+        })
     }
 
     /// Routes the streams whose handlers read one message at a time, and all others as calls.

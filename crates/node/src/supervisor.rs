@@ -74,7 +74,7 @@ impl Supervisor {
     }
 }
 
-fn get_panic_message(payload: &(dyn Any + Send)) -> String {
+pub fn get_panic_message(payload: &(dyn Any + Send)) -> String {
     let literal = payload.downcast_ref::<&str>().map(|&message| message.to_owned());
     literal.or_else(|| payload.downcast_ref().cloned()).unwrap_or_default()
 }

@@ -8,6 +8,7 @@ mod clock;
 mod executor;
 mod rate_limiter;
 mod reading;
+mod thread_pool;
 mod workers;
 
 pub use backoff::Backoff;
@@ -18,5 +19,5 @@ pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
 pub use workers::{
     LatencyModel, Pool, enable_inline_execution, enable_inline_execution_with_latency,
-    get_cpu_count, run_blocking,
+    get_cpu_count, run_blocking, start_validator_pools,
 };

@@ -1,11 +1,15 @@
 //! Thread pools for work that must stay off the async executor.
 
-use std::{cell::Cell, num::NonZero, panic, sync::LazyLock, thread, time::Duration};
-
-use tokio::{
-    runtime::{Builder, Runtime},
-    sync::oneshot,
+use std::{
+    cell::Cell,
+    io,
+    num::NonZero,
+    sync::{LazyLock, OnceLock},
+    thread,
+    time::Duration,
 };
+
+use crate::thread_pool::ThreadPool;
 
 /// Each pool has its own threads, so a long job never queues ahead of a short one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,17 +26,42 @@ pub enum Pool {
 
 /// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
 const SHORT_THREAD_COUNT: usize = 8;
-/// A package is refined and encoded at once, possibly beside a refine that has outlasted its turn.
-const LONG_THREADS_PER_CPU: usize = 3;
+/// Constant, because 1,023 validators on one host have 32 process IDs each.
+const VALIDATOR_LONG_THREAD_COUNT: usize = 4;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 const BACKGROUND_NICENESS: i32 = 10;
 
-static SHORT: LazyLock<Runtime> = LazyLock::new(|| build_pool("short", SHORT_THREAD_COUNT, || ()));
-static LONG: LazyLock<Runtime> =
-    LazyLock::new(|| build_pool("long", LONG_THREADS_PER_CPU * get_cpu_count(), || ()));
-static BACKGROUND: LazyLock<Runtime> =
-    LazyLock::new(|| build_pool("background", BACKGROUND_THREAD_COUNT, lower_thread_priority));
-static IDLE: LazyLock<Runtime> = LazyLock::new(|| build_pool("idle", 1, set_idle_policy));
+static POOLS: [OnceLock<ThreadPool>; 4] = [const { OnceLock::new() }; 4];
+
+impl Pool {
+    /// Starts the pool unless it runs. `long_thread_count` applies to [`Pool::Long`].
+    fn get_or_start(self, long_thread_count: usize) -> io::Result<&'static ThreadPool> {
+        let cell = &POOLS[self as usize];
+        if let Some(pool) = cell.get() {
+            return Ok(pool);
+        }
+        let pool = match self {
+            Self::Short => ThreadPool::start("short", SHORT_THREAD_COUNT, || ()),
+            Self::Long => ThreadPool::start("long", long_thread_count, || ()),
+            Self::Background => {
+                ThreadPool::start("background", BACKGROUND_THREAD_COUNT, lower_thread_priority)
+            }
+            Self::Idle => ThreadPool::start("idle", 1, set_idle_policy),
+        }?;
+        Ok(cell.get_or_init(|| pool))
+    }
+}
+
+/// Starts every pool with a validator's thread counts, so that [`run_blocking`] creates no thread
+/// later. Without this call, a pool starts with its first job, and [`Pool::Long`] has a thread per CPU.
+pub fn start_validator_pools() -> io::Result<()> {
+    if INLINE_LATENCY.get().is_none() {
+        for pool in [Pool::Short, Pool::Long, Pool::Background, Pool::Idle] {
+            pool.get_or_start(VALIDATOR_LONG_THREAD_COUNT)?;
+        }
+    }
+    Ok(())
+}
 
 /// Returns the simulated duration of the job that has just run on a pool.
 pub type LatencyModel = fn(Pool) -> Duration;
@@ -57,35 +86,16 @@ pub async fn run_blocking<T: Send + 'static>(
         }
         return output;
     }
-    let runtime = match pool {
-        Pool::Short => &SHORT,
-        Pool::Long => &LONG,
-        Pool::Background => &BACKGROUND,
-        Pool::Idle => &IDLE,
-    };
-    // The result of an urgent job ends the executor's sleep between wake-ups.
-    let caller = matches!(pool, Pool::Short | Pool::Long).then(thread::current);
-    let (sender, receiver) = oneshot::channel();
-    let task = runtime.spawn_blocking(move || {
-        if sender.send(job()).is_ok()
-            && let Some(caller) = caller
-        {
-            caller.unpark();
-        }
-    });
-    if let Ok(output) = receiver.await {
-        return output;
-    }
-    panic::resume_unwind(task.await.expect_err("only a panic drops the sender").into_panic())
+    let threads = pool.get_or_start(get_cpu_count()).expect("the process may create threads");
+    threads.run(matches!(pool, Pool::Short | Pool::Long), job).await
 }
 
 /// Returns the number of CPUs that this process may use. It is 1 under inline execution, so that a
 /// simulation does not depend on its host.
 pub fn get_cpu_count() -> usize {
-    match INLINE_LATENCY.get() {
-        Some(_) => 1,
-        None => thread::available_parallelism().map_or(1, NonZero::get),
-    }
+    static CPU_COUNT: LazyLock<usize> =
+        LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get));
+    if INLINE_LATENCY.get().is_some() { 1 } else { *CPU_COUNT }
 }
 
 /// Makes [`run_blocking`] run jobs on the calling thread, which deterministic simulation requires.
@@ -96,16 +106,6 @@ pub fn enable_inline_execution() {
 /// As [`enable_inline_execution`], and delays each result, so that other tasks run meanwhile.
 pub fn enable_inline_execution_with_latency(model: LatencyModel) {
     INLINE_LATENCY.set(Some(model));
-}
-
-/// Only the runtime's blocking pool is used: it starts threads on demand and ends idle ones.
-fn build_pool(name: &str, thread_count: usize, on_thread_start: fn()) -> Runtime {
-    Builder::new_current_thread()
-        .thread_name(name)
-        .max_blocking_threads(thread_count)
-        .on_thread_start(on_thread_start)
-        .build()
-        .expect("a runtime without drivers needs no operating system resources")
 }
 
 /// Niceness is per thread on Linux only; elsewhere it would slow the whole process.

@@ -10,4 +10,5 @@ mod operator;
 mod outcomes;
 mod process;
 mod programs;
+mod threads;
 mod tickets;

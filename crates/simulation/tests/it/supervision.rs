@@ -3,7 +3,7 @@
 use std::{panic::resume_unwind, sync::Arc};
 
 use coreguard_node::TaskFailure;
-use coreguard_protocol::ChainView;
+use coreguard_protocol::{ChainView, Reason, messages::kind};
 use futures::FutureExt;
 
 use crate::support::*;
@@ -32,5 +32,24 @@ fn panicked_task_stops_the_node_and_a_restart_recovers_it() {
         behavior.lock().on_refine = None;
         cluster.restart([host]).await;
         wait_for_shards(cluster, host, &packages, 4).await;
+    });
+}
+
+#[test]
+fn panic_in_the_handler_of_a_client_ends_only_its_stream() {
+    run(async |cluster| {
+        let host = cluster.get_guarantors(0)[0];
+        let behavior = cluster.get_host(host).behavior.clone();
+        behavior.lock().rewrite = Some(Box::new(|context, message| {
+            if context.kind == kind::SUBMIT_AND_WATCH {
+                resume_unwind(Box::new("injected"));
+            }
+            Some(message)
+        }));
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        expect_refusal(Reason::LocalFailure, submit_to(&client, host, &package.signed)).await;
+
+        behavior.lock().rewrite = None;
+        submit_to(&client, host, &package.signed).await.expect("the node still runs");
     });
 }
