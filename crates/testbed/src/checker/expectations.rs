@@ -59,6 +59,7 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
         ("in_slot_min", in_slot_min, &eligible, get_in_slot_share(&eligible)),
         ("offered_in_slot_min", offered_in_slot_min, &valid, get_in_slot_share(&valid)),
         ("stall_max", expectation.stall_max.map(Bound::Max), &eligible, stall),
+        ("available_min", expectation.available_min.map(Bound::Min), &offered, available_share),
         ("available_max", expectation.available_max.map(Bound::Max), &offered, available_share),
     ]
     .into_iter()

@@ -127,7 +127,11 @@ impl MergedRun {
             usize::from(parameters.validator_count) - faulted.len() >= parameters.quorum()
                 && group.iter().filter(|guarantor| faulted.contains(guarantor)).count() <= 1
         };
-        package.defect.is_none() && package.is_first && checkpoints.into_iter().all(is_healthy_at)
+        let load = self.scenario.rollups[self.get_class(package)].get_load(package.due_slot);
+        package.defect.is_none()
+            && package.is_first
+            && !load.is_overloaded
+            && checkpoints.into_iter().all(is_healthy_at)
     }
 }
 

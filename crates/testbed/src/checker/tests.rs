@@ -54,6 +54,19 @@ fn evaluate_check(summaries: &[Summary], name: &str) -> (bool, Option<f64>) {
 }
 
 #[test]
+fn overloaded_packages_are_offered_but_not_eligible() {
+    let mut summaries = create_summaries(
+        "slots = [0, 10]\navailable_min = 0.8\n[[rollups.phases]]\nslots = [2, 5]\noverloaded = true",
+    );
+    summaries[0].packages[2..4].iter_mut().for_each(|package| package.receipt_ms = None);
+    assert_eq!(evaluate_check(&summaries, "available_min"), (true, Some(0.8)));
+    summaries[0].packages[4].receipt_ms = None;
+    assert_eq!(evaluate_check(&summaries, "available_min"), (false, Some(0.7)));
+    assert!(evaluate_check(&summaries, "invariant 6").0);
+    assert_eq!(Report::new(summaries.into()).unwrap().classes[0].eligible_count, 7);
+}
+
+#[test]
 fn bounds_count_a_missing_receipt_as_infinite_latency() {
     let mut summaries = create_summaries(
         "slots = [0, 10]\np99_ms = 200\nin_slot_min = 0.9\nstall_max = 1\navailable_max = 0.9",

@@ -171,6 +171,7 @@ pub struct Expectation {
     pub in_slot_min: Option<f64>,
     pub offered_in_slot_min: Option<f64>,
     pub stall_max: Option<f64>,
+    pub available_min: Option<f64>,
     pub available_max: Option<f64>,
     pub ticket_peak_max: Option<f64>,
     pub lost_share_max: Option<f64>,

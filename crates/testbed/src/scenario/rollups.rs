@@ -87,6 +87,9 @@ pub struct Load {
     pub refine_ms: Dist,
     pub offset_ms: Dist,
     pub per_slot: f64,
+    /// Whether the packages ask for more than their guarantors can compute. They are not eligible.
+    #[serde(rename = "overloaded")]
+    pub is_overloaded: bool,
     #[serde_as(as = "OneOrMany<_>")]
     pub import_from: Vec<String>,
     pub import_age: Dist,
@@ -108,6 +111,7 @@ impl Default for Load {
             refine_ms: Dist::default(),
             offset_ms: Dist::default(),
             per_slot: 1.0,
+            is_overloaded: false,
             import_from: vec!["self".into()],
             import_age: Dist::Constant(1.0),
             import_sources: Dist::Constant(1.0),
