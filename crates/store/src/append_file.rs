@@ -44,9 +44,16 @@ impl AppendFile {
         self.len
     }
 
-    /// Appends `data` durably. After an error the length is unchanged and a retry is safe.
-    pub fn append(&mut self, mut data: Vec<u8>) -> Result<(), Error> {
+    /// Durably appends what `encode` adds to a buffer, given its offset: at most `max_len` bytes.
+    /// After an error nothing is acknowledged, and a retry is safe.
+    pub fn append(
+        &mut self,
+        max_len: usize,
+        encode: impl FnOnce(&mut Vec<u8>, u64),
+    ) -> Result<(), Error> {
         self.trim_after_failure()?;
+        let mut data = Vec::with_capacity(max_len);
+        encode(&mut data, self.len);
         let end = self.len + data.len() as u64;
         let evicted_range = get_cache_start(self.len)..get_cache_start(end);
         if !evicted_range.is_empty() {
@@ -60,28 +67,25 @@ impl AppendFile {
         self.sync_append(write, end, self.len + data.len() as u64)
     }
 
-    /// As [`Self::append`], but bypasses the page cache. `encode` appends at most `max_len` bytes.
+    /// As [`Self::append`], but bypasses the page cache.
     ///
     /// The write covers whole aligned blocks: it repeats the acknowledged start of the first one,
     /// as a write-back of that page would, and pads the last one with zeros.
     pub fn append_direct(
         &mut self,
         max_len: usize,
-        encode: impl FnOnce(&mut Vec<u8>),
+        encode: impl FnOnce(&mut Vec<u8>, u64),
     ) -> Result<(), Error> {
         self.trim_after_failure()?;
-        let tail_len = get_misalignment(self.len);
-        let offset = self.len - tail_len as u64;
         // A copy from memory would hide damage to these bytes from readers, even if the sync fails.
-        let mut tail = self.file.read_direct(offset, tail_len)?.to_vec();
-        // The read is short if the file was truncated from outside, which must not shift new data.
-        tail.resize(tail_len, 0);
+        let mut tail = self.read_or_skip_tail();
+        let offset = self.len - tail.len() as u64;
 
         let buffer = &mut self.direct_buffer;
         reset_aligned(buffer, max_len + 2 * DIRECT_ALIGNMENT);
         let start = buffer.len();
         buffer.append(&mut tail);
-        encode(buffer);
+        encode(buffer, self.len);
         let data_len = buffer.len() - start;
         let padded_len = data_len.next_multiple_of(DIRECT_ALIGNMENT);
         buffer.resize(start + padded_len, 0);
@@ -91,6 +95,35 @@ impl AppendFile {
             *buffer = Vec::new();
         }
         self.sync_append(write, offset + data_len as u64, offset + padded_len as u64)
+    }
+
+    /// Returns the acknowledged start of the last block. If that block is unreadable, a partial
+    /// write or truncation of it would fail too, so `len` moves to the next one. Readers skip the
+    /// gap as they skip damage.
+    fn read_or_skip_tail(&mut self) -> Vec<u8> {
+        let tail_len = get_misalignment(self.len);
+        let Ok(tail) = self.file.read_direct(self.len - tail_len as u64, tail_len) else {
+            self.len = self.len.next_multiple_of(DIRECT_ALIGNMENT as u64);
+            return Vec::new();
+        };
+        let mut tail = tail.to_vec();
+        // The read is short if the file was truncated from outside, which must not shift new data.
+        tail.resize(tail_len, 0);
+        tail
+    }
+
+    /// Tests whether an append of `len` bytes succeeds, and removes it again.
+    pub fn probe_append(&mut self, len: usize) -> Result<(), Error> {
+        let mut start = self.len;
+        let result = self.append_direct(len, |data, offset| {
+            start = offset;
+            // A file system that compresses stores zeros as a hole, which needs no space.
+            data.resize(data.len() + len, 0xff);
+        });
+        result.and_then(|()| {
+            (self.len, self.has_failed) = (start, true);
+            self.trim()
+        })
     }
 
     /// Acknowledges the data up to `end`, if `write`, which ends at `padded_end`, becomes durable.
@@ -118,6 +151,7 @@ impl AppendFile {
 
     /// Durably removes everything after the acknowledged data.
     pub fn trim(&mut self) -> Result<(), Error> {
+        self.read_or_skip_tail();
         self.prefilled_len = self.len;
         self.file.set_len(self.len)?;
         self.file.sync()?;

@@ -88,9 +88,42 @@ impl Directory {
         Ok(file)
     }
 
+    /// Reads the whole file `name` with [`Self::salvage_range`].
     pub fn read_file(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let file = allow_absent(self.open(name))?;
-        file.map(|file| file.read(0, file.get_len()? as usize)).transpose()
+        file.map(|file| self.salvage_range(&file, 0, file.get_len()? as usize)).transpose()
+    }
+
+    /// As [`NamedFile::read`], with zeros in place of unreadable blocks. All content has checksums,
+    /// so such a block is damage like any other, and hides only the data in it.
+    pub fn salvage_range(&self, file: &NamedFile, offset: u64, len: usize) -> Result<Bytes, Error> {
+        file.read(offset, len).or_else(|_| {
+            let end = file.get_len()?.min(offset + len as u64);
+            let (mut data, mut start) = (Vec::new(), offset);
+            while start < end {
+                let len = (DIRECT_ALIGNMENT - get_misalignment(start)).min((end - start) as usize);
+                let block = self.read_if_readable(file, start, len)?;
+                data.extend(block.unwrap_or_else(|| vec![0; len].into()));
+                start += len as u64;
+            }
+            Ok(data.into())
+        })
+    }
+
+    /// As [`NamedFile::read`], but returns `None` if the range has an unreadable block.
+    ///
+    /// A device that also fails to read `IDENTITY_FILE` is an error: its data may be intact, and
+    /// must not be recorded as lost.
+    pub fn read_if_readable(
+        &self,
+        file: &NamedFile,
+        offset: u64,
+        len: usize,
+    ) -> Result<Option<Bytes>, Error> {
+        file.read(offset, len).map(Some).or_else(|_| {
+            self.open(IDENTITY_FILE)?.read_direct(0, DIRECT_ALIGNMENT)?;
+            Ok(file.read(offset, len).ok())
+        })
     }
 
     /// Atomically and durably replaces the content of `name`.

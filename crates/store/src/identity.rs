@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::directory::{Directory, IDENTITY_FILE, SECTIONS};
+use crate::directory::{Directory, IDENTITY_FILE, NamedFile, SECTIONS, allow_absent};
 use crate::frame::{Salt, compute_checksum};
 use crate::{Error, Hash};
 
@@ -56,16 +56,21 @@ impl Header {
         Ok(Some(Self { identity, salt: Salt(fields.get_u64()) }))
     }
 
+    /// Returns `None` if the header that `file` starts with is damaged or unreadable.
+    fn read(file: &NamedFile) -> Result<Option<Self>, Error> {
+        Self::decode(&file.read(0, HEADER_LEN).unwrap_or_default())
+    }
+
     /// Returns the first intact copy of the header, or `None` if `directory` is new.
     pub fn load(directory: &Directory) -> Result<Option<Self>, Error> {
-        let identity_file = directory.read_file(IDENTITY_FILE)?;
-        if let Some(header) = Self::decode(identity_file.as_deref().unwrap_or_default())? {
+        let identity_file = allow_absent(directory.open(IDENTITY_FILE))?;
+        if let Some(header) = identity_file.as_ref().map(Self::read).transpose()?.flatten() {
             return Ok(Some(header));
         }
         let section_names = directory.list(SECTIONS)?;
         for name in &section_names {
             let file = directory.open(&format!("{SECTIONS}/{name}"))?;
-            if let Some(header) = Self::decode(&file.read(0, HEADER_LEN)?)? {
+            if let Some(header) = Self::read(&file)? {
                 return Ok(Some(header));
             }
         }
@@ -91,7 +96,7 @@ impl Header {
             return Err(Error::WrongValidator { found, expected });
         }
         let encoded = header.encode();
-        if directory.read_file(IDENTITY_FILE)?.as_deref() != Some(&encoded) {
+        if !directory.read_file(IDENTITY_FILE).is_ok_and(|data| data.as_deref() == Some(&encoded)) {
             directory.replace_file(IDENTITY_FILE, &encoded)?;
         }
         Ok(header)

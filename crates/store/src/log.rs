@@ -19,14 +19,20 @@ pub struct Log {
     salt: Salt,
 }
 
-fn encode_items(salt: Salt, offset: u64, items: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, Error> {
-    let mut data = Vec::new();
-    for item in items.iter().map(AsRef::as_ref) {
-        check_max_len("a log item", item.len(), frame::MAX_BODY_LEN)?;
+/// Checks the length of each of `items`, and returns that of their encoding.
+fn measure_items(items: &[impl AsRef<[u8]>]) -> Result<usize, Error> {
+    items.iter().map(|item| item.as_ref().len()).try_fold(0, |total, len| {
+        check_max_len("a log item", len, frame::MAX_BODY_LEN)?;
+        Ok(total + frame::HEADER_LEN + len)
+    })
+}
+
+/// Encodes `items` into the empty buffer `data`, which will be written at `offset`.
+fn encode_items(salt: Salt, items: &[impl AsRef<[u8]>], data: &mut Vec<u8>, offset: u64) {
+    for item in items {
         let position = offset + data.len() as u64;
-        salt.encode_frame(&mut data, position, |body| body.put_slice(item));
+        salt.encode_frame(data, position, |body| body.put_slice(item.as_ref()));
     }
-    Ok(data)
 }
 
 impl Log {
@@ -35,9 +41,8 @@ impl Log {
         if items.is_empty() {
             return Ok(());
         }
-        let mut file = self.file.lock();
-        let data = encode_items(self.salt, file.get_len(), items)?;
-        file.append(data)
+        let encode = |data: &mut Vec<u8>, offset| encode_items(self.salt, items, data, offset);
+        self.file.lock().append(measure_items(items)?, encode)
     }
 
     /// Returns the intact items of the file `name`. They are not necessarily durable.
@@ -60,7 +65,8 @@ impl Log {
         name: &str,
         items: &[impl AsRef<[u8]>],
     ) -> Result<Self, Error> {
-        let data = encode_items(salt, 0, items)?;
+        let mut data = Vec::with_capacity(measure_items(items)?);
+        encode_items(salt, items, &mut data, 0);
         let file = AppendFile::new(directory.replace_file(name, &data)?, data.len() as u64);
         Ok(Self { file: Arc::new(Mutex::new(file)), salt })
     }

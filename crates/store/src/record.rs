@@ -12,7 +12,7 @@ use itertools::Itertools;
 use crate::directory::NamedFile;
 use crate::error::check_max_len;
 use crate::frame::{self, Salt, compute_checksum};
-use crate::sections::Location;
+use crate::sections::{Location, Sections};
 use crate::{Entry, Error, Hash, Record, ShardData, StoredRecord};
 
 /// The encoded shard index of a record without a shard.
@@ -186,13 +186,13 @@ impl StoredRecord {
 
     /// Reads the head at `location`, or returns `None` if there is no intact one.
     pub(crate) fn read_head(
+        Sections { directory, salt, .. }: &Sections,
         file: &NamedFile,
-        salt: Salt,
         location: Location,
     ) -> Result<Option<Self>, Error> {
-        let mut data = file.read(location.get_offset(), HEAD_READ_LEN)?;
+        let mut data = directory.salvage_range(file, location.get_offset(), HEAD_READ_LEN)?;
         if let Some(len) = salt.peek_frame_len(&data).filter(|&len| len > data.len()) {
-            data = file.read(location.get_offset(), len)?;
+            data = directory.salvage_range(file, location.get_offset(), len)?;
         }
         Ok(salt.decode_frame(&data, location.0).and_then(|body| Self::decode_head(body, location)))
     }

@@ -132,7 +132,7 @@ impl Sections {
             let end = range.end.min(Location::new(section, file.get_len()?));
             let mut location = range.start.max(Location::new(section, 0));
             while location < end {
-                let next_offset = match StoredRecord::read_head(&file, self.salt, location)? {
+                let next_offset = match StoredRecord::read_head(self, &file, location)? {
                     Some(record) => {
                         let record_end = record.get_blocks_range().end;
                         visit(record)?;
@@ -149,7 +149,7 @@ impl Sections {
     /// Returns the offset of the first frame marker from `offset` on, or `u64::MAX`.
     fn find_next_marker(&self, file: &NamedFile, mut offset: u64) -> Result<u64, Error> {
         loop {
-            let data = file.read(offset, MARKER_SEARCH_LEN)?;
+            let data = self.directory.salvage_range(file, offset, MARKER_SEARCH_LEN)?;
             match self.salt.find_marker(&data) {
                 Some(index) => return Ok(offset + index as u64),
                 None if data.len() < MARKER_SEARCH_LEN => return Ok(u64::MAX),

@@ -157,9 +157,9 @@ pub struct Stats {
     pub unflushed_count: u64,
     /// Records known to be damaged and not yet repaired.
     pub damaged_count: u64,
-    /// Writes, syncs and file creations that failed since the store was opened.
+    /// Commits, writes, syncs and file creations that failed since the store was opened.
     pub failed_write_count: u64,
     /// Whether one has failed, and [`Store::maintain`](crate::Store::maintain) has not been able to
-    /// write a probe file since.
+    /// commit a probe since.
     pub is_failing: bool,
 }

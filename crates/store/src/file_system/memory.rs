@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -14,6 +15,8 @@ use super::{File, FileLock, FileSystem};
 
 /// The unit that a power loss keeps or drops atomically.
 const SECTOR_LEN: usize = 512;
+/// The unit that becomes unreadable: a page, and the physical sector of current disks.
+const BLOCK_LEN: usize = 4096;
 
 /// The operations that an injected [`Fault`] fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +63,7 @@ struct Inode {
     dirty_sectors: BTreeSet<usize>,
     /// The lowest length that the file was set to since the last successful sync.
     truncated_len: Option<usize>,
+    unreadable_blocks: BTreeSet<usize>,
 }
 
 struct MemoryFile {
@@ -110,6 +114,21 @@ impl MemoryFileSystem {
         self.0.lock().fault = fault;
     }
 
+    /// Makes the 4 KiB block of `path` that contains `offset` unreadable. As on Linux, a write or
+    /// truncation of a part of it fails too, and one of the whole block ends the fault.
+    pub fn make_block_unreadable(&self, path: &Path, offset: u64) {
+        self.0.lock().files[path].lock().unreadable_blocks.insert(offset as usize / BLOCK_LEN);
+    }
+
+    /// Returns the path and the length of each file.
+    pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
+        let disk = self.0.lock();
+        disk.files
+            .iter()
+            .map(|(path, inode)| (path.clone(), inode.lock().data.len() as u64))
+            .collect()
+    }
+
     /// Calls `hook` in each removal of a file, so that a simulation can give removals a duration.
     pub fn set_removal_hook(&self, hook: fn()) {
         self.0.lock().removal_hook = hook;
@@ -120,8 +139,10 @@ impl MemoryFileSystem {
         let mut disk = self.0.lock();
         let snapshot = Self::new(disk.rng.random());
         for (path, inode) in &disk.files {
-            let data = inode.lock().data.clone();
-            let inode = Inode { durable: data.clone(), data, ..Inode::default() };
+            let inode = inode.lock();
+            let (data, unreadable_blocks) = (inode.data.clone(), inode.unreadable_blocks.clone());
+            let inode =
+                Inode { durable: data.clone(), data, unreadable_blocks, ..Inode::default() };
             snapshot.0.lock().files.insert(path.clone(), Arc::new(Mutex::new(inode)));
         }
         snapshot
@@ -182,8 +203,23 @@ impl Disk {
 }
 
 impl Inode {
+    fn check_readable(&self, range: Range<usize>) -> io::Result<()> {
+        let mut blocks = range.start / BLOCK_LEN..range.end.div_ceil(BLOCK_LEN);
+        match !range.is_empty() && blocks.any(|block| self.unreadable_blocks.contains(&block)) {
+            true => Err(io::Error::other("injected read error")),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if a change that starts or ends at `offset` would have to read an unreadable block.
+    fn check_boundary(&self, offset: usize) -> io::Result<()> {
+        self.check_readable(offset / BLOCK_LEN * BLOCK_LEN..offset)
+    }
+
     fn write(&mut self, data: &[u8], offset: usize) {
         let end = offset + data.len();
+        let overwritten = offset.div_ceil(BLOCK_LEN)..end / BLOCK_LEN;
+        self.unreadable_blocks.retain(|block| !overwritten.contains(block));
         self.data.resize(end.max(self.data.len()), 0);
         self.data[offset..end].copy_from_slice(data);
         self.dirty_sectors.extend(offset / SECTOR_LEN..end.div_ceil(SECTOR_LEN));
@@ -282,12 +318,17 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.access(|_, inode| {
+            let start = offset as usize;
+            inode
+                .check_readable(start..inode.data.len().min(start.saturating_add(buffer.len())))?;
             io::Read::read(&mut inode.data.get(offset as usize..).unwrap_or_default(), buffer)
         })
     }
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.access(|disk, inode| {
+            inode.check_boundary(offset as usize)?;
+            inode.check_boundary(offset as usize + data.len())?;
             let result = disk.begin_operation(FaultKind::NoSpace);
             match result.as_ref().map_err(io::Error::kind) {
                 Ok(()) => inode.write(data, offset as usize),
@@ -308,6 +349,8 @@ impl File for MemoryFile {
         self.access(|disk, inode| {
             disk.begin_operation(FaultKind::Halt)?;
             let len = len as usize;
+            inode.check_boundary(len)?;
+            inode.unreadable_blocks.retain(|block| block * BLOCK_LEN < len);
             inode.data.resize(len, 0);
             inode.truncated_len = Some(inode.truncated_len.unwrap_or(len).min(len));
             Ok(())

@@ -26,6 +26,13 @@ impl WriteFailures {
         self.resolved_count.load(Ordering::Relaxed) < self.get_count()
     }
 
+    /// Counts a failed commit, unless one of its writes was counted: it may have failed in a read.
+    pub fn mark_failing(&self) {
+        if !self.is_failing() {
+            self.count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
     /// Runs `probe` if the disk is failing. Its success resolves all earlier failures.
     pub fn try_resolve<E>(&self, probe: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
         if self.is_failing() {

@@ -26,10 +26,6 @@ use crate::{Error, FileSystem, SigningLog, StateFiles, Stats, StoreConfig, Tunin
 
 /// A section spans this fraction of the retention window, and outlives its oldest record by as much.
 const SECTIONS_PER_RETENTION: u32 = 8;
-/// A disk that has failed works again once it takes a file of [`PROBE_LEN`] bytes under this name.
-const PROBE_FILE: &str = "probe";
-/// Several shards of the largest package at 1,023 validators.
-const PROBE_LEN: usize = 1 << 20;
 
 /// The durable state of one validator. Reads never wait for a sync, a flush or expiry.
 pub struct Store {
@@ -102,15 +98,8 @@ impl Store {
             Some(mut writer) => self.finish_recovery(&mut writer),
             None => Ok(()),
         };
-        let probe = self.write_failures.try_resolve(|| self.write_probe());
+        let probe = self.write_failures.try_resolve(|| self.probe_commit());
         self.index.maintain().and(recovery).and(probe)
-    }
-
-    fn write_probe(&self) -> Result<(), Error> {
-        let directory = &self.sections.directory;
-        // A file system that compresses stores zeros as a hole, which needs no space.
-        directory.replace_file(PROBE_FILE, &vec![0xff; PROBE_LEN])?;
-        directory.remove(PROBE_FILE)
     }
 
     /// Removes every section whose records are all anchored before `anchor_slot_end`. Older

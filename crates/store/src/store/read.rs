@@ -141,7 +141,7 @@ impl Store {
     /// Returns `None` if the head is unreadable, or its section is gone.
     pub(super) fn read_head(&self, location: Location) -> Result<Option<StoredRecord>, Error> {
         let Some(file) = self.open_section(location)? else { return Ok(None) };
-        Ok(StoredRecord::read_head(&file, self.header.salt, location).ok().flatten())
+        Ok(StoredRecord::read_head(&self.sections, &file, location).ok().flatten())
     }
 
     /// Looks up the report of an unreadable record, and marks it unless it was superseded.

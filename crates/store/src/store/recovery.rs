@@ -4,9 +4,11 @@
 //! section is in doubt. It may be torn, or present in the page cache alone.
 
 use super::Store;
+use super::damage::Damage;
 use super::write::Writer;
 use crate::Error;
-use crate::directory::{INDEX, SECTIONS};
+use crate::append_file::AppendFile;
+use crate::directory::{INDEX, NamedFile, SECTIONS};
 use crate::sections::{Location, Sections};
 
 /// Returns the start of the last batch, given that everything before `indexed_end` is durable.
@@ -28,16 +30,27 @@ impl Store {
     pub(super) fn finish_recovery(&self, writer: &mut Writer) -> Result<(), Error> {
         let Some(start) = writer.unconfirmed_batch else { return Ok(()) };
         // The previous process may have died before it synced a creation, rename or removal.
+        let directory = &self.sections.directory;
         for subdirectory in ["", SECTIONS, INDEX] {
-            self.sections.directory.sync(subdirectory)?;
+            directory.sync(subdirectory)?;
         }
         if self.sections.is_retained(start) {
             let file = self.sections.get_file(start.get_section())?;
             let (mut records, mut end) = (Vec::new(), start.get_offset());
+            let mut unreadable = Vec::new();
             self.sections.scan(start..Location::MAX, |mut record| {
-                // Read first, so that an I/O error is retried rather than recorded as a loss.
                 let range = record.get_blocks_range();
-                let blocks = file.read(range.start, (range.end - range.start) as usize)?;
+                let len = (range.end - range.start) as usize;
+                end = range.end;
+                let Some(blocks) = directory.read_if_readable(&file, range.start, len)? else {
+                    // Unreadable blocks are not in the page cache, so there is nothing to rewrite.
+                    unreadable.push((
+                        record.location,
+                        (record.entry.anchor_slot, record.entry.report_hash),
+                    ));
+                    records.push(record);
+                    return Ok(());
+                };
                 if record.shard_index().is_some()
                     && !record.verify_blocks(self.header.salt, &blocks)
                 {
@@ -50,12 +63,13 @@ impl Store {
                 record.encode_head(&mut data, self.header.salt);
                 data.extend_from_slice(&blocks);
                 file.write(&data, record.location.get_offset())?;
-                end = range.end;
                 records.push(record);
                 Ok(())
             })?;
-            file.set_len(end)?;
-            file.sync()?;
+            AppendFile::new(NamedFile::clone(&file), end).trim()?;
+            for (location, position) in unreadable {
+                self.damage.lock().insert(location, position, Damage::Shard);
+            }
             self.index.insert(&records);
         }
         writer.unconfirmed_batch = None;

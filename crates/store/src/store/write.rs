@@ -15,6 +15,8 @@ const MAX_BATCH_LEN: usize = 1 << 30;
 /// A large record makes this many batches direct. A buffered append between two direct ones would
 /// read its first page back, and prefill blocks that the next one overwrites.
 const DIRECT_BATCH_COUNT: u32 = 32;
+/// Several shards of the largest package at 1,023 validators.
+const PROBE_LEN: usize = 1 << 20;
 
 /// The state of the end of the last section.
 pub struct Writer {
@@ -54,6 +56,26 @@ impl Store {
         let record_lens = records.iter().map(Record::validate).collect::<Result<Vec<_>, _>>()?;
         let batch_len = record_lens.iter().sum();
         check_max_len("a batch", batch_len, MAX_BATCH_LEN)?;
+        let is_direct = record_lens.iter().any(|&len| len >= self.direct_record_bytes);
+        let result = self.commit_batch(records, batch_len, is_direct);
+        result.inspect_err(|_| self.write_failures.mark_failing())
+    }
+
+    /// Takes every step of a commit, without a record.
+    pub(super) fn probe_commit(&self) -> Result<(), Error> {
+        let mut writer = self.writer.lock();
+        self.finish_recovery(&mut writer)?;
+        self.index.flush_backlog()?;
+        let anchor_slot = self.get_anchor_slots().end.saturating_sub(1);
+        self.select_section(&mut writer, anchor_slot)?.file.probe_append(PROBE_LEN)
+    }
+
+    fn commit_batch(
+        &self,
+        records: &[Record],
+        batch_len: usize,
+        is_direct: bool,
+    ) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
 
@@ -72,12 +94,12 @@ impl Store {
         self.index.flush_backlog()?;
 
         let section = self.select_section(&mut writer, max_anchor_slot)?;
-        if record_lens.iter().any(|&len| len >= self.direct_record_bytes) {
+        if is_direct {
             section.remaining_direct_batches = DIRECT_BATCH_COUNT;
         }
-        let (start, max_len) = (section.file.get_len(), identity::HEADER_LEN + batch_len);
+        let max_len = identity::HEADER_LEN + batch_len;
         let mut stored = Vec::with_capacity(new_records.len());
-        let mut encode_batch = |data: &mut Vec<u8>| {
+        let encode_batch = |data: &mut Vec<u8>, start| {
             let data_start = data.len();
             if start == 0 {
                 data.extend(self.header.encode());
@@ -93,9 +115,7 @@ impl Store {
             section.file.append_direct(max_len, encode_batch)?;
             self.recent_heads.write().extend(&stored);
         } else {
-            let mut data = Vec::with_capacity(max_len);
-            encode_batch(&mut data);
-            section.file.append(data)?;
+            section.file.append(max_len, encode_batch)?;
         }
         self.index.insert(&stored);
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));

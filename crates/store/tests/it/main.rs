@@ -10,3 +10,4 @@ mod fixture;
 mod missing;
 mod records;
 mod small_files;
+mod unreadable;

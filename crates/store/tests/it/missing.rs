@@ -94,6 +94,6 @@ fn a_disk_is_failing_from_any_failed_write_until_maintenance_can_write() {
         store.maintain().unwrap();
         let stats = store.get_stats();
         assert!(stats.failed_write_count >= 2 && !stats.is_failing, "{stats:?}");
-        assert!(list_files(&disk, "").iter().all(|path| !path.ends_with("probe")));
+        assert!(disk.get_used_bytes() < 1 << 20, "the probe was not removed");
     }
 }
