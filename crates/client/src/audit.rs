@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, messages::GuaranteeKey,
+    ChainView, Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
+    messages::GuaranteeKey,
 };
 use coreguard_recovery::Source;
 use coreguard_refine::{BuilderAuthorizer, Refiner, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::future::BoxFuture;
 
 use crate::{Client, Error};
 
@@ -19,7 +21,19 @@ pub struct Audit {
     pub bundle: VerifiedBundle,
     /// The imported roots, imported packages and prerequisites whose guarantee was not found. Each
     /// has either expired or was never guaranteed, and validators keep nothing that tells which.
+    /// It also has each disputed package whose mapped segments root no audit confirms.
     pub unverified_dependencies: Vec<GuaranteeKey>,
+}
+
+impl Audit {
+    /// Returns an imported package whose segments root rests on the guarantors' word alone. If there
+    /// is none, the report is correct: other imports are proven against roots in the package.
+    pub fn find_unverified_mapping(&self) -> Option<WorkPackageHash> {
+        self.unverified_dependencies.iter().find_map(|key| match key {
+            GuaranteeKey::Package(hash) => self.bundle.mappings().get(hash).map(|_| *hash),
+            _ => None,
+        })
+    }
 }
 
 impl Client {
@@ -31,15 +45,15 @@ impl Client {
         refiner: Arc<dyn Refiner>,
     ) -> Result<Audit, Error> {
         let bundle = self.fetch_bundle(guarantee, Source::Shards).await?;
-        let (code, input) = (self.parameters().code(), bundle.clone());
+        let (code, input, program) = (self.parameters().code(), bundle.clone(), refiner.clone());
         let compute_hash =
-            move || compute_report(&*refiner, code, &input).map(|computed| computed.report.hash());
+            move || compute_report(&*program, code, &input).map(|computed| computed.report.hash());
         let computed = run_blocking(Pool::Long, compute_hash).await.map_err(Error::Report)?;
         if computed != guarantee.report_hash() {
             return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
         }
         self.audit_authorization(bundle.package())?;
-        let unverified_dependencies = self.audit_dependencies(&bundle).await?;
+        let unverified_dependencies = self.audit_dependencies(&bundle, &refiner).await?;
         Ok(Audit { bundle, unverified_dependencies })
     }
 
@@ -54,11 +68,12 @@ impl Client {
         if is_authorized { Ok(()) } else { Err(Error::Unauthorized(package.hash())) }
     }
 
-    /// Returns the dependencies that may have expired. A report takes its mappings from its
+    /// Returns the dependencies that cannot be verified. A report takes its mappings from its
     /// guarantors, so refine alone would reproduce a false one.
     async fn audit_dependencies(
         &self,
         bundle: &VerifiedBundle,
+        refiner: &Arc<dyn Refiner>,
     ) -> Result<Vec<GuaranteeKey>, Error> {
         let package = bundle.package().contents();
         let prerequisites =
@@ -103,9 +118,49 @@ impl Client {
             if guarantees.is_empty() && !may_have_expired {
                 return Err(Error::UnknownDependency(key));
             }
-            unverified.extend(guarantees.is_empty().then_some(key));
+            let mapped_root = match key {
+                GuaranteeKey::Package(package_hash) => bundle.mappings().get(&package_hash),
+                _ => None,
+            };
+            let is_verified = match mapped_root {
+                _ if guarantees.is_empty() => false,
+                Some(root) => self.is_root_confirmed(root, &guarantees, refiner).await,
+                None => true,
+            };
+            unverified.extend((!is_verified).then_some(key));
         }
         Ok(unverified)
+    }
+
+    /// Returns whether all `guarantees` of one package have `root`, or one that has it is correct.
+    /// A mapping to a false one proves no fault, since the dispute may have arisen afterwards.
+    async fn is_root_confirmed(
+        &self,
+        root: &SegmentTreeRoot,
+        guarantees: &[VerifiedGuarantee],
+        refiner: &Arc<dyn Refiner>,
+    ) -> bool {
+        let has_root = |guarantee: &&VerifiedGuarantee| guarantee.segments_root() == *root;
+        let candidates = Vec::from_iter(guarantees.iter().filter(has_root));
+        if candidates.len() == guarantees.len() {
+            return true;
+        }
+        for candidate in candidates {
+            let audit = self.start_audit(candidate, refiner.clone()).await;
+            if audit.is_ok_and(|audit| audit.find_unverified_mapping().is_none()) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Erases the type of [`Self::audit`], which calls itself for a disputed import.
+    fn start_audit<'a>(
+        &'a self,
+        guarantee: &'a VerifiedGuarantee,
+        refiner: Arc<dyn Refiner>,
+    ) -> BoxFuture<'a, Result<Audit, Error>> {
+        Box::pin(self.audit(guarantee, refiner))
     }
 }
 

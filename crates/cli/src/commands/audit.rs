@@ -30,8 +30,8 @@ pub async fn run(Args { package }: Args) -> Result<Report> {
 pub fn describe_audit(report: Report, audit: &Audit) -> Report {
     for key in &audit.unverified_dependencies {
         print_progress(format_args!(
-            "warning: the package depends on {key}, whose guarantee was not found: \
-             it may have expired, or may never have existed"
+            "warning: the package depends on {key}, which could not be verified: \
+             it may have expired, may never have existed, or is disputed"
         ));
     }
     (report.with_package(Some(audit.bundle.package())))

@@ -149,7 +149,7 @@ impl Client {
         }
     }
 
-    /// Audits `receipt` until that gives a verdict.
+    /// Audits `receipt` until that proves the report correct or false.
     async fn find_fault(
         &self,
         receipt: &VerifiedReceipt,
@@ -157,10 +157,18 @@ impl Client {
         observer: &Observer<'_>,
     ) -> Option<Evidence> {
         loop {
-            match self.audit(receipt.guarantee(), refiner.clone()).await.err()? {
-                error if error.is_guarantor_fault() => return Some(Evidence::FailedAudit(error)),
-                error => observer.record_cause(Cause::UncheckedReport(error.to_string())),
+            let cause = match self.audit(receipt.guarantee(), refiner.clone()).await {
+                Ok(audit) => format!(
+                    "imported package {} is unknown, expired or disputed, so the segments root \
+                     that the report maps it to cannot be verified",
+                    to_hex(&audit.find_unverified_mapping()?),
+                ),
+                Err(error) if error.is_guarantor_fault() => {
+                    return Some(Evidence::FailedAudit(error));
+                }
+                Err(error) => error.to_string(),
             };
+            observer.record_cause(Cause::UncheckedReport(cause));
             sleep(self.parameters().slot_duration()).await;
         }
     }
@@ -170,7 +178,8 @@ impl Client {
 enum Expected {
     Any,
     Report(Box<WorkReport>),
-    /// One that passes an audit. The certified bundle has the imports even after they have expired.
+    /// One that passes an audit with every mapping verified. The certified bundle has the imports
+    /// even after they have expired.
     Audited(Arc<dyn Refiner>),
 }
 

@@ -10,6 +10,7 @@ mod early_shards;
 mod failover;
 mod false_assurances;
 mod false_listings;
+mod false_mappings;
 mod faulty_third;
 mod follow;
 mod guarantors;

@@ -1,0 +1,131 @@
+//! A builder that checks the report accepts no mapping on its guarantors' word alone.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::sync::Arc;
+
+use coreguard_client::{PackageBuilder, SubmitOptions};
+use coreguard_coding::{EncodedPackage, Exports};
+use coreguard_protocol::{
+    Mappings, Package, VerifiedBundle, WorkPackageHash,
+    codec::{self, Encode},
+    messages::{GuaranteeKey, Status, kind},
+};
+use coreguard_refine::{BuiltinRefiner, compute_report};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage};
+
+use crate::support::*;
+
+/// Has the first two guarantors of core 0 certify a report of `child`, which imports segment 0 of
+/// `parent_hash`, with that segment taken from `false_exports`. `peer` replaces the first of them.
+/// The second answers each submission with the receipt.
+async fn certify_false_import(
+    cluster: &mut Cluster,
+    peer: &FaultyPeer,
+    child: &TestPackage,
+    parent_hash: WorkPackageHash,
+    false_exports: &Exports,
+) {
+    let mut encoded = [&child.signed.encoded[..], &false_exports.get_segment(0).unwrap()].concat();
+    false_exports.get_proof(0).unwrap().encode_to(&mut encoded);
+    let mut mappings = Mappings::new();
+    mappings.insert(parent_hash, false_exports.root().into());
+    let package = Package::decode(&child.signed.encoded).unwrap();
+    let bundle = VerifiedBundle::verify(package, mappings, encoded.into()).unwrap();
+    let computed = compute_report(&BuiltinRefiner, cluster.parameters().code(), &bundle).unwrap();
+    assert_ne!(computed.report.results, child.report.results);
+
+    let guarantee = sign_guarantee(cluster, computed.report);
+    let forgery = Forgery { guarantee: guarantee.clone(), shards: Some(Arc::new(computed.shards)) };
+    peer.distribute(Route::Push, &[forgery]).await;
+    let receipt = cluster.create_client().collect_receipt(&guarantee).await.unwrap().to_receipt();
+    let statuses =
+        [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
+    cluster.get_host(cluster.get_pair(0)[1]).behavior.lock().rewrite =
+        Some(Box::new(move |context, message| match context.kind {
+            kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
+            _ => Some(message),
+        }));
+}
+
+/// Submits `package` with the default `report_check`, and requires an error or its correct report.
+async fn check_no_false_receipt(cluster: &mut Cluster, package: &TestPackage) {
+    let result = cluster.create_client().submit(&package.signed, SubmitOptions::default()).await;
+    if let Ok(receipt) = result {
+        assert!(
+            *receipt.guarantee().report() == package.report,
+            "submit returned a receipt for report {}, but the correct report is {}",
+            receipt.guarantee().report_hash(),
+            package.report.hash(),
+        );
+    }
+}
+
+#[test]
+fn false_mapping_of_an_unknown_parent_gives_no_receipt() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 16;
+    run_with(config, async |cluster| {
+        // Before the first expiry, the audit fails with `UnknownDependency`.
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(0)).await;
+        let (parent, false_exports) =
+            (prepare_small(cluster, 1), prepare_small(cluster, 1).exports.clone());
+        let child = cluster.prepare(0, PackageBuilder::compute(1).import(parent.hash(), 0));
+        let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
+        certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        check_no_false_receipt(cluster, &child).await;
+    });
+}
+
+/// Distributes a second report of `parent`, with `false_exports`, and returns its first signer.
+async fn dispute_package(
+    cluster: &mut Cluster,
+    parent: &TestPackage,
+    false_exports: &Exports,
+) -> FaultyPeer {
+    let code = cluster.parameters().code();
+    let shards = EncodedPackage::encode(code, parent.bundle.encoded(), false_exports);
+    let mut report = parent.report.clone();
+    report.package_spec.exports_root = false_exports.root().into();
+    report.package_spec.erasure_root = shards.erasure_root().into();
+    let forgery =
+        Forgery { guarantee: sign_guarantee(cluster, report), shards: Some(Arc::new(shards)) };
+    let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
+    peer.distribute(Route::Push, &[forgery]).await;
+    peer
+}
+
+#[test]
+fn false_mapping_of_a_disputed_parent_gives_no_receipt() {
+    run(async |cluster| {
+        let (parent, false_exports) =
+            (certify_small(cluster, 0).await, prepare_small(cluster, 0).exports.clone());
+        let peer = dispute_package(cluster, &parent, &false_exports).await;
+
+        let child = cluster.prepare(0, PackageBuilder::compute(1).import(parent.hash(), 0));
+        certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        check_no_false_receipt(cluster, &child).await;
+    });
+}
+
+#[test]
+fn audit_verifies_only_the_correct_mapping_of_a_disputed_parent() {
+    run(async |cluster| {
+        let (parent, false_exports) =
+            (certify_small(cluster, 0).await, prepare_small(cluster, 0).exports.clone());
+        let [honest_child, child] = [1, 0]
+            .map(|core| cluster.prepare(core, PackageBuilder::compute(1).import(parent.hash(), 0)));
+        certify(cluster, &honest_child).await;
+        let peer = dispute_package(cluster, &parent, &false_exports).await;
+        certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+
+        let client = cluster.create_client();
+        for (package, expected) in [(&honest_child, None), (&child, Some(parent.hash()))] {
+            let guarantee =
+                client.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+            let audit = client.audit(&guarantee, Arc::new(BuiltinRefiner)).await.unwrap();
+            assert_eq!(audit.find_unverified_mapping(), expected);
+        }
+        certify(cluster, &honest_child).await;
+    });
+}
