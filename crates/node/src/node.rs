@@ -186,6 +186,7 @@ impl Node {
                 load: load.clone(),
                 supervisor: supervisor.clone(),
                 shard_relay: settings.shard_relay,
+                link_mbit: settings.link_mbit.get(),
             },
             endpoint: endpoint.clone(),
             recovery: recovery.clone(),

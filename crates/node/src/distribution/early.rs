@@ -11,7 +11,10 @@ use coreguard_network::{Stream, TrafficClass};
 use coreguard_protocol::{ChainView, PeerDetails, Public, codec, messages::kind};
 use futures::FutureExt;
 
-use super::{Distributor, GroupView, ScatterTask, targets::list_targets};
+use super::{
+    Distributor, ScatterTask,
+    targets::{Duty, list_targets},
+};
 
 /// Fewer bytes take less time on the wire than their extra message takes on the CPUs.
 const MIN_EARLY_LEN: usize = 8 << 10;
@@ -48,9 +51,9 @@ impl EarlyPushes {
 }
 
 impl Distributor {
-    /// Queues the rows that `task.early_pushes` still lacks, for the assurers that this guarantor
-    /// serves first. Any failure only means that the assurer gets its whole shard later.
-    pub fn send_early(&self, task: &mut ScatterTask<'_, impl GroupView>, shards: EarlyShards<'_>) {
+    /// Queues the rows that `task.early_pushes` still lacks, for this guarantor's own third.
+    /// Any failure only means that the assurer gets its whole shard later.
+    pub fn send_early<G>(&self, task: &mut ScatterTask<'_, G>, shards: EarlyShards<'_>) {
         let parameters = self.chain.parameters();
         let Some([bundle_shard_len, segment_shards_len]) = task.header.get_part_lens(parameters)
         else {
@@ -77,7 +80,7 @@ impl Distributor {
             let validator = target.validators.start;
             if validator == task.own_index
                 || task.collector.borrow().contains(validator)
-                || !target.is_assigned(task.group_view.borrow().get_presence(target.owner))
+                || target.duty != Duty::Own
             {
                 continue;
             }

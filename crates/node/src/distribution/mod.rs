@@ -3,6 +3,7 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `targets` | Divides the assurers between the three guarantors |
+//! | `rows` | Groups the assurers of small shards by relay |
 //! | `early` | Sends shards before their guarantee exists |
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
@@ -15,6 +16,7 @@ mod early;
 mod plan;
 mod push;
 mod receive;
+mod rows;
 mod scatter;
 mod targets;
 
@@ -28,6 +30,7 @@ pub use self::{
     collector::{Collector, Provenance},
     early::EarlyShards,
     receive::Assurer,
+    rows::{MAX_RELAYED_LEN, Rows},
 };
 use crate::{ShardRelay, chain::Chain, limits::LoadMonitor, supervisor::Supervisor};
 
@@ -38,6 +41,8 @@ pub struct Distributor {
     pub load: Arc<LoadMonitor>,
     pub supervisor: Supervisor,
     pub shard_relay: ShardRelay,
+    /// The configured rate. The measured one also falls when only the receivers are slow.
+    pub link_mbit: u32,
 }
 
 /// One guarantor's part in the distribution of one package.

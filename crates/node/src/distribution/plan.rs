@@ -1,17 +1,16 @@
 //! Which shard to push when: a state machine without I/O.
 //!
-//! Each guarantor pushes its own third at once, and half the third of an absent co-guarantor. Two
-//! thirds are one assurance short of the quorum, so it continues with a reserve from the third of a
-//! co-guarantor that has not signed. If the quorum is still overdue, it takes over enough of the
-//! other thirds to reach it, and after the quorum whatever stays unassured.
+//! Each guarantor pushes its own third at once. It takes over other shards by one rule: the
+//! assurances that it has or still expects must exceed the quorum by a surplus. After the quorum,
+//! whatever stays unassured is pushed by one backup after the other.
 //!
-//! A slow network must not cause more traffic, or overload would sustain itself. So a takeover is
-//! timed by how long the own third took, retries back off and draw on the node's `RetryBudget`, and a
-//! relayed shard is never retried directly.
+//! A slow network must not cause more traffic, or overload would sustain itself. So an assurance is
+//! expected for as long as the own third suggests, retries back off and draw on the node's
+//! `RetryBudget`, and a relayed shard is never retried directly.
 
 use std::time::Duration;
 
-use coreguard_protocol::ValIndex;
+use coreguard_protocol::{Parameters, ValIndex};
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
@@ -21,16 +20,16 @@ use super::{
 };
 use crate::{limits::Urgency, timing::Timing};
 
-/// Doubling the takeover this often covers every validator.
-const MAX_TAKEOVER_ROUND: u32 = 10;
+/// A surplus of a tenth of the validators reaches the quorum without their slowest eighth.
+const SURPLUS_DIVISOR: usize = 10;
 /// A retry that another signer is expected to make waits this many times longer.
 const BACKUP_RETRY_FACTOR: u32 = 4;
 
 pub struct ScatterPlan {
     quorum: usize,
+    surplus: usize,
     timing: Timing,
-    /// The time between a relay's rounds, if the shards are relayed.
-    relay_interval: Option<Duration>,
+    is_relayed: bool,
     /// The transfer time of half a third. Early shards can answer sooner, but a co-guarantor that
     /// signed later still needs it.
     min_median_time: Duration,
@@ -44,7 +43,8 @@ pub struct ScatterPlan {
 struct TargetState {
     target: Target,
     assured_count: usize,
-    is_in_flight: bool,
+    /// When the push that is in flight began.
+    push_start: Option<Instant>,
     attempt_count: u32,
     last_completion: Instant,
     /// When to ask the retry budget again after it has refused.
@@ -81,25 +81,26 @@ pub trait ScatterView: GroupView {
 
 impl ScatterPlan {
     pub fn new(
-        quorum: usize,
+        parameters: &Parameters,
         timing: Timing,
         targets: Vec<Target>,
-        relay_interval: Option<Duration>,
+        is_relayed: bool,
         third_transfer_time: Duration,
         start: Instant,
     ) -> Self {
         let to_state = |target| TargetState {
             target,
             assured_count: 0,
-            is_in_flight: false,
+            push_start: None,
             attempt_count: 0,
             last_completion: start,
             budget_instant: start,
         };
         Self {
-            quorum,
+            quorum: parameters.quorum(),
+            surplus: usize::from(parameters.validator_count).div_ceil(SURPLUS_DIVISOR),
             timing,
-            relay_interval,
+            is_relayed,
             min_median_time: third_transfer_time / 2,
             start,
             targets: targets.into_iter().map(to_state).collect(),
@@ -114,42 +115,54 @@ impl ScatterPlan {
 
     pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Actions {
         self.observe(now, view);
-        let (round_count, next_round) = self.count_rounds(now);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
+        let mut expected_count = view.get_assured_count();
         for (index, state) in self.targets.iter().enumerate() {
-            match (state.is_in_flight, state.count_unassured()) {
-                (true, 0) => actions.obsolete_targets.push(index),
-                (true, _) | (false, 0) => {}
-                (false, _) => {
-                    let presence = view.get_presence(state.target.owner);
-                    match self.get_ready_instant(state, presence) {
-                        Some(instant) if instant <= now => {
-                            let needs_reserve = round_count > 0 && presence == Presence::Unsigned;
-                            let is_takeover = !(state.target.is_assigned(presence)
-                                || state.target.is_reserve && needs_reserve);
-                            ready.push((is_takeover, state.attempt_count, presence, index));
-                        }
-                        instant => actions.limit_timeout(instant),
+            let (is_in_flight, unassured_count) =
+                (state.push_start.is_some(), state.count_unassured());
+            if unassured_count == 0 {
+                actions.obsolete_targets.extend(is_in_flight.then_some(index));
+                continue;
+            }
+            let is_takeover = state.target.duty != Duty::Own;
+            let presence = view.get_presence(state.target.owner);
+            if self.quorum_instant.is_none() {
+                let overdue_instant = self.get_overdue_instant(state, presence);
+                if overdue_instant.is_none_or(|instant| now < instant) {
+                    actions.limit_timeout(overdue_instant);
+                    // The other sound guarantor takes over as many.
+                    expected_count += unassured_count << usize::from(is_takeover && is_in_flight);
+                    if is_takeover {
+                        continue;
                     }
                 }
             }
+            match self.get_ready_instant(state, presence).filter(|_| !is_in_flight) {
+                Some(instant) if instant <= now => {
+                    ready.push((is_takeover, state.attempt_count, presence, index))
+                }
+                instant => actions.limit_timeout(instant),
+            }
         }
-        let mut takeover_count = self.get_takeover_allowance(round_count, view);
-        if takeover_count == 0 && ready.iter().any(|&(is_takeover, ..)| is_takeover) {
-            ready.retain(|&(is_takeover, ..)| !is_takeover);
-            actions.limit_timeout(next_round);
-        }
+        let (urgency, mut takeover_count) = match self.quorum_instant {
+            Some(_) => (Urgency::Deferrable, usize::MAX),
+            None => {
+                let shortfall = (self.quorum + self.surplus).saturating_sub(expected_count);
+                (Urgency::Critical, shortfall.div_ceil(2))
+            }
+        };
         ready.sort_unstable();
-        let backoff = self.get_backoff();
-        let urgency = self.quorum_instant.map_or(Urgency::Critical, |_| Urgency::Deferrable);
+        let (backoff, push_timeout) = (self.get_backoff(), self.get_expectation_timeout());
         for (is_takeover, attempt_count, presence, target_index) in ready {
             let state = &mut self.targets[target_index];
             if is_takeover && takeover_count == 0 {
-                actions.limit_timeout(next_round);
                 break;
             }
-            let is_repetition = attempt_count > 0 || is_takeover && presence == Presence::Signed;
-            if is_repetition && !view.try_retry(state.count_unassured(), urgency) {
+            // An owner that has signed and is late may be waiting for a faulty relay.
+            let is_duplicate = is_takeover && presence == Presence::Signed;
+            if (attempt_count > 0 || is_duplicate)
+                && !view.try_retry(state.count_unassured(), urgency)
+            {
                 state.budget_instant = now + backoff.get_delay(0, state.get_seed());
                 actions.limit_timeout(Some(state.budget_instant));
                 continue;
@@ -157,13 +170,12 @@ impl ScatterPlan {
             if is_takeover {
                 takeover_count = takeover_count.saturating_sub(state.count_unassured());
             }
-            state.is_in_flight = true;
+            state.push_start = Some(now);
+            actions.limit_timeout(push_timeout.map(|timeout| now + timeout));
             let validators =
                 state.target.validators.clone().filter(|&index| !view.is_assured(index)).collect();
-            // An owner that has signed and is late may be waiting for a faulty relay.
-            let is_relay_suspect = is_takeover && presence == Presence::Signed;
             let relay_rank =
-                self.relay_interval.map(|_| attempt_count as usize + usize::from(is_relay_suspect));
+                self.is_relayed.then_some(attempt_count as usize + usize::from(is_duplicate));
             actions.pushes.push(Push { target_index, validators, relay_rank });
         }
         actions
@@ -172,7 +184,7 @@ impl ScatterPlan {
     /// Notes that the push to `target_index` ended. Shards that stay unassured are pushed again.
     pub fn handle_completion(&mut self, now: Instant, target_index: usize) {
         let state = &mut self.targets[target_index];
-        state.is_in_flight = false;
+        state.push_start = None;
         state.attempt_count += 1;
         state.last_completion = now;
     }
@@ -202,7 +214,12 @@ impl ScatterPlan {
             // Those validators will pull their shards when they are back.
             Some(_) if is_served => return None,
             Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
-            None if is_served && duty != Duty::Own => self.start + timing.slot / 2,
+            None if duty == Duty::Own => self.start,
+            None if is_served => self.start + timing.slot / 2,
+            // The first backup goes first, and a late owner needs its downlink for the bundle.
+            None if duty == Duty::SecondBackup || state.is_owner() => {
+                self.start + self.get_expectation_timeout()?
+            }
             None => self.start,
         };
         let is_responsible = duty == Duty::Own || owner_presence != Presence::Signed;
@@ -215,40 +232,42 @@ impl ScatterPlan {
 
     fn get_backoff(&self) -> Backoff {
         let Timing { relay_retry_delay, push_retry_delay, .. } = self.timing;
-        match self.relay_interval {
-            Some(_) => Backoff::new(relay_retry_delay, 8 * relay_retry_delay),
-            None => Backoff::new(push_retry_delay, 16 * push_retry_delay),
+        match self.is_relayed {
+            true => Backoff::new(relay_retry_delay, 8 * relay_retry_delay),
+            false => Backoff::new(push_retry_delay, 16 * push_retry_delay),
         }
     }
 
-    /// Returns the number of rounds that have ended, and when the next one will.
-    fn count_rounds(&self, now: Instant) -> (u32, Option<Instant>) {
-        let Some(median_instant) = self.median_instant else { return (0, None) };
-        let round_duration = self.min_median_time.max(median_instant - self.start)
-            + self.timing.forward_delay
-            + self.relay_interval.unwrap_or_default() / 2;
-        let round_count = ((now - self.start).as_nanos() / round_duration.as_nanos()) as u32;
-        (round_count, Some(self.start + round_duration * (round_count + 1)))
+    /// Returns when the assurances of a target are no longer expected, or `None` while the own
+    /// third is too slow to tell.
+    fn get_overdue_instant(&self, state: &TargetState, owner: Presence) -> Option<Instant> {
+        let push_start = match (state.push_start, owner) {
+            (Some(push_start), _) => push_start,
+            (None, _) if state.attempt_count > 0 => return Some(self.start),
+            (None, Presence::Absent) => return Some(self.start),
+            (None, Presence::Unsigned) => {
+                return Some(self.median_instant? + self.timing.forward_delay);
+            }
+            (None, Presence::Signed) => self.start,
+        };
+        Some(push_start + self.get_expectation_timeout()?)
     }
 
-    /// Returns how many more shards of other thirds may be in flight.
-    fn get_takeover_allowance(&self, round_count: u32, view: &impl ScatterView) -> usize {
-        let deficit = self.quorum.saturating_sub(view.get_assured_count());
-        if deficit == 0 {
-            return usize::MAX;
-        }
-        let Some(overdue_count) = round_count.checked_sub(2) else { return 0 };
-        // The other healthy guarantor covers the other half of the deficit.
-        let allowance = (deficit.div_ceil(2) + 1) << overdue_count.min(MAX_TAKEOVER_ROUND);
-        let takeovers = (self.targets.iter())
-            .filter(|state| state.target.duty != Duty::Own && state.is_in_flight);
-        allowance.saturating_sub(takeovers.map(TargetState::count_unassured).sum())
+    /// Returns twice the time in which half of a healthy third is assured and forwarded.
+    fn get_expectation_timeout(&self) -> Option<Duration> {
+        let median_time = self.min_median_time.max(self.median_instant? - self.start);
+        let relay_time = self.timing.relay_interval * self.is_relayed.into();
+        Some(2 * (median_time + self.timing.forward_delay) + relay_time)
     }
 }
 
 impl TargetState {
     fn get_seed(&self) -> (ValIndex, ValIndex, u8) {
         (self.target.validators.start, self.target.owner, self.target.duty as u8)
+    }
+
+    fn is_owner(&self) -> bool {
+        self.target.validators == (self.target.owner..self.target.owner + 1)
     }
 
     fn count_unassured(&self) -> usize {
@@ -266,10 +285,10 @@ impl Actions {
 mod tests {
     use std::collections::BTreeSet;
 
-    use coreguard_protocol::{Group, Parameters};
+    use coreguard_protocol::Group;
 
     use super::*;
-    use crate::{distribution::targets::list_targets, relay::Rows};
+    use crate::distribution::{Rows, targets::list_targets};
 
     const GROUP: Group = [5, 400, 1_000];
     const LATENCY: Duration = Duration::from_millis(100);
@@ -304,7 +323,11 @@ mod tests {
 
     fn build_plan(own_index: ValIndex, is_relayed: bool, start: Instant) -> ScatterPlan {
         let parameters = Parameters::new(1_023, Duration::ZERO);
-        let timing = Timing { forward_delay: TICK, ..Timing::new(&parameters) };
+        let timing = Timing {
+            forward_delay: TICK,
+            relay_interval: Duration::ZERO,
+            ..Timing::new(&parameters)
+        };
         let targets = list_targets(
             &parameters,
             7,
@@ -312,14 +335,7 @@ mod tests {
             own_index,
             is_relayed.then(|| Rows::new(&parameters)),
         );
-        ScatterPlan::new(
-            parameters.quorum(),
-            timing,
-            targets,
-            is_relayed.then_some(Duration::ZERO),
-            Duration::ZERO,
-            start,
-        )
+        ScatterPlan::new(&parameters, timing, targets, is_relayed, Duration::ZERO, start)
     }
 
     /// Runs the plans of `signers` for one slot. A push to a dead validator or relay never ends.

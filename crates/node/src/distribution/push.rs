@@ -15,14 +15,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Collector, Distributor, Provenance,
+    Collector, Distributor, Provenance, Rows,
     early::{EarlyPush, EarlyPushes},
     plan::Push,
 };
 use crate::{
     custody::Arrival,
     limits::Urgency,
-    relay::Rows,
     request::RequestError,
     timing::{MESSAGE_TIMEOUT, RELAY_CHECK_INTERVAL},
 };
@@ -97,11 +96,11 @@ impl<'a> Pusher<'a> {
         let early_push = self.early_pushes.lock().remove(&holder);
         if let Some(EarlyPush { mut stream, part_count }) = early_push {
             stream.set_class(class);
-            // An assurer that has dropped the early bytes, or restarted, gets the whole shard.
-            if let Ok(assurance) =
-                finish_push(stream, [&parts[part_count..], &guarantee].concat()).await
-            {
-                return self.collect(&[validator], vec![assurance]);
+            match finish_push(stream, [&parts[part_count..], &guarantee].concat()).await {
+                Ok(assurance) => return self.collect(&[validator], vec![assurance]),
+                // An assurer that has dropped the early bytes, or restarted, gets the whole shard.
+                Err(_) if self.distributor.load.try_retry(1, Urgency::Critical) => {}
+                Err(error) => return Err(error),
             }
         }
         let stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;

@@ -13,12 +13,10 @@ use super::{
     collector::AssuranceSet,
     plan::{ScatterPlan, ScatterView},
     push::Pusher,
+    rows::{Rows, is_relayed},
     targets::list_targets,
 };
-use crate::{
-    limits::{LoadMonitor, Urgency},
-    relay::{Rows, get_relay_interval},
-};
+use crate::limits::{LoadMonitor, Urgency};
 
 struct View<'a, G> {
     assurances: &'a AssuranceSet,
@@ -47,7 +45,7 @@ impl<G: GroupView> ScatterView for View<'_, G> {
 }
 
 impl Distributor {
-    /// Pushes `shards` until every validator has assured, or until a while after a quorum has.
+    /// Pushes `shards` until every validator has assured, or until `scatter_linger` after a quorum has.
     /// `task.collector` has the certificate as soon as it exists.
     pub async fn scatter(
         &self,
@@ -58,20 +56,14 @@ impl Distributor {
         let ScatterTask { header, group, own_index, mut group_view, collector, .. } = task;
         let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
         let start = Instant::now();
-        let relay_interval = get_relay_interval(parameters, self.shard_relay, &guarantee);
-        let rows = relay_interval.map(|_| Rows::new(parameters));
+        let is_relayed = is_relayed(parameters, self.shard_relay, &guarantee);
+        let rows = is_relayed.then(|| Rows::new(parameters));
         let targets = list_targets(parameters, header.core, group, own_index, rows);
         let third_len = guarantee.get_commitment(parameters).get_shard_len()
             * usize::from(parameters.validator_count / 3);
-        let transfer_time = get_transfer_time(third_len, self.endpoint.get_send_rate_mbit());
-        let mut plan = ScatterPlan::new(
-            parameters.quorum(),
-            timing,
-            targets,
-            relay_interval,
-            transfer_time,
-            start,
-        );
+        let transfer_time = get_transfer_time(third_len, self.link_mbit);
+        let mut plan =
+            ScatterPlan::new(parameters, timing, targets, is_relayed, transfer_time, start);
         let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();

@@ -4,11 +4,7 @@ use std::ops::Range;
 
 use coreguard_protocol::{CoreIndex, Group, Parameters, ValIndex};
 
-use super::Presence;
-use crate::relay::Rows;
-
-/// Two thirds and two reserves reach the quorum without their slowest eighth.
-const RESERVE_DIVISOR: usize = 20;
+use super::Rows;
 
 /// What one push covers: a row if shards are relayed, otherwise one validator.
 pub struct Target {
@@ -16,8 +12,6 @@ pub struct Target {
     /// The guarantor in whose third it lies.
     pub owner: ValIndex,
     pub duty: Duty,
-    /// Whether it is among the first targets that this guarantor takes over from `owner`.
-    pub is_reserve: bool,
 }
 
 /// This guarantor's rank among the three that can push to a target.
@@ -26,16 +20,6 @@ pub enum Duty {
     Own,
     FirstBackup,
     SecondBackup,
-}
-
-impl Target {
-    /// Returns whether this guarantor pushes to the target without waiting for another to do so.
-    pub fn is_assigned(&self, owner_presence: Presence) -> bool {
-        matches!(
-            (self.duty, owner_presence),
-            (Duty::Own, _) | (Duty::FirstBackup, Presence::Absent)
-        )
-    }
 }
 
 /// Lists all targets in ascending order of the duty of `own_index`.
@@ -70,18 +54,11 @@ pub fn list_targets(
                 index if index == first_backup => Duty::FirstBackup,
                 _ => Duty::SecondBackup,
             };
-            Target { validators, owner, duty, is_reserve: false }
+            Target { validators, owner, duty }
         })
         .collect();
     targets.sort_by_key(|target| target.duty);
     // A takeover starts where the owner will arrive last.
     targets.chunk_by_mut(|left, right| left.duty == right.duty).skip(1).for_each(<[_]>::reverse);
-    // The two owners alternate.
-    let reserve_count = 2 * targets.len().div_ceil(RESERVE_DIVISOR);
-    let backups = targets.iter_mut().filter(|target| target.duty == Duty::FirstBackup);
-    for target in backups.take(reserve_count) {
-        // A late owner needs its downlink for the bundle.
-        target.is_reserve = target.validators != (target.owner..target.owner + 1);
-    }
     targets
 }

@@ -1,8 +1,31 @@
-//! The rows of JAMNP-S's validator grid, and who relays for each.
+//! The rows of JAMNP-S's validator grid, who relays for each, and which shards are relayed.
 
 use std::ops::Range;
 
-use coreguard_protocol::{EpochIndex, Parameters, ValIndex};
+use coreguard_protocol::{EpochIndex, Parameters, ValIndex, VerifiedGuarantee, codec::Encode};
+
+use crate::ShardRelay;
+
+/// Bounds a relay's traffic to about a tenth of a 500 Mbit/s link at full load.
+pub const MAX_RELAYED_LEN: usize = 4 << 10;
+/// Smaller networks have too few packages per slot to fill batches.
+const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
+
+/// Returns whether the shards of `guarantee` go through relays.
+pub fn is_relayed(
+    parameters: &Parameters,
+    shard_relay: ShardRelay,
+    guarantee: &VerifiedGuarantee,
+) -> bool {
+    let is_enabled = match shard_relay {
+        ShardRelay::Auto => parameters.validator_count >= MIN_RELAYED_VALIDATOR_COUNT,
+        ShardRelay::Always => true,
+        ShardRelay::Never => false,
+    };
+    let len =
+        guarantee.get_commitment(parameters).get_shard_len() + guarantee.guarantee().encoded_size();
+    is_enabled && len <= MAX_RELAYED_LEN
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Rows {

@@ -5,15 +5,12 @@
 //! assurers verify shards, guarantors verify assurances, and whatever a relay fails to deliver is
 //! sent through another. `journal/shard-relay.md` has the measurements.
 
-mod rows;
-
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Assurance, Parameters, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee,
-    WorkReportHash,
+    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash,
     codec::{self, Encode},
     messages::{MAX_BATCH_LEN, MAX_BATCHED_SHARDS, RelayReply, ShardParts},
 };
@@ -24,46 +21,18 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-pub use self::rows::Rows;
 use crate::{
-    ShardRelay,
     chain::Chain,
-    distribution::Assurer,
+    distribution::{Assurer, MAX_RELAYED_LEN, Rows},
     limits::{LoadMonitor, MemoryBudget, MemoryPermit},
     request::{Request, RequestError},
     supervisor::Supervisor,
     timing::RELAY_BATCH_TIMEOUT,
 };
 
-/// A relay forwards at most this often per slot. An idle one forwards at once.
-const ROUNDS_PER_SLOT: u32 = 40;
-/// A member's answer waits for the rest of its row for one part in this many of a round.
+/// A member's answer waits for the rest of its row for `relay_interval / LINGER_DIVISOR`.
 const LINGER_DIVISOR: u32 = 16;
-/// Bounds a relay's traffic to about a tenth of a 500 Mbit/s link at full load.
-const MAX_RELAYED_LEN: usize = 4 << 10;
-/// Smaller networks have too few packages per slot to fill batches.
-const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
 const QUEUE_MEMORY_BYTES: usize = 128 << 20;
-
-/// Returns the time between a relay's rounds, if the shards of `guarantee` go through relays.
-pub fn get_relay_interval(
-    parameters: &Parameters,
-    shard_relay: ShardRelay,
-    guarantee: &VerifiedGuarantee,
-) -> Option<Duration> {
-    let is_enabled = match shard_relay {
-        ShardRelay::Auto => parameters.validator_count >= MIN_RELAYED_VALIDATOR_COUNT,
-        ShardRelay::Always => true,
-        ShardRelay::Never => false,
-    };
-    let len =
-        guarantee.get_commitment(parameters).get_shard_len() + guarantee.guarantee().encoded_size();
-    (is_enabled && len <= MAX_RELAYED_LEN).then(|| get_round_interval(parameters))
-}
-
-fn get_round_interval(parameters: &Parameters) -> Duration {
-    parameters.slot_duration() / ROUNDS_PER_SLOT
-}
 
 pub struct Relay {
     chain: Arc<Chain>,
@@ -71,7 +40,7 @@ pub struct Relay {
     load: Arc<LoadMonitor>,
     supervisor: Supervisor,
     assurer: Arc<Assurer>,
-    /// The next round's batch for each assurer.
+    /// The next batch for each assurer.
     queues: Mutex<BTreeMap<Public, (PeerDetails, Vec<QueuedShard>)>>,
     shard_queued: Notify,
     memory: MemoryBudget,
@@ -116,7 +85,7 @@ impl Relay {
             shard_queued: Notify::new(),
             memory,
         });
-        relay.supervisor.spawn_service("relay rounds", relay.clone().run_rounds());
+        relay.supervisor.spawn_service("relay batches", relay.clone().forward_batches());
         relay
     }
 
@@ -160,7 +129,7 @@ impl Relay {
         request: &mut Request,
         mut answers: mpsc::Receiver<Answer>,
     ) -> Result<(), RequestError> {
-        let linger = self.get_scaled_round_interval() / LINGER_DIVISOR;
+        let linger = self.get_scaled_interval() / LINGER_DIVISOR;
         while let mut next @ Some(_) = answers.recv().await {
             let (mut reply, deadline) = (RelayReply::default(), Instant::now() + linger);
             while let Some(answer) = next {
@@ -176,11 +145,11 @@ impl Relay {
         Ok(())
     }
 
-    fn get_scaled_round_interval(&self) -> Duration {
-        self.load.scale_duration(get_round_interval(self.chain.parameters()))
+    fn get_scaled_interval(&self) -> Duration {
+        self.load.scale_duration(self.chain.timing.relay_interval)
     }
 
-    async fn run_rounds(self: Arc<Self>) {
+    async fn forward_batches(self: Arc<Self>) {
         loop {
             self.shard_queued.notified().await;
             for (holder, mut queue) in std::mem::take(&mut *self.queues.lock()).into_values() {
@@ -197,7 +166,7 @@ impl Relay {
                     });
                 }
             }
-            sleep(self.get_scaled_round_interval()).await;
+            sleep(self.get_scaled_interval()).await;
         }
     }
 
