@@ -151,7 +151,10 @@ impl Report {
     pub fn new(summaries: Vec<Summary>) -> anyhow::Result<Self> {
         let run = MergedRun::new(summaries)?;
         let (scenario, records) = (&run.scenario, &run.records);
-        let checks = [check_invariants(&run), check_expectations(&run)].concat();
+        let mut checks = check_invariants(&run);
+        if !records.run.overrides.invariants_only {
+            checks.extend(check_expectations(&run));
+        }
         let paths = CriticalPaths::new(&run);
         let classes: Vec<_> =
             (0..scenario.rollups.len()).map(|class| summarize_class(&run, &paths, class)).collect();

@@ -65,6 +65,10 @@ pub struct Overrides {
     /// Replaces the run length, and drops the faults, reads and expectations that start later
     #[arg(long, value_name = "COUNT")]
     pub slots: Option<f64>,
+    /// Checks only the invariants, and not the bounds of `[[expect]]` and `[[reads]]`
+    #[arg(long)]
+    #[serde(default)]
+    pub invariants_only: bool,
 }
 
 /// The machines that a scenario needs.
