@@ -7,6 +7,8 @@ mod commands;
 mod cursor_file;
 mod description;
 mod devnet;
+mod gateway;
+mod http;
 mod inputs;
 mod logger;
 mod output;
@@ -60,6 +62,8 @@ enum Command {
     List(list::Args),
     /// Print each certified package of some cores once, past and then live
     Follow(follow::Args),
+    /// Serve the OP Stack's alt-DA protocol over HTTP
+    Gateway(commands::gateway::Args),
     /// Collect a fresh receipt from the assurers
     Receipt(receipt::Args),
     /// Rebuild a bundle from shards, rerun refine and compare the report
@@ -105,6 +109,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Verify(args) => run_interruptible(verify::run(args)),
         Command::List(args) => run_interruptible(list::run(args)),
         Command::Follow(args) => follow::run(args, is_json),
+        Command::Gateway(args) => commands::gateway::run(args),
         Command::Receipt(args) => run_interruptible(receipt::run(args)),
         Command::Audit(args) => run_interruptible(audit::run(args)),
         Command::Commit(args) => commit::run(args),

@@ -40,7 +40,15 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
 /// Until `task` first waits, either signal still ends the process, since `task` may be blocked in
 /// reading standard input.
 pub fn run_until_shutdown<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
-    build_runtime(NonZeroUsize::MIN)?.block_on(async {
+    run_on_threads(NonZeroUsize::MIN, task)
+}
+
+/// As [`run_until_shutdown`], with `thread_count` executor threads.
+pub fn run_on_threads<T>(
+    thread_count: NonZeroUsize,
+    task: impl Future<Output = Result<T>>,
+) -> Result<Option<T>> {
+    build_runtime(thread_count)?.block_on(async {
         tokio::select! {
             biased;
             result = task => result.map(Some),

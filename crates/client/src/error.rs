@@ -34,6 +34,8 @@ pub enum Error {
     UnknownValidator { validator: ValIndex, validator_count: ValIndex },
     #[error("no validator knows {0}: it was never guaranteed, or its retention has ended")]
     NotFound(GuaranteeKey),
+    #[error("{key} may exist: {actual} synced validators deny it, but the quorum is {quorum}")]
+    TooFewDenials { key: GuaranteeKey, quorum: usize, actual: usize },
     #[error("guarantors signed different reports for package {}", to_hex(.0))]
     Disputed(WorkPackageHash),
     #[error(

@@ -26,6 +26,7 @@
 //! }
 //! ```
 
+mod absence;
 mod audit;
 pub mod authority;
 mod builders;

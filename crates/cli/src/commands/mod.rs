@@ -6,6 +6,7 @@ pub mod demo;
 pub mod devnet;
 pub mod fetch;
 pub mod follow;
+pub mod gateway;
 pub mod keys;
 pub mod list;
 pub mod network;

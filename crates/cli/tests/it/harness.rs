@@ -91,12 +91,17 @@ impl Workspace {
 
     /// Starts a devnet in `net`, and waits for its `ready` line.
     pub fn start_devnet(&self, options: &str) -> Process {
-        let mut command = self.build_command(&format!("devnet --dir net {options}"));
+        self.start_service(&format!("devnet --dir net {options}")).0
+    }
+
+    /// Starts a command, and returns its `ready` line.
+    pub fn start_service(&self, line: &str) -> (Process, String) {
+        let mut command = self.build_command(line);
         let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();
         BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
         assert!(line.starts_with("ready"), "{line:?}");
-        process
+        (process, line)
     }
 
     pub fn get_validator_pid(&self, index: u16) -> Pid {

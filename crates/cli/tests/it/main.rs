@@ -4,7 +4,9 @@
 mod compatibility;
 mod devnet;
 mod follow;
+mod gateway;
 mod harness;
+mod http;
 mod offline;
 mod operator;
 mod outcomes;

@@ -1,0 +1,141 @@
+//! Publishes inputs: one submission for each distinct input, on the least busy core.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_client::{Client, PackageBuilder, SubmitError, SubmitOptions, Work};
+use coreguard_protocol::{CoreIndex, SigningKey, VerifiedReceipt, WorkPackageHash, hex::to_hex};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, Shared, join_all},
+};
+use hyper::StatusCode;
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Failure, commitment::Commitment, readiness::Readiness};
+
+type Submission = Shared<BoxFuture<'static, Result<Commitment, Failure>>>;
+
+pub struct Publisher {
+    client: Client,
+    key: SigningKey,
+    timeout: Duration,
+    readiness: Arc<Readiness>,
+    /// The running submissions of each core. The least recently chosen core is first.
+    core_loads: Mutex<Vec<(CoreIndex, usize)>>,
+    /// Running and recently certified submissions, by their package hash on core 0 at slot 0.
+    submissions: Mutex<BTreeMap<WorkPackageHash, Submission>>,
+}
+
+impl Publisher {
+    /// `cores` must not be empty.
+    pub fn new(
+        client: Client,
+        key: SigningKey,
+        cores: impl IntoIterator<Item = CoreIndex>,
+        timeout: Duration,
+        readiness: Arc<Readiness>,
+    ) -> Self {
+        let core_loads = Mutex::new(cores.into_iter().map(|core| (core, 0)).collect());
+        Self { client, key, timeout, readiness, core_loads, submissions: Mutex::default() }
+    }
+
+    /// Returns the commitment of `input` once its receipt has verified.
+    ///
+    /// The submission holds `permit` and outlives this call, so that a retry after a client's
+    /// timeout joins it instead of starting over.
+    pub async fn publish_input(
+        self: Arc<Self>,
+        input: Bytes,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<Commitment, Failure> {
+        let builder = PackageBuilder::publish(input.clone());
+        let work = run_blocking(Pool::Short, || builder.build()).await;
+        let work = work.map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;
+        let id = work.sign(self.client.network(), 0, 0, &self.key).hash();
+        let spawn_submission = || {
+            tokio::spawn(self.clone().run_submission(id, work, input, permit))
+                .unwrap_or_else(|error| Err(Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error)))
+                .boxed()
+                .shared()
+        };
+        let submission = self.submissions.lock().entry(id).or_insert_with(spawn_submission).clone();
+        submission.await
+    }
+
+    async fn run_submission(
+        self: Arc<Self>,
+        id: WorkPackageHash,
+        work: Work,
+        input: Bytes,
+        _permit: OwnedSemaphorePermit,
+    ) -> Result<Commitment, Failure> {
+        let input_len = input.len() as u32;
+        let hash_input = run_blocking(Pool::Short, move || blake3::hash(&input).into());
+        let (result, input_hash) = tokio::join!(self.submit_work(&work), hash_input);
+        let receipt = result.inspect_err(|_| drop(self.submissions.lock().remove(&id)))?;
+        let guarantee = receipt.guarantee();
+        tracing::info!(
+            package_hash = to_hex(&guarantee.package_hash()),
+            core = guarantee.core(),
+            input_len,
+            "certified an input"
+        );
+        // Retention starts after the signing window, so until then a repeated put is owed no more.
+        let window = self.client.parameters().get_signing_window(guarantee.anchor_slot());
+        tokio::spawn(async move {
+            self.client.wait_for_slot(window.end).await;
+            self.submissions.lock().remove(&id);
+        });
+        Ok(Commitment { input_len, segments_root: guarantee.segments_root(), input_hash })
+    }
+
+    async fn submit_work(&self, work: &Work) -> Result<VerifiedReceipt, Failure> {
+        let (core, fallback_cores) = self.acquire_core();
+        let options = SubmitOptions { timeout: self.timeout, ..SubmitOptions::default() };
+        let result = tokio::select! {
+            biased;
+            result = self.client.submit_work(work, &self.key, core, &fallback_cores, options) => {
+                result.map_err(|error| match error {
+                    SubmitError::Rejected(_) => Failure::new(
+                        StatusCode::INTERNAL_SERVER_ERROR,
+                        format_args!("{error}; check --key and --core against the network's rollups"),
+                    ),
+                    _ => Failure::from_outage(error),
+                })
+            }
+            failure = self.readiness.wait_for_outage() => Err(failure),
+        };
+        self.release_core(core);
+        result
+    }
+
+    /// Returns the core with the fewest running submissions, and the other cores.
+    fn acquire_core(&self) -> (CoreIndex, Vec<CoreIndex>) {
+        let mut loads = self.core_loads.lock();
+        let index = (0..loads.len()).min_by_key(|&index| loads[index].1);
+        let (core, load) = loads.remove(index.expect("there is at least one core"));
+        let other_cores = loads.iter().map(|&(core, _)| core).collect();
+        loads.push((core, load + 1));
+        (core, other_cores)
+    }
+
+    fn release_core(&self, core: CoreIndex) {
+        let mut loads = self.core_loads.lock();
+        loads.iter_mut().filter(|(other, _)| *other == core).for_each(|(_, load)| *load -= 1);
+    }
+
+    /// Connects to the guarantors of every core once per rotation.
+    pub async fn keep_connections_warm(&self) -> Infallible {
+        let Self { client, .. } = self;
+        let cores: Vec<_> = self.core_loads.lock().iter().map(|&(core, _)| core).collect();
+        loop {
+            let rotation = client.parameters().get_rotation(client.get_current_slot());
+            // The next put reports whatever fails here.
+            join_all(cores.iter().map(|&core| client.warm_up(core))).await;
+            client.wait_for_slot(rotation.end).await;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The HTTP server of the gateway and of the authority's metrics.
+
+use std::{convert::Infallible, fmt::Display, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::{
+    StatusCode,
+    body::Incoming,
+    header::{CONTENT_TYPE, HeaderValue, X_CONTENT_TYPE_OPTIONS},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use prometheus_client::{encoding::text::encode, registry::Registry};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::sleep,
+};
+
+pub type Request = hyper::Request<Incoming>;
+pub type Response = hyper::Response<Full<Bytes>>;
+
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTIONS: usize = 1_024;
+/// A client that reads nothing for this long is disconnected, which frees its response.
+const SEND_TIMEOUT_MS: u32 = 30_000;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Listens on `address`, which is the value of the command-line option `option_name`.
+pub async fn bind_listener(address: SocketAddr, option_name: &str) -> Result<TcpListener> {
+    (TcpListener::bind(address).await)
+        .with_context(|| format!("cannot listen on TCP {address}, which {option_name} sets"))
+}
+
+/// Answers each request with `handle`, whose future is dropped if the client disconnects.
+pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
+    listener: TcpListener,
+    handle: impl Fn(Request) -> F + Clone + Send + 'static,
+) -> Infallible {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    loop {
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let socket = match accept_connection(&listener).await {
+            Ok(socket) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let handle = handle.clone();
+        let service = service_fn(move |request| {
+            let response = handle(request);
+            async { Ok::<_, Infallible>(response.await) }
+        });
+        // With a timer, hyper closes a connection that sends no request header for 30 s.
+        let connection = (http1::Builder::new().timer(TokioTimer::new()))
+            .serve_connection(TokioIo::new(socket), service);
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "an HTTP connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn accept_connection(listener: &TcpListener) -> io::Result<TcpStream> {
+    let (socket, _) = listener.accept().await?;
+    socket.set_nodelay(true)?;
+    set_tcp_user_timeout(&socket, SEND_TIMEOUT_MS)?;
+    Ok(socket)
+}
+
+pub fn build_response(status: StatusCode, content_type: &'static str, body: Bytes) -> Response {
+    let mut response = Response::new(Full::new(body));
+    *response.status_mut() = status;
+    response.headers_mut().extend([
+        (CONTENT_TYPE, HeaderValue::from_static(content_type)),
+        (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    ]);
+    response
+}
+
+pub fn build_text_response(status: StatusCode, text: impl Display) -> Response {
+    build_response(status, "text/plain; charset=utf-8", format!("{text}\n").into())
+}
+
+pub fn build_metrics_response(registry: &Registry) -> Response {
+    let mut text = String::new();
+    encode(&mut text, registry).expect("a String accepts any text");
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    build_response(StatusCode::OK, content_type, text.into())
+}

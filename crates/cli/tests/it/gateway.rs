@@ -1,0 +1,190 @@
+//! `coreguard gateway` in front of a devnet.
+
+use std::{
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    thread,
+};
+
+use rustix::process::Signal;
+
+use crate::{
+    harness::{Process, Workspace, wait_until},
+    http::{Response, get_metric, get_path, read_response, start_request},
+};
+
+const GATEWAY: &str = "gateway --network net/network.json";
+const WRITER: &str = "--key net/builder.key --core 0,1";
+const MAX_INPUT_LEN: usize = 12_607_488;
+/// The offsets of a commitment's fields.
+const NETWORK_OFFSET: usize = 3;
+const LEN_OFFSET: usize = 7;
+const ROOT_OFFSET: usize = 11;
+const HASH_OFFSET: usize = 43;
+
+struct Gateway {
+    process: Process,
+    address: SocketAddr,
+}
+
+impl Gateway {
+    fn start(workspace: &Workspace, options: &str) -> Self {
+        let (process, line) =
+            workspace.start_service(&format!("{GATEWAY} --listen 127.0.0.1:0 {options}"));
+        Self { process, address: line.trim().split_once("http://").unwrap().1.parse().unwrap() }
+    }
+
+    fn start_put(&self, input_len: usize) -> TcpStream {
+        start_request(self.address, "POST /put", &format!("Content-Length: {input_len}\r\n"))
+    }
+
+    fn send_put(&self, input: &[u8]) -> Response {
+        let mut stream = self.start_put(input.len());
+        stream.write_all(input).unwrap();
+        read_response(stream)
+    }
+
+    fn put_input(&self, input: &[u8]) -> Vec<u8> {
+        let response = self.send_put(input);
+        response.assert_status(200, "");
+        response.body
+    }
+
+    fn send_get(&self, commitment: &[u8]) -> Response {
+        get_path(self.address, &format!("/get/0x{}", hex::encode(commitment)))
+    }
+
+    #[track_caller]
+    fn assert_input(&self, commitment: &[u8], expected: &[u8]) {
+        let response = self.send_get(commitment);
+        assert_eq!(response.status, 200, "{}", response.to_text());
+        assert!(response.body == expected, "the input of {} bytes differs", expected.len());
+    }
+}
+
+fn flip_bit(commitment: &[u8], index: usize) -> Vec<u8> {
+    let mut changed = commitment.to_vec();
+    changed[index] ^= 0x40;
+    changed
+}
+
+fn count_packages(workspace: &Workspace, core: u16) -> usize {
+    let listing = workspace.run_json(&format!("list --network net/network.json --core {core}"));
+    listing["packages"].as_array().unwrap().len()
+}
+
+#[test]
+fn any_gateway_reads_an_input_and_only_absent_ones_are_not_found() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let (writer, reader) = (Gateway::start(&workspace, WRITER), Gateway::start(&workspace, ""));
+    // The first two have one segments root.
+    let inputs = [vec![7], vec![7, 0], workspace.generate_file("input", MAX_INPUT_LEN)];
+    let commitments = inputs.each_ref().map(|input| writer.put_input(input));
+    assert!(commitments.iter().all(|commitment| commitment.len() == 75 && commitment[0] == 1));
+    assert_eq!(commitments[2][HASH_OFFSET..], *blake3::hash(&inputs[2]).as_bytes());
+    assert_eq!(Gateway::start(&workspace, WRITER).put_input(&inputs[0]), commitments[0]);
+    drop(writer);
+    workspace.kill_validators([0]);
+    for (commitment, input) in commitments.iter().zip(&inputs) {
+        reader.assert_input(commitment, input);
+    }
+
+    let commitment = &commitments[0];
+    let with_query = format!("/get/{}?l1_inclusion_block_number=1", hex::encode(commitment));
+    assert_eq!(get_path(reader.address, &with_query).body, inputs[0]);
+    // The second length exceeds the root's segments.
+    for index in [LEN_OFFSET, LEN_OFFSET + 1, ROOT_OFFSET, HASH_OFFSET] {
+        reader.send_get(&flip_bit(commitment, index)).assert_status(404, "no input");
+    }
+    reader.send_get(&flip_bit(commitment, 0)).assert_status(400, "must start with 0x014a00");
+    reader.send_get(&flip_bit(commitment, NETWORK_OFFSET)).assert_status(400, "--network");
+    reader.send_get(&flip_bit(commitment, LEN_OFFSET + 3)).assert_status(400, "input length");
+    reader.send_get(&commitment[..74]).assert_status(400, "74 bytes, but must have 75");
+    get_path(reader.address, "/get/0xzz").assert_status(400, "hexadecimal");
+    get_path(reader.address, "/prefix/get/0x01").assert_status(400, "GET /get/");
+    reader.send_put(b"").assert_status(403, "read-only");
+    let name = "coreguard_gateway_get_responses_total{status=\"404\"}";
+    assert_eq!(get_metric(reader.address, name), 4.0);
+    assert!(reader.process.stop(Signal::TERM));
+}
+
+#[test]
+fn an_outage_gives_503_and_never_404() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let gateway = Gateway::start(&workspace, WRITER);
+    let commitment = gateway.put_input(b"batch");
+    get_path(gateway.address, "/ready").assert_status(200, "ready");
+
+    // The other three suffice for the library's `NotFound`, but they are no quorum.
+    workspace.kill_validators(0..3);
+    gateway.assert_input(&commitment, b"batch");
+    thread::scope(|scope| {
+        scope.spawn(|| gateway.send_put(b"other batch").assert_status(503, "the quorum is 5"));
+        gateway.send_get(&flip_bit(&commitment, ROOT_OFFSET)).assert_status(503, "may exist");
+    });
+    get_path(gateway.address, "/ready").assert_status(503, "the quorum is 5");
+    get_path(gateway.address, "/health").assert_status(200, "ok");
+
+    workspace.kill_validators(3..6);
+    gateway.send_get(&commitment).assert_status(503, "");
+}
+
+#[test]
+fn puts_spread_over_the_cores_and_a_retry_joins_its_submission() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let gateway = &Gateway::start(&workspace, WRITER);
+    let commitments = thread::scope(|scope| {
+        let threads =
+            [1, 1, 1, 2, 3, 4].map(|byte| scope.spawn(move || gateway.put_input(&[byte])));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(commitments[..3], [(); 3].map(|()| gateway.put_input(&[1])));
+    let package_counts = [0, 1].map(|core| count_packages(&workspace, core));
+    assert!(package_counts.iter().sum::<usize>() == 4 && !package_counts.contains(&0));
+}
+
+#[test]
+fn an_expired_input_is_not_found_until_it_is_put_again() {
+    let workspace = Workspace::new();
+    let options = "--slot-ms 1000 --rotation-slots 2 --epoch-slots 4 --retention-slots 4";
+    let _devnet = workspace.start_devnet(options);
+    let gateway = Gateway::start(&workspace, WRITER);
+    let commitment = gateway.put_input(b"batch");
+    gateway.assert_input(&commitment, b"batch");
+    wait_until(|| gateway.send_get(&commitment).status == 404);
+    assert_eq!(gateway.put_input(b"batch"), commitment);
+    gateway.assert_input(&commitment, b"batch");
+}
+
+#[test]
+fn requests_beyond_a_limit_are_refused() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    workspace.run_text("keygen --output other.key");
+    let gateway = Gateway::start(&workspace, "--key other.key --core 0 --max-puts 1");
+    let address = gateway.address;
+    gateway.send_put(b"batch").assert_status(500, "check --key and --core");
+    gateway.send_put(b"").assert_status(400, "empty");
+    read_response(gateway.start_put(MAX_INPUT_LEN + 1)).assert_status(413, "limit is 12607488");
+    let mut chunked = start_request(address, "POST /put", "Transfer-Encoding: chunked\r\n");
+    write!(chunked, "{:x}\r\n", MAX_INPUT_LEN + 1).unwrap();
+    chunked.write_all(&vec![0; MAX_INPUT_LEN + 1]).unwrap();
+    read_response(chunked).assert_status(413, "limit is 12607488");
+    read_response(start_request(address, "POST /put/0x00", "")).assert_status(400, "da-service");
+    read_response(start_request(address, "POST /put", "Origin: http://page.test\r\n"))
+        .assert_status(403, "Origin");
+
+    let incomplete_put = gateway.start_put(1);
+    wait_until(|| get_metric(address, "coreguard_gateway_put_active") == 1.0);
+    gateway.send_put(b"").assert_status(429, "--max-puts");
+    drop(incomplete_put);
+    wait_until(|| get_metric(address, "coreguard_gateway_put_active") == 0.0);
+
+    workspace.assert_failure(&format!("{GATEWAY} --listen {address}"), 1, "--listen");
+    let writer = format!("{GATEWAY} --listen 127.0.0.1:0 --key other.key");
+    workspace.assert_failure(&writer, 2, "--core");
+    workspace.assert_failure(&format!("{writer} --core 2"), 1, "core count");
+}
