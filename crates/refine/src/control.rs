@@ -1,8 +1,12 @@
 //! Pauses, resumes and cancels a refine from another thread.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::{Condvar, Mutex};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::RefineFailure;
 
@@ -18,22 +22,55 @@ struct Shared {
     phase_changed: Condvar,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct State {
     phase: Phase,
+    phase_start: Instant,
+    /// The time in `Phase::Running` before `phase_start`.
+    running_time: Duration,
+    worker: Option<Pid>,
     worker_cpu_time: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+impl Default for State {
+    fn default() -> Self {
+        Self {
+            phase: Phase::Running,
+            phase_start: Instant::now(),
+            running_time: Duration::ZERO,
+            worker: None,
+            worker_cpu_time: Duration::ZERO,
+        }
+    }
+}
+
+impl State {
+    fn get_running_time(&self, now: Instant) -> Duration {
+        let is_running = self.phase == Phase::Running;
+        self.running_time + if is_running { now - self.phase_start } else { Duration::ZERO }
+    }
+
+    fn signal_worker(&self) {
+        let signal = match self.phase {
+            Phase::Running => Signal::CONT,
+            Phase::Paused => Signal::STOP,
+            Phase::Cancelled => Signal::KILL,
+        };
+        // An attached worker is a child that has not been reaped, so the call cannot fail.
+        let _ = self.worker.map(|worker| kill_process(worker, signal));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    #[default]
     Running,
     Paused,
     Cancelled,
 }
 
 impl RefineControl {
-    /// Stops the refine at its next checkpoint, until [`Self::resume`] or [`Self::cancel`].
+    /// Stops a PVM worker at once, and a native program at its next checkpoint,
+    /// until [`Self::resume`] or [`Self::cancel`].
     pub fn pause(&self) {
         self.set_phase(Phase::Paused);
     }
@@ -64,11 +101,57 @@ impl RefineControl {
         self.0.state.lock().worker_cpu_time
     }
 
+    /// Returns the process ID of the worker that runs a program of this refine now.
+    pub fn get_worker_id(&self) -> Option<i32> {
+        self.0.state.lock().worker.map(Pid::as_raw_pid)
+    }
+
+    /// Returns the time since this control was created, without its pauses.
+    pub(crate) fn get_running_time(&self) -> Duration {
+        self.0.state.lock().get_running_time(Instant::now())
+    }
+
+    /// Applies the current phase, and each later one, to the process `worker`.
+    pub(crate) fn attach_worker(&self, worker: Pid) {
+        let mut state = self.0.state.lock();
+        state.worker = Some(worker);
+        state.signal_worker();
+    }
+
+    pub(crate) fn detach_worker(&self) {
+        self.0.state.lock().worker = None;
+    }
+
+    pub(crate) fn add_worker_cpu_time(&self, time: Duration) {
+        self.0.state.lock().worker_cpu_time += time;
+    }
+
     fn set_phase(&self, phase: Phase) {
         let mut state = self.0.state.lock();
         if state.phase != Phase::Cancelled {
-            state.phase = phase;
+            let now = Instant::now();
+            state.running_time = state.get_running_time(now);
+            (state.phase, state.phase_start) = (phase, now);
+            state.signal_worker();
             self.0.phase_changed.notify_all();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_time_excludes_pauses() {
+        let control = RefineControl::default();
+        let get_time_after = |seconds| {
+            control.0.state.lock().get_running_time(Instant::now() + Duration::from_secs(seconds))
+        };
+        control.pause();
+        let time = control.get_running_time();
+        assert_eq!(get_time_after(100), time);
+        control.resume();
+        assert!(get_time_after(100) >= time + Duration::from_secs(100));
     }
 }

@@ -15,7 +15,9 @@ pub use authorizer::BuilderAuthorizer;
 pub use control::RefineControl;
 pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
-pub use pvm::{Pvm, PvmConfig, PvmMode, get_pvm_code_hash, is_pvm_item};
+pub use pvm::{
+    Diagnosis, Fault, ProgramLog, Pvm, PvmConfig, PvmMode, PvmRun, get_pvm_code_hash, is_pvm_item,
+};
 pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, can_refine};
 pub use report::{
     ComputedReport, RefinedBundle, ReportError, compute_report, is_report_of, refine_bundle,

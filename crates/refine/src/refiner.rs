@@ -1,6 +1,6 @@
 //! The interface between a validator and the programs that it runs.
 
-use coreguard_protocol::{CodeHash, SEGMENT_LEN, VerifiedBundle, WorkPackage};
+use coreguard_protocol::{CodeHash, Package, SEGMENT_LEN, WorkPackage};
 pub use jam_types::WorkError;
 use jam_types::WorkItem;
 
@@ -26,7 +26,7 @@ pub fn can_refine(refiner: &dyn Refiner, package: &WorkPackage) -> bool {
 #[non_exhaustive]
 pub struct ItemInput<'a> {
     /// The package that contains the item.
-    pub package: &'a coreguard_protocol::Package,
+    pub package: &'a Package,
     /// The item: program, payload, gas limit and export count.
     pub item: &'a WorkItem,
     /// The item's extrinsics, in order.
@@ -43,17 +43,22 @@ impl<'a> ItemInput<'a> {
         self.control.checkpoint()
     }
 
-    /// Returns the input of each work item of `bundle`.
+    /// Returns the input of each work item of `package`, from the bytes of its verified `bundle`.
     pub(crate) fn split_bundle(
-        bundle: &'a VerifiedBundle,
+        package: &'a Package,
+        bundle: &'a [u8],
         control: &'a RefineControl,
     ) -> Vec<Self> {
-        let package = bundle.package();
-        let (mut extrinsics, mut remaining_imports) = (bundle.extrinsics(), bundle.imports());
+        let mut remaining_extrinsics = &bundle[package.encoded().len()..];
+        let mut remaining_imports = bundle[package.imports_offset()..].as_chunks().0;
         let inputs = package.contents().items.iter().map(|item| {
-            let imports;
-            (imports, remaining_imports) = remaining_imports.split_at(item.import_segments.len());
-            let extrinsics = extrinsics.by_ref().take(item.extrinsics.len()).collect();
+            let imports = remaining_imports.split_off(..item.import_segments.len());
+            let extrinsics = item
+                .extrinsics
+                .iter()
+                .map(|spec| remaining_extrinsics.split_off(..spec.len as usize));
+            let (imports, extrinsics) =
+                imports.zip(extrinsics.collect()).expect("the bundle is complete");
             Self { package, item, extrinsics, imports, control }
         });
         inputs.collect()

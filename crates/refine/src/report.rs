@@ -7,8 +7,8 @@ use jam_std_common::{WorkPackageSpec, hash_raw};
 use jam_types::{RefineLoad, WorkDigest, WorkItem};
 
 use crate::{
-    BuilderAuthorizer, ItemInput, ItemOutput, Pvm, RefineControl, RefineFailure, Refiner,
-    WorkError, is_pvm_item,
+    BuilderAuthorizer, ItemInput, ItemOutput, Pvm, PvmConfig, RefineControl, RefineFailure,
+    Refiner, WorkError, is_pvm_item,
 };
 
 /// Why no report was computed.
@@ -58,10 +58,13 @@ pub fn refine_bundle(
 
     let mut output_capacity = jam_types::max_report_elective_data() as usize;
     let (mut digests, mut exports) = (Vec::new(), Vec::new());
-    for (index, input) in ItemInput::split_bundle(bundle, control).iter().enumerate() {
+    let mut pvm = Pvm::new(bundle, control, PvmConfig::default());
+    for (index, input) in
+        ItemInput::split_bundle(package, bundle.encoded(), control).iter().enumerate()
+    {
         control.checkpoint()?;
         let output = if is_pvm_item(input.item) {
-            Pvm::get_shared().refine_with_control(bundle, index, control)?
+            pvm.refine_item(index)?
         } else {
             refiner.refine(input)?
         };

@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use coreguard_protocol::{CoreIndex, VerifiedBundle, codec::Encode};
+use coreguard_protocol::{CoreIndex, codec::Encode};
 use jam_types::{FetchKind, ProtocolParameters, RefineParamsRef, WorkItemSummary};
 
-use crate::{BuilderAuthorizer, ItemInput, RefineControl, RefineFailure};
+use crate::{BuilderAuthorizer, ItemInput, RefineFailure};
 
 /// A package, as one of its items sees it.
 pub struct PackageData<'a> {
@@ -15,18 +15,10 @@ pub struct PackageData<'a> {
 }
 
 impl<'a> PackageData<'a> {
-    pub fn new(
-        bundle: &'a VerifiedBundle,
-        item_index: usize,
-        control: &'a RefineControl,
-    ) -> Result<Self, RefineFailure> {
-        let authorizer = BuilderAuthorizer::parse(bundle.package().contents())
+    pub fn new(inputs: Vec<ItemInput<'a>>, item_index: usize) -> Result<Self, RefineFailure> {
+        let authorizer = BuilderAuthorizer::parse(inputs[item_index].package.contents())
             .map_err(|reason| RefineFailure(reason.to_string()))?;
-        Ok(Self {
-            core: authorizer.core,
-            inputs: ItemInput::split_bundle(bundle, control),
-            item_index,
-        })
+        Ok(Self { core: authorizer.core, inputs, item_index })
     }
 
     pub fn get_input(&self) -> &ItemInput<'a> {

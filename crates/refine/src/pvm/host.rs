@@ -1,37 +1,39 @@
 //! One run of a program, and its host calls. Each has the Gray Paper's name and order of checks.
 
-use std::{collections::BTreeMap, mem, time::Instant};
+use std::collections::BTreeMap;
 
 use coreguard_protocol::{
-    SEGMENT_LEN,
+    Package, SEGMENT_LEN,
     codec::{self, Encode},
 };
 use jam_types::{FetchKind, PageOperation, SimpleResultCode as Code, gas_costs as cost};
 use polkavm::{
-    InterruptKind,
+    BackendKind, InterruptKind,
     MemoryProtection::{self, Read, ReadWrite},
-    Module, ProgramCounter, RawInstance, Reg,
+    Module, ModuleConfig, ProgramBlob, ProgramCounter, RawInstance, Reg,
 };
 
 use super::{
-    MAX_HOST_CALL_COUNT, MAX_INNER_CODE_LEN, MAX_PAGE_COUNT, PAGE_LEN,
-    backend::Backend,
+    Diagnosis, Fault, MAX_HOST_CALL_COUNT, MAX_INNER_CODE_LEN, MAX_PAGE_COUNT, PAGE_LEN,
+    ProgramLog, PvmRun,
+    backend::{Backend, parse_program},
     deadline::Deadline,
+    diagnosis::{MAX_LOG_MESSAGE_LEN, diagnose_trap},
     fetch::PackageData,
     inner::{InnerMachine, Registers},
-    instance::{MemoryRange, run_slice},
-    tiering::Usage,
+    instance::{MemoryRange, run_metered},
 };
-use crate::{ItemOutput, RefineFailure, WorkError};
+use crate::{ItemInput, RefineFailure};
 
+/// The Gray Paper's `Z_I`. It determines the addresses of the arguments and the stack.
+const ARGUMENT_REGION_LEN: u32 = 1 << 24;
 const MAX_MACHINE_COUNT: u64 = 63;
 const FIRST_ACCESSIBLE_PAGE: u64 = 16;
 const ADDRESS_SPACE_PAGE_COUNT: u64 = (1 << 32) / PAGE_LEN;
-const MAX_LOG_MESSAGE_LEN: u32 = 1 << 10;
 
 /// Why a program ended without an output.
 enum Abort {
-    Program(WorkError),
+    Program(Fault),
     Local(RefineFailure),
 }
 
@@ -41,93 +43,103 @@ impl From<RefineFailure> for Abort {
     }
 }
 
-const PANIC: Abort = Abort::Program(WorkError::Panic);
-const OUT_OF_GAS: Abort = Abort::Program(WorkError::OutOfGas);
+const OUT_OF_GAS: Abort = Abort::Program(Fault::OutOfGas);
 
 /// Registers 7 to 12.
 type Arguments = [u64; 6];
 /// The new value of register 7.
 type CallResult = Result<u64, Abort>;
 
-pub struct Host<'a> {
+/// Runs the item `item_index` of `package` on `backend`, and writes its segments to `exports`.
+pub fn run_program(
+    backend: &Backend,
+    package: &Package,
+    bundle: &[u8],
+    item_index: usize,
+    exports: &mut [u8],
+    deadline: &Deadline<'_>,
+) -> Result<PvmRun, RefineFailure> {
+    let data =
+        PackageData::new(ItemInput::split_bundle(package, bundle, deadline.control), item_index)?;
+    let input = data.get_input();
+    let blob = match parse_program(input.extrinsics.last().copied().unwrap_or_default()) {
+        Ok(blob) => blob,
+        Err(fault) => return Ok(PvmRun::from_fault(fault)),
+    };
+    let module = backend
+        .compile_blob(blob.clone(), ModuleConfig::new().set_aux_data_size(ARGUMENT_REGION_LEN))?;
+    if count_static_pages(&module) > MAX_PAGE_COUNT {
+        return Ok(PvmRun::from_fault(Fault::MemoryLimit));
+    }
+    let mut host = Host {
+        instance: create_instance(&module, &data.encode_arguments())?,
+        data: &data,
+        deadline,
+        interpreter: Backend::new(BackendKind::Interpreter)?,
+        remaining_gas: input.item.refine_gas_limit,
+        call_count: 0,
+        exports: exports.as_chunks_mut().0,
+        export_count: 0,
+        log: ProgramLog::default(),
+        machines: BTreeMap::new(),
+        inner_code_len: 0,
+    };
+    let result = match host.run_to_end(&blob) {
+        Ok(output) => Ok(output),
+        Err(Abort::Program(fault)) => {
+            let program_counter = host.instance.program_counter().map(|counter| counter.0);
+            Err(Diagnosis { fault, program_counter })
+        }
+        Err(Abort::Local(failure)) => return Err(failure),
+    };
+    let gas_used = input.item.refine_gas_limit - host.remaining_gas;
+    Ok(PvmRun { result, gas_used, export_count: host.export_count, log: host.log })
+}
+
+/// Performs the standard program initialization.
+fn create_instance(module: &Module, arguments: &[u8]) -> Result<RawInstance, RefineFailure> {
+    let address = module.memory_map().aux_data_address();
+    let mut instance = module.instantiate()?;
+    instance.set_accessible_aux_size(arguments.len() as u32)?;
+    instance.write_memory(address, arguments)?;
+    instance.set_host_side_aux_write_protect(true)?;
+    instance.prepare_call_untyped(ProgramCounter(0), &[address.into(), arguments.len() as u64]);
+    Ok(instance)
+}
+
+fn count_static_pages(module: &Module) -> u64 {
+    let map = module.memory_map();
+    u64::from(map.ro_data_size() + map.rw_data_size() + map.stack_size()) / PAGE_LEN
+}
+
+struct Host<'a> {
     instance: RawInstance,
     data: &'a PackageData<'a>,
-    interpreter: &'a Backend,
-    pub usage: Usage,
+    deadline: &'a Deadline<'a>,
+    interpreter: Backend,
     remaining_gas: u64,
     call_count: u32,
-    exports: Vec<u8>,
+    exports: &'a mut [[u8; SEGMENT_LEN]],
+    export_count: u16,
+    log: ProgramLog,
     machines: BTreeMap<u64, InnerMachine>,
     inner_code_len: u64,
 }
 
-impl<'a> Host<'a> {
-    /// Performs the standard program initialization.
-    pub fn new(
-        module: &Module,
-        data: &'a PackageData<'a>,
-        interpreter: &'a Backend,
-    ) -> Result<Self, RefineFailure> {
-        let (item, arguments) = (data.get_input().item, data.encode_arguments());
-        let address = module.memory_map().aux_data_address();
-        let mut instance = module.instantiate()?;
-        instance.set_accessible_aux_size(arguments.len() as u32)?;
-        instance.write_memory(address, &arguments)?;
-        instance.set_host_side_aux_write_protect(true)?;
-        instance.prepare_call_untyped(ProgramCounter(0), &[address.into(), arguments.len() as u64]);
-        Ok(Self {
-            instance,
-            data,
-            interpreter,
-            usage: Usage::default(),
-            remaining_gas: item.refine_gas_limit,
-            call_count: 0,
-            exports: Vec::with_capacity(usize::from(item.export_count) * SEGMENT_LEN),
-            machines: BTreeMap::new(),
-            inner_code_len: 0,
-        })
-    }
-
-    /// Runs the program to its end, or returns `None` once `should_pause` is true.
-    pub fn run_until(
-        &mut self,
-        deadline: &mut Deadline<'_>,
-        should_pause: impl Fn(Usage) -> bool,
-    ) -> Result<Option<ItemOutput>, RefineFailure> {
-        while !should_pause(self.usage) {
-            self.data.get_input().checkpoint()?;
-            let (result, exports) = match self.run_step(deadline) {
-                Ok(None) => continue,
-                Ok(Some(output)) => (Ok(output), mem::take(&mut self.exports)),
-                Err(Abort::Program(error)) => (Err(error), Vec::new()),
-                Err(Abort::Local(failure)) => return Err(failure),
-            };
-            let gas_used = self.data.get_input().item.refine_gas_limit - self.remaining_gas;
-            return Ok(Some(ItemOutput { result, exports, gas_used }));
-        }
-        Ok(None)
-    }
-
-    /// Runs up to one slice of gas and one host call. Returns the output if the program halts.
-    fn run_step(&mut self, deadline: &mut Deadline<'_>) -> Result<Option<Vec<u8>>, Abort> {
-        if self.usage.gas == 0 && self.count_pages() > MAX_PAGE_COUNT {
-            return Err(PANIC);
-        }
-        let (start, start_gas) = (Instant::now(), self.remaining_gas);
-        let interrupt = run_slice(&mut self.instance, &mut self.remaining_gas, deadline)?;
-        self.usage.time += start.elapsed();
-        self.usage.gas += start_gas - self.remaining_gas;
-        match interrupt {
-            None => {}
-            Some(InterruptKind::Ecalli(index)) => {
-                let result = self.dispatch_call(index, deadline)?;
-                self.instance.set_reg(Reg::A0, result);
+impl Host<'_> {
+    /// Returns the program's output.
+    fn run_to_end(&mut self, blob: &ProgramBlob) -> Result<Vec<u8>, Abort> {
+        loop {
+            match run_metered(&mut self.instance, &mut self.remaining_gas, self.deadline)? {
+                InterruptKind::Ecalli(index) => {
+                    let result = self.dispatch_call(index)?;
+                    self.instance.set_reg(Reg::A0, result);
+                }
+                InterruptKind::Finished => return Ok(self.read_output()?),
+                InterruptKind::NotEnoughGas => return Err(OUT_OF_GAS),
+                _ => return Err(Abort::Program(diagnose_trap(&self.instance, blob, &self.log))),
             }
-            Some(InterruptKind::Finished) => return Ok(Some(self.read_output()?)),
-            Some(InterruptKind::NotEnoughGas) => return Err(OUT_OF_GAS),
-            Some(_) => return Err(PANIC),
         }
-        Ok(None)
     }
 
     /// One byte beyond a report's capacity suffices for `OutputOversize`.
@@ -148,7 +160,8 @@ impl<'a> Host<'a> {
         len: u64,
         protection: MemoryProtection,
     ) -> Result<MemoryRange, Abort> {
-        MemoryRange::new(&self.instance, address, len, protection).ok_or(PANIC)
+        MemoryRange::new(&self.instance, address, len, protection)
+            .ok_or(Abort::Program(Fault::HostCallMemory { address, len }))
     }
 
     fn read_memory(&mut self, address: u64, len: u64) -> Result<Vec<u8>, Abort> {
@@ -156,11 +169,9 @@ impl<'a> Host<'a> {
     }
 
     fn count_pages(&self) -> u64 {
-        let map = self.instance.module().memory_map();
-        let outer_len =
-            map.ro_data_size() + map.rw_data_size() + map.stack_size() + self.instance.heap_size();
         let inner_count: u64 = self.machines.values().map(InnerMachine::count_pages).sum();
-        u64::from(outer_len) / PAGE_LEN + inner_count
+        let heap_count = u64::from(self.instance.heap_size()) / PAGE_LEN;
+        count_static_pages(self.instance.module()) + heap_count + inner_count
     }
 
     fn charge_gas(&mut self, gas: u64) -> Result<(), Abort> {
@@ -173,11 +184,11 @@ impl<'a> Host<'a> {
         self.charge_gas(base_gas + gas_per_kib.saturating_mul(len).div_ceil(1 << 10))
     }
 
-    fn dispatch_call(&mut self, index: u32, deadline: &mut Deadline<'_>) -> CallResult {
+    fn dispatch_call(&mut self, index: u32) -> CallResult {
         self.call_count += 1;
         if self.call_count > MAX_HOST_CALL_COUNT {
             self.remaining_gas = 0;
-            return Err(OUT_OF_GAS);
+            return Err(Abort::Program(Fault::HostCallLimit));
         }
         let arguments = self.get_arguments();
         match index {
@@ -190,7 +201,7 @@ impl<'a> Host<'a> {
             10 => self.call_peek(arguments),
             11 => self.call_poke(arguments),
             12 => self.call_pages(arguments),
-            13 => self.call_invoke(arguments, deadline),
+            13 => self.call_invoke(arguments),
             14 => self.call_expunge(arguments),
             100 => self.call_log(arguments),
             _ => self.call_unknown(),
@@ -204,11 +215,8 @@ impl<'a> Host<'a> {
 
     /// JIP-1. The program cannot distinguish it from an unknown call.
     fn call_log(&mut self, [level, _, _, address, len, _]: Arguments) -> CallResult {
-        if tracing::enabled!(tracing::Level::DEBUG)
-            && let Ok(range) = self.check_range(address, len, Read)
-        {
-            let bytes = range.truncate(MAX_LOG_MESSAGE_LEN).read(&mut self.instance)?;
-            tracing::debug!(level, text = ?String::from_utf8_lossy(&bytes), "PVM program log");
+        if let Ok(range) = self.check_range(address, len.min(MAX_LOG_MESSAGE_LEN), Read) {
+            self.log.append(level, range.read(&mut self.instance)?);
         }
         self.call_unknown()
     }
@@ -257,12 +265,13 @@ impl<'a> Host<'a> {
     fn call_export(&mut self, [address, len, ..]: Arguments) -> CallResult {
         self.charge_gas(cost::EXPORT)?;
         let mut segment = self.read_memory(address, len.min(SEGMENT_LEN as u64))?;
-        let index = self.data.get_export_offset() + (self.exports.len() / SEGMENT_LEN) as u64;
+        let index = self.data.get_export_offset() + u64::from(self.export_count);
         if index >= jam_types::max_exports().into() {
             return Code::StorageFull.into();
         }
         segment.resize(SEGMENT_LEN, 0);
-        self.exports.extend(segment);
+        self.exports[usize::from(self.export_count)].copy_from_slice(&segment);
+        self.export_count += 1;
         Ok(index)
     }
 
@@ -276,7 +285,7 @@ impl<'a> Host<'a> {
         }
         self.inner_code_len += len;
         let code = range.read(&mut self.instance)?;
-        let Some(machine) = InnerMachine::new(self.interpreter, &code, program_counter)? else {
+        let Some(machine) = InnerMachine::new(&self.interpreter, &code, program_counter)? else {
             return Code::ActionInvalid.into();
         };
         self.machines.insert(handle, machine);
@@ -325,11 +334,7 @@ impl<'a> Host<'a> {
         machine.change_pages(first_page as u32..end_page as u32, operation, free_count)?.into()
     }
 
-    fn call_invoke(
-        &mut self,
-        [handle, address, ..]: Arguments,
-        deadline: &mut Deadline<'_>,
-    ) -> CallResult {
+    fn call_invoke(&mut self, [handle, address, ..]: Arguments) -> CallResult {
         type Frame = (u64, Registers);
 
         self.charge_gas(cost::INVOKE)?;
@@ -340,7 +345,7 @@ impl<'a> Host<'a> {
         let Some(machine) = self.machines.get_mut(&handle) else {
             return Code::IndexUnknown.into();
         };
-        let (outcome, detail) = machine.resume(&mut gas, &mut registers, deadline)?;
+        let (outcome, detail) = machine.resume(&mut gas, &mut registers, self.deadline)?;
         self.remaining_gas += gas;
         range.write(&mut self.instance, &(gas, registers).encode())?;
         if let Some(detail) = detail {

@@ -1,7 +1,7 @@
 //! A machine that a program creates with the `machine` host call.
 //!
-//! It is always interpreted. A recompiled one would need its own sandbox process, and `userfaultfd`,
-//! which Linux denies to unprivileged users by default.
+//! It is always interpreted. The recompiler needs a kernel mapping for each range of pages, and the
+//! host's limit on those would decide which programs can run.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -11,7 +11,7 @@ use polkavm::{InterruptKind, MemoryProtection, ModuleConfig, ProgramCounter, Raw
 use super::{
     backend::{Backend, parse_code},
     deadline::Deadline,
-    instance::run_slice,
+    instance::run_metered,
 };
 use crate::RefineFailure;
 
@@ -93,7 +93,7 @@ impl InnerMachine {
         &mut self,
         gas: &mut u64,
         registers: &mut Registers,
-        deadline: &mut Deadline<'_>,
+        deadline: &Deadline<'_>,
     ) -> Result<(InvokeOutcomeCode, Option<u64>), RefineFailure> {
         let instance = &mut self.instance;
         for (register, value) in Reg::ALL.into_iter().zip(*registers) {
@@ -102,11 +102,7 @@ impl InnerMachine {
         if self.is_restarting {
             *gas += instance.module().calculate_gas_cost_for(ProgramCounter(0)).unwrap_or(0) as u64;
         }
-        let interrupt = loop {
-            if let Some(interrupt) = run_slice(instance, gas, deadline)? {
-                break interrupt;
-            }
-        };
+        let interrupt = run_metered(instance, gas, deadline)?;
         *registers = Reg::ALL.map(|register| instance.reg(register));
         self.is_restarting = matches!(interrupt, InterruptKind::Finished | InterruptKind::Trap);
         if self.is_restarting {

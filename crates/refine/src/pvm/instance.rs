@@ -5,9 +5,8 @@ use polkavm::{InterruptKind, MemoryProtection, RawInstance};
 use super::deadline::Deadline;
 use crate::RefineFailure;
 
-/// The gas between two checks of the time. Either slice takes about 40 ms.
-const INTERPRETED_GAS_SLICE: u64 = 1 << 22;
-const RECOMPILED_GAS_SLICE: u64 = 1 << 27;
+/// The gas between two checkpoints of the interpreter, which take about 3 ms.
+const GAS_SLICE: u64 = 1 << 19;
 
 /// A range of a machine's memory that was accessible when it was created.
 #[derive(Clone, Copy)]
@@ -43,18 +42,16 @@ impl MemoryRange {
     }
 }
 
-/// Runs `instance` on one slice of `gas`, and subtracts what it used. Returns `None` if the slice
-/// ended before any other interrupt.
+/// Runs `instance` until an interrupt, and subtracts what it used from `gas`.
 ///
 /// An instance is not charged for a basic block that it cannot pay for, and resumes at that block,
-/// so the slices have no effect on the result.
-pub fn run_slice(
+/// so the slices have no effect on the result. Recompiled code needs none, as it runs in a worker.
+pub fn run_metered(
     instance: &mut RawInstance,
     gas: &mut u64,
-    deadline: &mut Deadline<'_>,
-) -> Result<Option<InterruptKind>, RefineFailure> {
-    let is_recompiled = instance.module().machine_code().is_some();
-    let mut max_slice = if is_recompiled { RECOMPILED_GAS_SLICE } else { INTERPRETED_GAS_SLICE };
+    deadline: &Deadline<'_>,
+) -> Result<InterruptKind, RefineFailure> {
+    let mut max_slice = if instance.module().machine_code().is_some() { *gas } else { GAS_SLICE };
     loop {
         deadline.check_timeout()?;
         let slice = max_slice.min(*gas);
@@ -65,12 +62,9 @@ pub fn run_slice(
             u64::try_from(instance.gas()).expect("synchronous metering never overdraws");
         *gas = withheld_gas + unused_gas;
         if interrupt != InterruptKind::NotEnoughGas || withheld_gas == 0 {
-            return Ok(Some(interrupt));
+            return Ok(interrupt);
         }
-        if unused_gas < slice {
-            return Ok(None);
-        }
-        // The next basic block costs more than `slice`.
-        max_slice *= 2;
+        // If nothing was used, the next basic block costs more than `slice`.
+        max_slice = if unused_gas == slice { 2 * slice } else { GAS_SLICE };
     }
 }

@@ -4,27 +4,30 @@
 
 mod backend;
 mod deadline;
+mod diagnosis;
 mod fetch;
 mod host;
 mod inner;
 mod instance;
-mod tiering;
+#[cfg(target_os = "linux")]
+mod worker;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::LazyLock,
+    sync::Once,
     time::Duration,
 };
 
-use coreguard_protocol::{CodeHash, VerifiedBundle};
+use coreguard_protocol::{
+    CodeHash, SEGMENT_LEN, VerifiedBundle,
+    codec::{Decode, Encode},
+};
 use jam_std_common::hash_raw;
 use jam_types::WorkItem;
-use parking_lot::Mutex;
 use polkavm::{BackendKind, Config};
 
-use self::{
-    backend::Backend, deadline::Deadline, fetch::PackageData, host::Host, tiering::run_tiered,
-};
+pub use self::diagnosis::{Diagnosis, Fault, ProgramLog};
+use self::{backend::Backend, deadline::Deadline, host::run_program};
 use crate::{ItemOutput, Program, RefineControl, RefineFailure};
 
 // The next three limits are not in the Gray Paper. They determine reports, so a change to one needs
@@ -32,7 +35,7 @@ use crate::{ItemOutput, Program, RefineControl, RefineFailure};
 
 /// The most memory of a work item: data, stack, heap and the pages of inner machines.
 const MAX_PAGE_COUNT: u64 = (256 << 20) / PAGE_LEN;
-/// A host call leaves the sandbox, which takes far longer than the cheapest ones are charged.
+/// A host call takes far longer than the cheapest ones are charged.
 const MAX_HOST_CALL_COUNT: u32 = 1 << 20;
 /// The most code of all inner machines, expunged ones included. Gas does not cover decoding it.
 const MAX_INNER_CODE_LEN: u64 = 4_000_000;
@@ -52,120 +55,142 @@ pub fn is_pvm_item(item: &WorkItem) -> bool {
         && Program::from_code_hash(&item.code_hash).is_none()
 }
 
-/// Which backend runs programs. Where the recompiler is unavailable, the interpreter does.
-#[derive(Clone, Copy, Debug)]
+/// Where and how programs run. If the host does not permit a mode, the next one is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PvmMode {
-    /// The interpreter for this long, and then whichever backend is faster.
-    Tiered(Duration),
-    /// The recompiler. It is slow unless each program has two free CPUs.
+    /// As native code, in a confined worker process. It needs x86-64 Linux with seccomp.
     Recompiler,
-    /// The interpreter.
+    /// Interpreted, in a worker process. It needs Linux.
     Interpreter,
+    /// Interpreted, on the calling thread. `max_memory_len` does not apply.
+    InProcess,
 }
 
 /// The local settings of a [`Pvm`]. None of them changes a report.
 #[derive(Clone, Copy, Debug)]
 pub struct PvmConfig {
-    /// The choice of backend.
+    /// The default is `Interpreter` if `POLKAVM_BACKEND` is `interpreter`, and else `Recompiler`.
     pub mode: PvmMode,
-    /// Only one program at a time may run for longer than this.
-    pub soft_timeout: Duration,
-    /// No program may run for longer than this.
-    pub hard_timeout: Duration,
+    /// The most time of all items of a package together, without pauses.
+    pub timeout: Duration,
+    /// The most private memory of a worker, in bytes. The default suffices for every program.
+    pub max_memory_len: u64,
 }
 
 impl Default for PvmConfig {
     fn default() -> Self {
+        let backend = Config::from_env().ok().and_then(|config| config.backend());
+        let is_interpreted = backend == Some(BackendKind::Interpreter);
         Self {
-            mode: PvmMode::Tiered(Duration::from_millis(100)),
-            soft_timeout: Duration::from_secs(6),
-            hard_timeout: Duration::from_secs(60),
+            mode: if is_interpreted { PvmMode::Interpreter } else { PvmMode::Recompiler },
+            timeout: Duration::from_secs(60),
+            max_memory_len: 1 << 30,
         }
     }
 }
 
-/// Runs PVM programs. [`compute_report`](crate::compute_report) uses one per process.
-pub struct Pvm {
+/// What a program did, in more detail than a report has.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PvmRun {
+    /// The output, cut to one byte more than a report can hold, or why there is none.
+    pub result: Result<Vec<u8>, Diagnosis>,
+    /// At most the item's gas limit.
+    pub gas_used: u64,
+    /// The number of segments that it exported, whatever its item declares.
+    pub export_count: u16,
+    /// What it logged.
+    pub log: ProgramLog,
+}
+
+impl PvmRun {
+    /// Returns the run of a program that never started.
+    fn from_fault(fault: Fault) -> Self {
+        let result = Err(Diagnosis { fault, program_counter: None });
+        Self { result, gas_used: 0, export_count: 0, log: ProgramLog::default() }
+    }
+
+    fn get_exports_len(&self) -> usize {
+        if self.result.is_ok() { usize::from(self.export_count) * SEGMENT_LEN } else { 0 }
+    }
+}
+
+/// Runs the PVM programs of one package.
+pub struct Pvm<'a> {
+    bundle: &'a VerifiedBundle,
     config: PvmConfig,
-    recompiler: LazyLock<Option<Backend>>,
-    interpreter: Backend,
-    /// Held by the program that has exceeded `soft_timeout`.
-    overrun_lock: Mutex<()>,
+    deadline: Deadline<'a>,
+    #[cfg(target_os = "linux")]
+    workers: worker::Workers,
 }
 
-impl Pvm {
-    /// The recompiler starts at its first use, unless `POLKAVM_BACKEND` is `interpreter`.
-    pub fn new(config: PvmConfig) -> Self {
-        let recompiler = LazyLock::new(start_recompiler as fn() -> _);
-        let interpreter = Backend::new(BackendKind::Interpreter)
-            .expect("the interpreter needs nothing from the operating system");
-        Self { config, recompiler, interpreter, overrun_lock: Mutex::new(()) }
+impl<'a> Pvm<'a> {
+    /// Starts the timeout of `bundle`.
+    pub fn new(bundle: &'a VerifiedBundle, control: &'a RefineControl, config: PvmConfig) -> Self {
+        Self {
+            bundle,
+            config,
+            deadline: Deadline::start(control, config.timeout),
+            #[cfg(target_os = "linux")]
+            workers: Default::default(),
+        }
     }
 
-    pub(crate) fn get_shared() -> &'static Self {
-        static SHARED: LazyLock<Pvm> = LazyLock::new(|| Pvm::new(PvmConfig::default()));
-        &SHARED
-    }
-
-    /// Returns whether the recompiler is available.
-    pub fn has_recompiler(&self) -> bool {
-        self.recompiler.is_some()
-    }
-
-    /// Runs the item `item_index` of `bundle`, for which [`is_pvm_item`] must be true.
-    pub fn refine(
-        &self,
-        bundle: &VerifiedBundle,
-        item_index: usize,
-    ) -> Result<ItemOutput, RefineFailure> {
-        self.refine_with_control(bundle, item_index, &RefineControl::default())
-    }
-
-    pub(crate) fn refine_with_control(
-        &self,
-        bundle: &VerifiedBundle,
-        item_index: usize,
-        control: &RefineControl,
-    ) -> Result<ItemOutput, RefineFailure> {
-        let data = PackageData::new(bundle, item_index, control)?;
-        // A builder chooses the code that `polkavm` decodes, and must not be able to end a validator.
-        catch_unwind(AssertUnwindSafe(|| self.run_program(&data)))
-            .unwrap_or_else(|_| Err(RefineFailure("the PVM engine panicked".into())))
-    }
-
-    fn run_program(&self, data: &PackageData<'_>) -> Result<ItemOutput, RefineFailure> {
-        let deadline = &mut Deadline::start(self.config, &self.overrun_lock);
-        let input = data.get_input();
-        let blob = input.extrinsics.last().copied().unwrap_or_default();
-        let start_host = |module| Host::new(&module, data, &self.interpreter);
-        let interpreted = match self.interpreter.load_program(input.item.code_hash, blob)? {
-            Ok(module) => start_host(module)?,
-            Err(error) => return Ok(ItemOutput::from_error(error, 0)),
-        };
-        let start_recompiled = || {
-            let Some(recompiler) = &*self.recompiler else { return Ok(None) };
-            recompiler.load_program(input.item.code_hash, blob)?.ok().map(start_host).transpose()
-        };
-        let mut host = match self.config.mode {
-            PvmMode::Tiered(budget) => {
-                return run_tiered(interpreted, start_recompiled, budget, deadline);
+    /// Runs the item `item_index`, for which [`is_pvm_item`] must be true. Returns the run, and its
+    /// exports unless it failed.
+    pub fn run_item(&mut self, item_index: usize) -> Result<(PvmRun, Vec<u8>), RefineFailure> {
+        let Self { bundle, config, ref deadline, .. } = *self;
+        if config.mode != PvmMode::InProcess {
+            #[cfg(target_os = "linux")]
+            match self.workers.run_item(bundle, item_index, config, deadline) {
+                Ok(result) => return Ok(result),
+                Err(worker::WorkerError::Failed(failure)) => return Err(failure),
+                Err(worker::WorkerError::Unavailable(cause)) => warn_interpreting(&cause),
             }
-            PvmMode::Recompiler => start_recompiled()?.unwrap_or(interpreted),
-            PvmMode::Interpreter => interpreted,
-        };
-        Ok(host.run_until(deadline, |_| false)?.expect("the program is never paused"))
+            #[cfg(not(target_os = "linux"))]
+            warn_interpreting("workers need Linux");
+        }
+        let interpreter = Backend::new(BackendKind::Interpreter)?;
+        let mut exports = vec![0; get_max_exports_len()];
+        // A builder chooses the code that `polkavm` decodes, and must not be able to end a validator.
+        let run = catch_unwind(AssertUnwindSafe(|| {
+            run_program(
+                &interpreter,
+                bundle.package(),
+                bundle.encoded(),
+                item_index,
+                &mut exports,
+                deadline,
+            )
+        }));
+        let run = run.map_err(|_| RefineFailure("the PVM engine panicked".into()))??;
+        exports.truncate(run.get_exports_len());
+        exports.shrink_to_fit();
+        Ok((run, exports))
+    }
+
+    /// As [`Self::run_item`], with what a report needs. The rest is logged.
+    pub fn refine_item(&mut self, item_index: usize) -> Result<ItemOutput, RefineFailure> {
+        let (PvmRun { result, gas_used, log, .. }, exports) = self.run_item(item_index)?;
+        for (level, message) in log.entries {
+            tracing::debug!(level, text = ?String::from_utf8_lossy(&message), "PVM program log");
+        }
+        let result = result.map_err(|diagnosis| {
+            tracing::debug!(%diagnosis, "PVM program failed");
+            diagnosis.fault.to_work_error()
+        });
+        Ok(ItemOutput { result, exports, gas_used })
     }
 }
 
-fn start_recompiler() -> Option<Backend> {
-    if Config::from_env().is_ok_and(|config| config.backend() == Some(BackendKind::Interpreter)) {
-        return None;
-    }
-    let result = Backend::new(BackendKind::Compiler);
-    if let Err(RefineFailure(error)) = &result {
-        tracing::warn!(error, "the PVM recompiler is unavailable; using the slower interpreter");
-    }
-    result.ok()
+fn get_max_exports_len() -> usize {
+    jam_types::max_exports() as usize * SEGMENT_LEN
+}
+
+fn warn_interpreting(cause: &str) {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(cause, "the PVM recompiler is unavailable; using the slower interpreter");
+    });
 }
 
 impl From<polkavm::Error> for RefineFailure {

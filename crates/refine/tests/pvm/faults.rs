@@ -1,12 +1,10 @@
 //! Faulty programs and blobs, and the error that each puts into the report.
 
-use std::time::Duration;
-
 use coreguard_coding::Code;
 use coreguard_protocol::{Reason, development::build_roster};
 use coreguard_refine::{
-    BuilderAuthorizer, BuiltinRefiner, Program, Pvm, PvmConfig, PvmMode, WorkError::*,
-    compute_report, get_pvm_code_hash, is_pvm_item,
+    BuilderAuthorizer, BuiltinRefiner, Program, WorkError::*, compute_report, get_pvm_code_hash,
+    is_pvm_item,
 };
 
 use crate::harness::{GAS_LIMIT, Item, assemble_parts, build_bundle, run_item};
@@ -32,22 +30,11 @@ fn basic_block_may_cost_more_than_a_slice_of_gas() {
 
 #[test]
 fn host_call_count_is_limited() {
-    let pvm = Pvm::new(PvmConfig { mode: PvmMode::Interpreter, ..Default::default() });
     for (call_count, expected) in [(1 << 20, Ok(vec![])), ((1 << 20) + 1, Err(OutOfGas))] {
         let source =
             format!("@loop:; ecalli 0; s0 = s0 + 1; jump @loop if s0 != {call_count}; ret");
-        let bundle = build_bundle(&[Item::from_source(&source)]);
-        assert_eq!(pvm.refine(&bundle, 0).unwrap().result, expected);
+        assert_eq!(run_item(Item::from_source(&source)).result, expected);
     }
-}
-
-#[test]
-fn timeout_is_a_local_failure() {
-    let timeout = Duration::from_millis(1);
-    let pvm =
-        Pvm::new(PvmConfig { soft_timeout: timeout, hard_timeout: timeout, ..Default::default() });
-    let item = Item { gas_limit: jam_types::max_refine_gas(), ..Item::from_source(ENDLESS_LOOP) };
-    assert!(pvm.refine(&build_bundle(&[item]), 0).unwrap_err().0.contains("timed out"));
 }
 
 #[test]

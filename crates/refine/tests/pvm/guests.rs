@@ -32,20 +32,20 @@ fn publish_exports_its_extrinsic() {
     }
 }
 
-/// With `PvmMode::Recompiler`, each host call waits for a context switch, and the program times out.
+/// A host call that waited for another process would take a time slice, and the program time out.
 #[test]
 #[cfg(target_os = "linux")]
 fn publish_finishes_on_one_cpu() {
-    use coreguard_refine::{Pvm, PvmConfig};
+    use coreguard_refine::{Pvm, PvmConfig, RefineControl};
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
     let mut cpus = CpuSet::new();
     cpus.set(sched_getcpu());
     sched_setaffinity(None, &cpus).unwrap();
-    let defaults = PvmConfig::default();
-    let pvm = Pvm::new(PvmConfig { hard_timeout: defaults.soft_timeout, ..defaults });
+    let config = PvmConfig { timeout: std::time::Duration::from_secs(6), ..Default::default() };
     let item = Item { extrinsics: vec![vec![7; 3_072 * SEGMENT_LEN]], ..load_program("publish") };
-    assert!(pvm.refine(&build_bundle(&[item]), 0).unwrap().result.is_ok());
+    let (bundle, control) = (build_bundle(&[item]), RefineControl::default());
+    assert!(Pvm::new(&bundle, &control, config).refine_item(0).unwrap().result.is_ok());
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! Assembles programs, builds bundles and compares the two backends.
 
-use std::{sync::LazyLock, time::Duration};
+use std::time::Duration;
 
 use coreguard_protocol::{ImportSpec, Mappings, Package, SigningKey, VerifiedBundle, WorkPackage};
-use coreguard_refine::{BuilderAuthorizer, ItemOutput, Pvm, PvmConfig, PvmMode::*};
+use coreguard_refine::{
+    BuilderAuthorizer, ItemOutput, Pvm, PvmConfig, PvmMode, PvmRun, RefineControl,
+};
 use jam_program_blob_common::ProgramBlob;
 use jam_std_common::{ImportData, build_encoded_bundle, hash_raw, import_proofs};
 use jam_types::{
     Authorizer, ExtrinsicSpec, PAGE_SIZE, RefineContext, SEGMENT_LEN, Segment, WorkItem,
 };
-use parking_lot::Mutex;
 use polkavm::{
     ProgramParts,
     program::{InstructionSetKind, assemble},
@@ -107,27 +108,25 @@ pub fn build_bundle(items: &[Item]) -> VerifiedBundle {
     VerifiedBundle::verify(Package::new(package).unwrap(), Mappings::new(), encoded.into()).unwrap()
 }
 
-/// Runs the last of `items` in every mode. All must agree.
-pub fn run_last_item(items: &[Item]) -> ItemOutput {
-    // The recompiler needs two CPUs, so tests take turns.
-    static MACHINES: LazyLock<Mutex<[Pvm; 3]>> = LazyLock::new(|| {
-        let (soft_timeout, hard_timeout) = (Duration::MAX, Duration::MAX);
-        let machines = [Recompiler, Tiered(Duration::from_millis(1)), Interpreter]
-            .map(|mode| Pvm::new(PvmConfig { mode, soft_timeout, hard_timeout }));
-        if !machines[0].has_recompiler() {
-            assert!(std::env::var_os("REQUIRE_RECOMPILER").is_none(), "there is no recompiler");
-            eprintln!("warning: the recompiler is unavailable, so only the interpreter is tested");
-        }
-        Mutex::new(machines)
-    });
+pub fn run_in_mode(bundle: &VerifiedBundle, item_index: usize, mode: PvmMode) -> (PvmRun, Vec<u8>) {
+    let config = PvmConfig { mode, timeout: Duration::MAX, ..Default::default() };
+    Pvm::new(bundle, &RefineControl::default(), config).run_item(item_index).unwrap()
+}
+
+/// Runs the last of `items` on both backends, which must agree.
+pub fn compare_runs(items: &[Item]) -> (PvmRun, Vec<u8>) {
     let bundle = build_bundle(items);
-    let [others @ .., expected] =
-        MACHINES.lock().each_ref().map(|pvm| pvm.refine(&bundle, items.len() - 1).unwrap());
-    for output in others {
-        assert_eq!((&output.result, output.gas_used), (&expected.result, expected.gas_used));
-        assert!(output.exports == expected.exports);
-    }
-    expected
+    let [recompiled, interpreted] = [PvmMode::Recompiler, PvmMode::InProcess]
+        .map(|mode| run_in_mode(&bundle, items.len() - 1, mode));
+    assert_eq!(recompiled.0, interpreted.0);
+    assert!(recompiled.1 == interpreted.1);
+    recompiled
+}
+
+pub fn run_last_item(items: &[Item]) -> ItemOutput {
+    let (PvmRun { result, gas_used, .. }, exports) = compare_runs(items);
+    let result = result.map_err(|diagnosis| diagnosis.fault.to_work_error());
+    ItemOutput { result, exports, gas_used }
 }
 
 pub fn run_item(item: Item) -> ItemOutput {

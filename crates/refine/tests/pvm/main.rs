@@ -7,3 +7,5 @@ mod guests;
 mod harness;
 mod host_calls;
 mod seeded;
+#[cfg(target_os = "linux")]
+mod workers;

@@ -1,0 +1,210 @@
+//! Runs one work item in a process that has no key, files or network.
+//!
+//! The worker is this executable again, which [`child`] takes over before `main`. Its standard
+//! input is a memory file with the exports and then the bundle. On its standard output it
+//! sends a [`Greeting`] and a [`Reply`], each after its length. See `journal/pvm-workers.md`.
+
+#![allow(unsafe_code, reason = "system calls that `rustix` does not wrap, and a constructor")]
+
+mod child;
+mod confinement;
+mod signals;
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    mem,
+    os::unix::{
+        fs::FileExt,
+        process::{CommandExt, ExitStatusExt},
+    },
+    process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
+};
+
+use coreguard_protocol::{
+    VerifiedBundle,
+    codec::{self, Decode, Encode},
+};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::{MemfdFlags, memfd_create},
+    io::Errno,
+    process::Pid,
+};
+
+use super::{
+    PvmConfig, PvmMode, PvmRun, deadline::Deadline, get_max_exports_len, warn_interpreting,
+};
+use crate::RefineFailure;
+
+/// The worker's name in process lists.
+const PROCESS_NAME: &std::ffi::CStr = c"coreguard-pvm";
+/// Its presence in the environment makes a process a worker. Its value is a [`Request`] in hex.
+const REQUEST_VARIABLE: &str = "COREGUARD_PVM_WORKER";
+/// Above the largest output and log.
+const MAX_MESSAGE_LEN: usize = 2 << 20;
+
+#[derive(Encode, Decode)]
+struct Request {
+    item_index: u32,
+    prefers_recompiler: bool,
+    max_memory_len: u64,
+}
+
+/// Why the worker interprets although the request prefers the recompiler.
+type Greeting = Option<String>;
+/// The run without its exports, or a local failure.
+type Reply = Result<PvmRun, String>;
+
+/// Why [`Workers::run_item`] has no result.
+pub enum WorkerError {
+    /// No program has run, and the caller may interpret it.
+    Unavailable(String),
+    Failed(RefineFailure),
+}
+
+impl From<RefineFailure> for WorkerError {
+    fn from(failure: RefineFailure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+/// Starts the workers of one package, which share one copy of its bundle.
+#[derive(Default)]
+pub struct Workers {
+    memory: Option<File>,
+}
+
+impl Workers {
+    /// Returns the run of the item `item_index` and its exports. The worker has then exited.
+    pub fn run_item(
+        &mut self,
+        bundle: &VerifiedBundle,
+        item_index: usize,
+        config: PvmConfig,
+        deadline: &Deadline<'_>,
+    ) -> Result<(PvmRun, Vec<u8>), WorkerError> {
+        let to_unavailable =
+            |error| WorkerError::Unavailable(format!("cannot start a worker: {error}"));
+        let memory = match &mut self.memory {
+            Some(memory) => memory,
+            empty => empty.insert(share_bundle(bundle).map_err(to_unavailable)?),
+        };
+        let request = Request {
+            item_index: item_index as u32,
+            prefers_recompiler: config.mode == PvmMode::Recompiler,
+            max_memory_len: config.max_memory_len,
+        };
+        let mut child = spawn_worker(memory, &request).map_err(to_unavailable)?;
+        let mut has_greeted = false;
+        let reply = (|| {
+            let Some(greeting): Option<Greeting> = read_message(&mut child, deadline)? else {
+                return Ok(None);
+            };
+            has_greeted = true;
+            greeting.as_deref().map(warn_interpreting);
+            // Not earlier: until the greeting, a stopped worker would outlive this process.
+            deadline.control.attach_worker(Pid::from_child(&child));
+            read_message::<Reply>(&mut child, deadline)
+        })();
+        // The process ID is free for reuse once the worker is reaped.
+        deadline.control.detach_worker();
+        let (status, cpu_time) = kill_worker(&mut child);
+        deadline.control.add_worker_cpu_time(cpu_time);
+        deadline.control.checkpoint()?;
+
+        let Some(reply) = reply? else {
+            let mut errors = String::new();
+            let _ = child.stderr.expect("it is piped").take(1 << 10).read_to_string(&mut errors);
+            let message = format!("the PVM worker ended without a result ({status}) {errors:?}");
+            return Err(if has_greeted || status.signal().is_some() {
+                RefineFailure(message).into()
+            } else {
+                WorkerError::Unavailable(message)
+            });
+        };
+        let run = reply.map_err(RefineFailure)?;
+        let exports = read_exports(memory, &run).map_err(|error| {
+            RefineFailure(format!("cannot read the PVM worker's exports: {error}"))
+        })?;
+        Ok((run, exports))
+    }
+}
+
+/// The exports take memory only once they are written.
+fn share_bundle(bundle: &VerifiedBundle) -> io::Result<File> {
+    let memory = File::from(memfd_create(PROCESS_NAME, MemfdFlags::CLOEXEC)?);
+    memory.write_all_at(bundle.encoded(), get_max_exports_len() as u64)?;
+    Ok(memory)
+}
+
+fn read_exports(memory: &File, run: &PvmRun) -> io::Result<Vec<u8>> {
+    let mut exports = vec![0; run.get_exports_len().min(get_max_exports_len())];
+    memory.read_exact_at(&mut exports, 0)?;
+    Ok(exports)
+}
+
+fn spawn_worker(memory: &File, request: &Request) -> io::Result<Child> {
+    if !child::is_in_executable() {
+        return Err(io::Error::other("coreguard is loaded as a shared library"));
+    }
+    // Unlike the executable's path, this one survives an upgrade.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(&*PROCESS_NAME.to_string_lossy()).env_clear();
+    command.env(REQUEST_VARIABLE, hex::encode(request.encode()));
+    command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
+    command.stdin(memory.try_clone()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
+}
+
+/// Returns `None` if the worker has ended.
+fn read_message<T: Decode + Encode>(
+    child: &mut Child,
+    deadline: &Deadline<'_>,
+) -> Result<Option<T>, RefineFailure> {
+    let mut len = [0; 4];
+    if !read_bytes(child, &mut len, deadline)? {
+        return Ok(None);
+    }
+    let mut bytes = vec![0; (u32::from_le_bytes(len) as usize).min(MAX_MESSAGE_LEN)];
+    (read_bytes(child, &mut bytes, deadline)?.then(|| codec::decode(&bytes)).transpose())
+        .map_err(|error| RefineFailure(format!("the PVM worker's message is invalid: {error}")))
+}
+
+/// Returns whether the worker filled `buffer` before it ended.
+fn read_bytes(
+    child: &mut Child,
+    mut buffer: &mut [u8],
+    deadline: &Deadline<'_>,
+) -> Result<bool, RefineFailure> {
+    let pipe = child.stdout.as_ref().expect("it is piped");
+    while !buffer.is_empty() {
+        let timeout = Timespec::try_from(deadline.check_timeout()?).ok();
+        let result = match poll(&mut [PollFd::new(pipe, PollFlags::IN)], timeout.as_ref()) {
+            Ok(0) => continue,
+            result => result.and_then(|_| rustix::io::read(pipe, &mut *buffer)),
+        };
+        match result {
+            Ok(0) => return Ok(false),
+            Ok(len) => buffer = &mut buffer[len..],
+            Err(Errno::INTR) => {}
+            Err(error) => {
+                return Err(RefineFailure(format!("cannot read from the PVM worker: {error}")));
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// Returns the worker's exit status and CPU time, once its memory is free.
+fn kill_worker(child: &mut Child) -> (ExitStatus, Duration) {
+    let _ = child.kill();
+    // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
+    let (mut status, mut usage) = (0, unsafe { mem::zeroed::<libc::rusage>() });
+    while unsafe { libc::wait4(child.id() as i32, &mut status, 0, &mut usage) } < 0
+        && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
+    {}
+    let times = [usage.ru_utime, usage.ru_stime]
+        .map(|time| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1_000));
+    (ExitStatus::from_raw(status), times.iter().sum())
+}
