@@ -11,7 +11,10 @@ use polkavm::{
 use super::Fault;
 
 /// The recompiler or the interpreter.
-pub struct Backend(Engine);
+pub struct Backend {
+    engine: Engine,
+    kind: BackendKind,
+}
 
 impl Backend {
     /// The recompiler runs native code in this process, so only a confined worker may use it.
@@ -19,9 +22,13 @@ impl Backend {
         let mut config = Config::new();
         config.set_backend(Some(kind)).set_sandbox(Some(SandboxKind::Generic));
         config.set_allow_experimental(true);
-        config.set_allow_dynamic_paging(kind == BackendKind::Interpreter);
+        config.set_allow_dynamic_paging(true);
         config.set_imperfect_logger_filtering_workaround(true);
-        Engine::new(&config).map(Self)
+        Ok(Self { engine: Engine::new(&config)?, kind })
+    }
+
+    pub fn is_recompiler(&self) -> bool {
+        self.kind == BackendKind::Compiler
     }
 
     /// Compiles a validated `blob` with the Gray Paper's gas model.
@@ -32,7 +39,7 @@ impl Backend {
     ) -> Result<Module, polkavm::Error> {
         config.set_gas_metering(Some(GasMeteringKind::Sync));
         config.set_cost_model(Some(CostModelKind::Full(CacheModel::L2Hit)));
-        Ok(Module::from_blob(&self.0, config, blob)?)
+        Ok(Module::from_blob(&self.engine, config, blob)?)
     }
 }
 

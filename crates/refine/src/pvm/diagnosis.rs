@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, fmt};
 
 use coreguard_protocol::codec::{Decode, Encode};
-use polkavm::{ProgramBlob, RawInstance, Reg, program::Instruction};
+use polkavm::{RawInstance, Reg, program::Instruction};
 
-use super::{MAX_HOST_CALL_COUNT, MAX_PAGE_COUNT, PAGE_LEN};
+use super::{MAX_HOST_CALL_COUNT, MAX_PAGE_COUNT, PAGE_LEN, outer::OuterMachine};
 use crate::WorkError;
 
 pub const MAX_LOG_MESSAGE_LEN: u64 = 1 << 10;
@@ -95,8 +95,9 @@ impl ProgramLog {
     }
 }
 
-/// Returns why `instance`, which runs `blob` and has logged `log`, has just trapped.
-pub fn diagnose_trap(instance: &RawInstance, blob: &ProgramBlob, log: &ProgramLog) -> Fault {
+/// Returns why `machine`, which has logged `log`, has just trapped.
+pub fn diagnose_trap(machine: &OuterMachine, log: &ProgramLog) -> Fault {
+    let OuterMachine { instance, blob, map, .. } = machine;
     let last_text = log.entries.back().map(|(_, message)| String::from_utf8_lossy(message));
     let last_text = last_text.as_deref().unwrap_or_default();
     if let Some(message) = last_text.strip_prefix(PANIC_PREFIX) {
@@ -112,7 +113,6 @@ pub fn diagnose_trap(instance: &RawInstance, blob: &ProgramBlob, log: &ProgramLo
     else {
         return Fault::Trap;
     };
-    let map = instance.module().memory_map();
     // One frame can be larger than the guard.
     let lowest_address =
         (instance.reg(Reg::SP) as u32).min(map.stack_address_low() - STACK_GUARD_LEN);

@@ -10,7 +10,7 @@ use jam_types::{FetchKind, PageOperation, SimpleResultCode as Code, gas_costs as
 use polkavm::{
     BackendKind, InterruptKind,
     MemoryProtection::{self, Read, ReadWrite},
-    Module, ModuleConfig, ProgramBlob, ProgramCounter, RawInstance, Reg,
+    RawInstance, Reg,
 };
 
 use super::{
@@ -22,11 +22,10 @@ use super::{
     fetch::PackageData,
     inner::{InnerMachine, Registers},
     instance::{MemoryRange, run_metered},
+    outer::OuterMachine,
 };
 use crate::{ItemInput, RefineFailure};
 
-/// The Gray Paper's `Z_I`. It determines the addresses of the arguments and the stack.
-const ARGUMENT_REGION_LEN: u32 = 1 << 24;
 const MAX_MACHINE_COUNT: u64 = 63;
 const FIRST_ACCESSIBLE_PAGE: u64 = 16;
 const ADDRESS_SPACE_PAGE_COUNT: u64 = (1 << 32) / PAGE_LEN;
@@ -66,13 +65,11 @@ pub fn run_program(
         Ok(blob) => blob,
         Err(fault) => return Ok(PvmRun::from_fault(fault)),
     };
-    let module = backend
-        .compile_blob(blob.clone(), ModuleConfig::new().set_aux_data_size(ARGUMENT_REGION_LEN))?;
-    if count_static_pages(&module) > MAX_PAGE_COUNT {
+    let Some(outer) = OuterMachine::new(backend, blob, &data.encode_arguments())? else {
         return Ok(PvmRun::from_fault(Fault::MemoryLimit));
-    }
+    };
     let mut host = Host {
-        instance: create_instance(&module, &data.encode_arguments())?,
+        outer,
         data: &data,
         deadline,
         interpreter: Backend::new(BackendKind::Interpreter)?,
@@ -84,10 +81,10 @@ pub fn run_program(
         machines: BTreeMap::new(),
         inner_code_len: 0,
     };
-    let result = match host.run_to_end(&blob) {
+    let result = match host.run_to_end() {
         Ok(output) => Ok(output),
         Err(Abort::Program(fault)) => {
-            let program_counter = host.instance.program_counter().map(|counter| counter.0);
+            let program_counter = host.outer.instance.program_counter().map(|counter| counter.0);
             Err(Diagnosis { fault, program_counter })
         }
         Err(Abort::Local(failure)) => return Err(failure),
@@ -96,24 +93,8 @@ pub fn run_program(
     Ok(PvmRun { result, gas_used, export_count: host.export_count, log: host.log })
 }
 
-/// Performs the standard program initialization.
-fn create_instance(module: &Module, arguments: &[u8]) -> Result<RawInstance, RefineFailure> {
-    let address = module.memory_map().aux_data_address();
-    let mut instance = module.instantiate()?;
-    instance.set_accessible_aux_size(arguments.len() as u32)?;
-    instance.write_memory(address, arguments)?;
-    instance.set_host_side_aux_write_protect(true)?;
-    instance.prepare_call_untyped(ProgramCounter(0), &[address.into(), arguments.len() as u64]);
-    Ok(instance)
-}
-
-fn count_static_pages(module: &Module) -> u64 {
-    let map = module.memory_map();
-    u64::from(map.ro_data_size() + map.rw_data_size() + map.stack_size()) / PAGE_LEN
-}
-
 struct Host<'a> {
-    instance: RawInstance,
+    outer: OuterMachine,
     data: &'a PackageData<'a>,
     deadline: &'a Deadline<'a>,
     interpreter: Backend,
@@ -128,16 +109,16 @@ struct Host<'a> {
 
 impl Host<'_> {
     /// Returns the program's output.
-    fn run_to_end(&mut self, blob: &ProgramBlob) -> Result<Vec<u8>, Abort> {
+    fn run_to_end(&mut self) -> Result<Vec<u8>, Abort> {
         loop {
-            match run_metered(&mut self.instance, &mut self.remaining_gas, self.deadline)? {
+            match run_metered(&mut self.outer.instance, &mut self.remaining_gas, self.deadline)? {
                 InterruptKind::Ecalli(index) => {
                     let result = self.dispatch_call(index)?;
-                    self.instance.set_reg(Reg::A0, result);
+                    self.outer.instance.set_reg(Reg::A0, result);
                 }
                 InterruptKind::Finished => return Ok(self.read_output()?),
                 InterruptKind::NotEnoughGas => return Err(OUT_OF_GAS),
-                _ => return Err(Abort::Program(diagnose_trap(&self.instance, blob, &self.log))),
+                _ => return Err(Abort::Program(diagnose_trap(&self.outer, &self.log))),
             }
         }
     }
@@ -146,12 +127,12 @@ impl Host<'_> {
     fn read_output(&mut self) -> Result<Vec<u8>, RefineFailure> {
         let [address, len, ..] = self.get_arguments();
         let Ok(range) = self.check_range(address, len, Read) else { return Ok(Vec::new()) };
-        range.truncate(jam_types::max_report_elective_data() + 1).read(&mut self.instance)
+        range.truncate(jam_types::max_report_elective_data() + 1).read(&mut self.outer.instance)
     }
 
     fn get_arguments(&self) -> Arguments {
         [Reg::A0, Reg::A1, Reg::A2, Reg::A3, Reg::A4, Reg::A5]
-            .map(|register| self.instance.reg(register))
+            .map(|register| self.outer.instance.reg(register))
     }
 
     fn check_range(
@@ -160,18 +141,17 @@ impl Host<'_> {
         len: u64,
         protection: MemoryProtection,
     ) -> Result<MemoryRange, Abort> {
-        MemoryRange::new(&self.instance, address, len, protection)
+        MemoryRange::new(&self.outer.instance, address, len, protection)
             .ok_or(Abort::Program(Fault::HostCallMemory { address, len }))
     }
 
     fn read_memory(&mut self, address: u64, len: u64) -> Result<Vec<u8>, Abort> {
-        Ok(self.check_range(address, len, Read)?.read(&mut self.instance)?)
+        Ok(self.check_range(address, len, Read)?.read(&mut self.outer.instance)?)
     }
 
     fn count_pages(&self) -> u64 {
         let inner_count: u64 = self.machines.values().map(InnerMachine::count_pages).sum();
-        let heap_count = u64::from(self.instance.heap_size()) / PAGE_LEN;
-        count_static_pages(self.instance.module()) + heap_count + inner_count
+        self.outer.count_pages() + inner_count
     }
 
     fn charge_gas(&mut self, gas: u64) -> Result<(), Abort> {
@@ -216,14 +196,13 @@ impl Host<'_> {
     /// JIP-1. The program cannot distinguish it from an unknown call.
     fn call_log(&mut self, [level, _, _, address, len, _]: Arguments) -> CallResult {
         if let Ok(range) = self.check_range(address, len.min(MAX_LOG_MESSAGE_LEN), Read) {
-            self.log.append(level, range.read(&mut self.instance)?);
+            self.log.append(level, range.read(&mut self.outer.instance)?);
         }
         self.call_unknown()
     }
 
     fn call_grow_heap(&mut self, [end_page, ..]: Arguments) -> CallResult {
-        let heap_end = self.instance.module().memory_map().heap_base() + self.instance.heap_size();
-        let old_end_page = u64::from(heap_end) / PAGE_LEN;
+        let old_end_page = self.outer.get_heap_end_page();
         let added_count = end_page.saturating_sub(old_end_page);
         if added_count == 0 || added_count > MAX_PAGE_COUNT - self.count_pages() {
             return self.charge_gas(cost::GROW_HEAP_BASE).map(|()| old_end_page);
@@ -231,10 +210,8 @@ impl Host<'_> {
         // Unlike the other calls, this one leaves the gas unchanged if there is too little.
         let gas = cost::GROW_HEAP_BASE + added_count * cost::GROW_HEAP_LINEAR;
         self.remaining_gas = self.remaining_gas.checked_sub(gas).ok_or(OUT_OF_GAS)?;
-        match self.instance.sbrk((added_count * PAGE_LEN) as u32).map_err(RefineFailure::from)? {
-            Some(_) => Ok(end_page),
-            None => Err(RefineFailure(format!("cannot allocate {added_count} heap pages")).into()),
-        }
+        self.outer.grow_heap(added_count)?;
+        Ok(end_page)
     }
 
     fn call_fetch(
@@ -251,7 +228,7 @@ impl Host<'_> {
         let suffix = &value[offset.min(value.len() as u64) as usize..];
         let len = max_len.min(suffix.len() as u64);
         let range = self.check_range(address, len, ReadWrite)?;
-        range.write(&mut self.instance, &suffix[..len as usize])?;
+        range.write(&mut self.outer.instance, &suffix[..len as usize])?;
         Ok(value.len() as u64)
     }
 
@@ -284,7 +261,7 @@ impl Host<'_> {
             return Code::StorageFull.into();
         }
         self.inner_code_len += len;
-        let code = range.read(&mut self.instance)?;
+        let code = range.read(&mut self.outer.instance)?;
         let Some(machine) = InnerMachine::new(&self.interpreter, &code, program_counter)? else {
             return Code::ActionInvalid.into();
         };
@@ -296,7 +273,7 @@ impl Host<'_> {
         self.charge_bytes(cost::PEEK_BASE, cost::PEEK_LINEAR, len)?;
         let target = self.check_range(address, len, ReadWrite)?;
         match find_inner_range(&mut self.machines, handle, inner_address, len, Read) {
-            Ok((inner, source)) => target.write(&mut self.instance, &source.read(inner)?)?,
+            Ok((inner, source)) => target.write(&mut self.outer.instance, &source.read(inner)?)?,
             Err(code) => return code.into(),
         }
         Code::Ok.into()
@@ -306,7 +283,7 @@ impl Host<'_> {
         self.charge_bytes(cost::POKE_BASE, cost::POKE_LINEAR, len)?;
         let source = self.check_range(address, len, Read)?;
         match find_inner_range(&mut self.machines, handle, inner_address, len, ReadWrite) {
-            Ok((inner, target)) => target.write(inner, &source.read(&mut self.instance)?)?,
+            Ok((inner, target)) => target.write(inner, &source.read(&mut self.outer.instance)?)?,
             Err(code) => return code.into(),
         }
         Code::Ok.into()
@@ -340,16 +317,16 @@ impl Host<'_> {
         self.charge_gas(cost::INVOKE)?;
         let range = self.check_range(address, size_of::<Frame>() as u64, ReadWrite)?;
         let (mut gas, mut registers): Frame =
-            codec::decode(&range.read(&mut self.instance)?).expect("the length is a frame's");
+            codec::decode(&range.read(&mut self.outer.instance)?).expect("the length is a frame's");
         self.charge_gas(gas)?;
         let Some(machine) = self.machines.get_mut(&handle) else {
             return Code::IndexUnknown.into();
         };
         let (outcome, detail) = machine.resume(&mut gas, &mut registers, self.deadline)?;
         self.remaining_gas += gas;
-        range.write(&mut self.instance, &(gas, registers).encode())?;
+        range.write(&mut self.outer.instance, &(gas, registers).encode())?;
         if let Some(detail) = detail {
-            self.instance.set_reg(Reg::A1, detail);
+            self.outer.instance.set_reg(Reg::A1, detail);
         }
         Ok(outcome.into())
     }

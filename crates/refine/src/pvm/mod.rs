@@ -9,6 +9,7 @@ mod fetch;
 mod host;
 mod inner;
 mod instance;
+mod outer;
 #[cfg(target_os = "linux")]
 mod worker;
 

@@ -89,8 +89,9 @@ fn each_item_reports_its_own_error() {
         (from_code(&[0, 0, 4, 50, 0, 255, 0, 0b1101]), Some(Panic)),
         (from_code(&[0, 0, 4, 50, 0, 100, 0, 0b101]), Some(Panic)),
         (from_code(&[0xe0, 0, 0, 0x20, 0, 2, 50, 0, 0b1]), None),
-        // Deviations: the Gray Paper permits jump table entries of 5 bytes, and `a0 = 2; jump [a0]`
-        // would loop through an entry of 0 bytes.
+        // Deviations: the Gray Paper permits a final `fallthrough` and jump table entries of 5 bytes,
+        // and `a0 = 2; jump [a0]` would loop through an entry of 0 bytes as through one of 1 byte.
+        (from_code(&[0, 0, 3, 50, 0, 1, 0b101]), Some(Panic)),
         (from_code(&[1, 5, 2, 0, 0, 0, 0, 0, 50, 0, 0b1]), Some(Panic)),
         (from_code(&[1, 0, 5, 51, 7, 2, 50, 7, 0b1001]), Some(Panic)),
         (from_code(&[1, 1, 5, 0, 51, 7, 2, 50, 7, 0b1001]), Some(OutOfGas)),

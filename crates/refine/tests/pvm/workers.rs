@@ -153,7 +153,8 @@ fn cancellation_ends_a_program_without_a_worker() {
 
 #[test]
 fn timeout_covers_the_whole_package() {
-    let bundle = build_bundle(&[build_pages_loop(), Item { gas_limit: 0, ..Item::from_source("ret") }]);
+    let bundle =
+        build_bundle(&[build_pages_loop(), Item { gas_limit: 0, ..Item::from_source("ret") }]);
     for mode in [Recompiler, InProcess] {
         let control = RefineControl::default();
         let config = PvmConfig { timeout: Duration::from_millis(50), ..build_config(mode) };
@@ -172,13 +173,12 @@ fn failed_allocation_is_a_local_failure() {
     let data = Item::from_source("%rw_data_size = 40000000; u8 [39000000] = a0; ret");
     let stack = Item::from_source("%stack_size = 16000000; u8 [sp + -16000000] = a0; ret");
     for (index, item) in [inner_pages, heap, data, stack].into_iter().enumerate() {
-        // The recompiler starts with 16 MiB for the arguments.
-        for (mode, base_len) in [(Recompiler, 16 << 20), (Interpreter, 0)] {
+        for mode in [Recompiler, Interpreter] {
             let run_with_limit = |max_memory_len| {
                 run_during(item.clone(), PvmConfig { max_memory_len, ..build_config(mode) }, |_| ())
             };
-            assert!(run_with_limit(base_len + (4 << 20)).is_err(), "item {index}, {mode:?}");
-            assert!(run_with_limit(base_len + (80 << 20)).is_ok(), "item {index}, {mode:?}");
+            assert!(run_with_limit(4 << 20).is_err(), "item {index}, {mode:?}");
+            assert!(run_with_limit(80 << 20).is_ok(), "item {index}, {mode:?}");
         }
     }
 }
@@ -189,19 +189,20 @@ fn build_largest_item() -> Item {
     const BITMASK_LEN: u32 = INNER_CODE_LEN / 8;
     let [code_start, code_end] = [0x2_0008, 0x2_0008 + INNER_CODE_LEN];
     let bitmask_end = code_end + BITMASK_LEN;
-    // The inner code's lengths, and then only `fallthrough`, whose basic blocks take one byte.
+    // The inner code's lengths, and then one-byte basic blocks: `fallthrough`, and a final `trap`.
     let [low, middle, high, _] = INNER_CODE_LEN.to_le_bytes();
     let source = format!(
         "a0 = {heap_end}; ecalli 1; a0 = 0x20000; a1 = 0x01010101
          @heap:; u32 [a0] = a1; a0 = a0 + 4096; jump @heap if a0 <u {heap_len}
          a0 = {code_start}; @code:; u32 [a0] = a1; a0 = a0 + 4; jump @code if a0 <u {code_end}
          a1 = -1; @mask:; u32 [a0] = a1; a0 = a0 + 4; jump @mask if a0 <u {bitmask_end}
-         u32 [0x20000] = 0; u32 [0x20004] = {length}
+         u8 [{last_address}] = 0; u32 [0x20000] = 0; u32 [0x20004] = {length}
          a0 = 0x20002; a1 = {blob_len}; a2 = 0; ecalli 9; jump @fail if a0 != 0
          a1 = 16; a2 = 32000; a3 = 2; ecalli 12; jump @fail if a0 != 0
          a1 = 0x1000000; a2 = 1000000000; u64 [a1] = a2; ecalli 13; jump @fail if a0 != 1
          a0 = 0; a1 = 0x20000; a2 = 0x10000; a3 = 131072000; ecalli 10; jump @fail if a0 != 0
-         jump @padding; @fail:; a0 = u8 [a0 + 100]; trap; @padding:; a1 = 0; ret",
+         jump @padding; @fail:; trap; @padding:; a1 = 0; ret",
+        last_address = code_end - 1,
         heap_end = 32 + 33_000,
         heap_len = 33_000 * 4_096,
         length = i32::from_le_bytes([0xe0, low, middle, high]),
