@@ -33,7 +33,10 @@ pub enum Fault {
     HostCallMemory { address: u64, len: u64 },
     #[error("out of memory: the data and the stack exceed {} bytes", MAX_PAGE_COUNT * PAGE_LEN)]
     MemoryLimit,
-    #[error("trap: a `trap` instruction, or a jump to an invalid address")]
+    #[error(
+        "trap: a `trap` instruction or an invalid jump; a Rust panic is one too, unless \
+         [package.metadata.jam] has `immediate-abort = false`"
+    )]
     Trap,
     #[error("out of gas")]
     OutOfGas,

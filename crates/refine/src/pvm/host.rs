@@ -273,7 +273,7 @@ impl Host<'_> {
         self.charge_bytes(cost::PEEK_BASE, cost::PEEK_LINEAR, len)?;
         let target = self.check_range(address, len, ReadWrite)?;
         match find_inner_range(&mut self.machines, handle, inner_address, len, Read) {
-            Ok((inner, source)) => target.write(&mut self.outer.instance, &source.read(inner)?)?,
+            Ok((inner, source)) => source.copy_to(inner, &mut self.outer.instance, target)?,
             Err(code) => return code.into(),
         }
         Code::Ok.into()
@@ -283,7 +283,7 @@ impl Host<'_> {
         self.charge_bytes(cost::POKE_BASE, cost::POKE_LINEAR, len)?;
         let source = self.check_range(address, len, Read)?;
         match find_inner_range(&mut self.machines, handle, inner_address, len, ReadWrite) {
-            Ok((inner, target)) => target.write(inner, &source.read(&mut self.outer.instance)?)?,
+            Ok((inner, target)) => source.copy_to(&mut self.outer.instance, inner, target)?,
             Err(code) => return code.into(),
         }
         Code::Ok.into()

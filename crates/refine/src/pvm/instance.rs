@@ -7,6 +7,7 @@ use crate::RefineFailure;
 
 /// The gas between two checkpoints of the interpreter, which take about 3 ms.
 const GAS_SLICE: u64 = 1 << 19;
+const COPY_PART_LEN: u32 = 1 << 16;
 
 /// A range of a machine's memory that was accessible when it was created.
 #[derive(Clone, Copy)]
@@ -23,8 +24,10 @@ impl MemoryRange {
         len: u64,
         protection: MemoryProtection,
     ) -> Option<Self> {
-        let address = if len == 0 { 0 } else { address.try_into().ok()? };
+        let address: u32 = if len == 0 { 0 } else { address.try_into().ok()? };
         let len = len.try_into().ok()?;
+        // The last page is never accessible, and the recompiler's own check overflows at its end.
+        address.checked_add(len)?;
         instance.is_memory_accessible(address, len, protection).then_some(Self { address, len })
     }
 
@@ -39,6 +42,21 @@ impl MemoryRange {
     pub fn write(self, instance: &mut RawInstance, bytes: &[u8]) -> Result<(), RefineFailure> {
         debug_assert_eq!(bytes.len(), self.len as usize);
         Ok(instance.write_memory(self.address, bytes)?)
+    }
+
+    /// Copies this range of `source` to `target_range`, in parts, since it can have 128 MiB.
+    pub fn copy_to(
+        self,
+        source: &mut RawInstance,
+        target: &mut RawInstance,
+        target_range: Self,
+    ) -> Result<(), RefineFailure> {
+        for offset in (0..self.len).step_by(COPY_PART_LEN as usize) {
+            let bytes =
+                source.read_memory(self.address + offset, COPY_PART_LEN.min(self.len - offset))?;
+            target.write_memory(target_range.address + offset, &bytes)?;
+        }
+        Ok(())
     }
 }
 

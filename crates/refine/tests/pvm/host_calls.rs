@@ -173,6 +173,22 @@ fn invoke_reports_each_exit_and_refunds_unused_gas() {
 }
 
 #[test]
+fn peek_and_poke_copy_long_ranges() {
+    let code = assemble_code("trap");
+    let (source, target, len) = (0x3_0000, 0x6_0000, 0x2_0008);
+    let steps = [
+        expect_value(format_call(9, &[CODE, code.len() as i64, 0]), 0),
+        expect_value(format_call(1, &[0x90]), 0x90),
+        expect_value(format_call(12, &[0, 16, 0x21, 2]), OK),
+        expect_value(format!("a0 = 77; u64 [{}] = a0", source + len - 8), 77),
+        expect_value(format_call(11, &[0, source, 0x1_0000, len]), OK),
+        expect_value(format_call(10, &[0, target, 0x1_0000, len]), OK),
+        expect_value(format!("a0 = u64 [{}]", target + len - 8), 77),
+    ];
+    check_steps(&code, &steps);
+}
+
+#[test]
 fn inner_code_is_limited_in_total() {
     let format_machine = |len| format_call(9, &[CODE, len, 0]);
     let steps = [
@@ -199,6 +215,7 @@ fn invalid_ranges_and_unaffordable_calls_end_the_program() {
     let cases: [(String, WorkError); _] = [
         (format_call(2, &[CODE + 16_383, 0, 2, 1]), Panic),
         (format!("a0 = 1; a0 = a0 << 32; a0 = a0 + {CODE}; a1 = 1; ecalli 8"), Panic),
+        ("a0 = -1; a0 = a0 >> 32; a1 = 1; ecalli 8".into(), Panic),
         (format_call(7, &[0, 0, 0, 0, 0]), Panic),
         (format_call(9, &[0, 1, 0]), Panic),
         (format!("{read_only}; ecalli 10"), Panic),
