@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use crate::{Error, RequestError, builders::BuilderCache, submit::SlowGuarantors};
 
 /// The limit on one small request, including its handshake.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The link rate in Mbit/s to validators on this host. At the default rate, a new client would
 /// pace a 12 MB upload to a devnet over about 200 ms (`journal/rpc.md`).
 pub const LOOPBACK_MBIT: u32 = 10_000;

@@ -1,19 +1,16 @@
 //! Finds validators that answer, and fetches the schedule records that a call needs from them.
 
-use std::{future::ready, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc};
 
 use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot, Validator};
-use coreguard_request::Fanout;
-use futures::{StreamExt, stream};
+use futures::future::{join, join_all};
+use tokio::sync::Notify;
 
 use crate::{Client, Error};
 
 /// This many validators are asked for records at first, and this many answers without a new record
 /// end the search. With a third of the validators down, all are down once in 729 times.
 const SAMPLE_SIZE: usize = 6;
-/// The number of validators asked doubles at this interval, so that a search of 1,023 validators
-/// that are all down takes about 10 s.
-const DOUBLING_INTERVAL: Duration = Duration::from_millis(750);
 /// Records are fetched for this many epochs beyond the needed ones, so that few calls wait for one.
 const PREFETCH_EPOCHS: EpochIndex = 4;
 
@@ -71,26 +68,28 @@ impl Client {
     async fn search_new_records(&self, epochs: Range<EpochIndex>) -> Result<bool, Error> {
         let missing = self.schedule.find_missing(epochs.clone());
         let roster = self.schedule.get_last_record().roster;
-        let is_answered = |peer| async move {
-            self.schedule_fetcher.fetch_page(&peer, missing.unwrap_or_default()).await.is_ok()
+        let (epochs, new_record) = (&epochs, &Notify::new());
+        let ask = |peer| async move {
+            let result = self.schedule_fetcher.fetch_page(&peer, missing.unwrap_or_default()).await;
+            if self.schedule.find_missing(epochs.clone()) != missing {
+                new_record.notify_one();
+            }
+            result.ok()
         };
         let mut peers = Vec::from_iter(roster.validators.iter().map(Validator::to_peer));
         // A bootstrap peer's address is newer than the record's.
         peers.retain(|peer| self.bootstrap_peers.iter().all(|other| other.id != peer.id));
-        self.shuffle(&mut peers);
-        let sampled = Fanout::new(peers.into_iter().map(is_answered), SAMPLE_SIZE)
-            .widen_every(DOUBLING_INTERVAL);
+        let sampled = self.recovery.ask_sample(peers, SAMPLE_SIZE, ask);
         // Replaced validators may still answer with old records, so these are always awaited.
-        let named = Fanout::all(Vec::from(&*self.bootstrap_peers).into_iter().map(is_answered));
-        let mut answers =
-            stream::select(sampled.filter(|&is_ok| ready(is_ok)).take(SAMPLE_SIZE), named);
-        let mut has_answer = false;
-        while let Some(is_ok) = answers.next().await {
-            if self.schedule.find_missing(epochs.clone()) != missing {
-                return Ok(true);
+        let named = join_all(self.bootstrap_peers.iter().cloned().map(ask));
+        let has_answer = tokio::select! {
+            biased;
+            () = new_record.notified() => true,
+            (sampled, named) = join(sampled, named) => {
+                !sampled.is_empty() || named.iter().any(Option::is_some)
             }
-            has_answer |= is_ok;
-        }
-        if has_answer { Ok(false) } else { Err(Error::NoValidatorAnswered) }
+        };
+        let has_new_record = self.schedule.find_missing(epochs.clone()) != missing;
+        (has_answer || has_new_record).then_some(has_new_record).ok_or(Error::NoValidatorAnswered)
     }
 }

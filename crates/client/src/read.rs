@@ -15,7 +15,7 @@ use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error};
 
-/// A fetch lasts longer while bytes arrive, and ends sooner once all its peers have failed.
+/// A fetch lasts longer while bytes arrive, and ends sooner once too many peers have denied the data.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -56,10 +56,7 @@ impl Client {
         source: Source,
     ) -> Result<VerifiedBundle, Error> {
         let options = self.prepare_read([guarantee], source).await?;
-        let data_len = guarantee.report().package_spec.len as usize
-            + usize::from(guarantee.export_count()) * SEGMENT_LEN;
-        let fetch = |options| self.recovery.fetch_bundle(guarantee, options);
-        let encoded = self.recovery.run_read(data_len, options, fetch).await?;
+        let encoded = self.recovery.fetch_bundle(guarantee, options).await?;
         let (package_hash, mappings) =
             (guarantee.package_hash(), guarantee.report().sr_lookup.clone());
         run_blocking(Pool::Long, move || {
@@ -105,9 +102,7 @@ impl Client {
         source: Source,
     ) -> Result<Bytes, Error> {
         let options = self.prepare_read(&selection.guarantees, source).await?;
-        let (data_len, selections) = (selection.indices.len() * SEGMENT_LEN, [selection]);
-        let fetch = |options| self.recovery.fetch_segments(&selections, options);
-        let segments = self.recovery.run_read(data_len, options, fetch).await?;
+        let segments = self.recovery.fetch_segments(&[selection], options).await?;
         let parts: Vec<&[u8]> =
             segments.iter().flatten().map(|segment| &segment.data()[..]).collect();
         Ok(parts.concat().into())
@@ -141,14 +136,18 @@ impl Client {
         .await?)
     }
 
-    /// Fetches the records that name the holders of `guarantees`.
+    /// Fetches the records that name the holders of `guarantees`, and connects to some of them.
     pub(crate) async fn prepare_read(
         &self,
         guarantees: impl IntoIterator<Item = &VerifiedGuarantee>,
         source: Source,
     ) -> Result<FetchOptions, Error> {
-        let oldest_anchor = guarantees.into_iter().map(VerifiedGuarantee::anchor_slot).min();
-        self.fetch_epochs_since(oldest_anchor.unwrap_or(self.get_current_slot())).await?;
+        let oldest = guarantees.into_iter().min_by_key(|guarantee| guarantee.anchor_slot());
+        let first_slot = oldest.map_or(self.get_current_slot(), VerifiedGuarantee::anchor_slot);
+        self.fetch_epochs_since(first_slot).await?;
+        if let Some(guarantee) = oldest {
+            self.recovery.connect_to_holders(guarantee).await;
+        }
         Ok(FetchOptions { source, class: TrafficClass::Reads, timeout: READ_TIMEOUT })
     }
 }

@@ -10,10 +10,13 @@ use coreguard_protocol::{
 use coreguard_request::methods::{
     GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
 };
-use futures::future::join_all;
 use tokio::time::Instant;
 
-use crate::{Client, Error, RequestError};
+use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
+
+/// How long a poll of all validators waits for the last third, at least: a handshake and a request
+/// across the world.
+pub(crate) const MIN_STRAGGLER_WAIT: Duration = Duration::from_millis(500);
 
 /// One validator's answer to a status request.
 #[derive(Clone, Copy, Debug)]
@@ -98,15 +101,22 @@ impl NetworkStatus {
 }
 
 impl Client {
-    /// Asks every validator for its status. It takes a few seconds if any is down.
+    /// Asks every validator for its status. It takes half a second more if any is down, and a few
+    /// seconds if more than a third are.
     pub async fn fetch_network_status(&self) -> Result<NetworkStatus, Error> {
         // `replaced_validators` needs every record of the retention window.
         let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_current_slot());
         let epoch = self.fetch_epochs_since(oldest_anchor).await?;
         let slot = self.get_current_slot();
-        let requests =
-            epoch.roster().validators.iter().map(|validator| self.fetch_full_status(validator));
-        let (validators, versions): (Vec<_>, _) = join_all(requests).await.into_iter().unzip();
+        let fetch = |index, _| self.fetch_full_status(epoch.get_validator(index));
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch).await;
+        let (validators, versions): (Vec<_>, _) = (answers.into_iter())
+            .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
+                Ok((status, version)) => (Ok(status), version),
+                Err(error) => (Err(error), None),
+            })
+            .unzip();
         let replaced_validators = ((0..).zip(&validators))
             .flat_map(|(index, status)| {
                 let custody = status.as_ref().ok().and_then(|status| status.custody);
@@ -177,15 +187,15 @@ impl Client {
     async fn fetch_full_status(
         &self,
         validator: &Validator,
-    ) -> (Result<ValidatorStatus, RequestError>, Option<String>) {
+    ) -> Result<(ValidatorStatus, Option<String>), RequestError> {
         let (status, custody, process) = tokio::join!(
             biased;
             self.time_node_status(validator),
             self.fetch_custody_status(validator),
             self.call::<GetProcessInfo>(validator.to_peer(), &()),
         );
-        let status = status.map(|status| ValidatorStatus { custody: custody.ok(), ..status });
-        (status, process.ok().map(|process| process.version))
+        let status = ValidatorStatus { custody: custody.ok(), ..status? };
+        Ok((status, process.ok().map(|process| process.version)))
     }
 
     /// Returns the status of `validator` without its `custody`.

@@ -14,10 +14,8 @@ use futures::future::try_join;
 use tokio::time::sleep;
 
 use crate::{
-    Error, FetchOptions, Recovery, Source,
-    gather::{Failure, MAX_GUARANTOR_SLOWDOWN, race_with_fallback},
-    peers::Holder,
-    recovery::Fetch,
+    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
+    sources::MAX_GUARANTOR_SLOWDOWN,
 };
 
 /// The data from two sources, the decoder's output, and all shards of the re-encoding.
@@ -122,19 +120,20 @@ impl Recovery {
             if fetch.source == Source::Shards {
                 return from_shards.await;
             }
-            let candidates = self.plan_single_request(self.rank_guarantors(guarantee), data_len);
-            let delay = candidates.get_fallback_delay()
+            let guarantors = self.rank_guarantors(guarantee);
+            let delay = self.get_fallback_delay(&guarantors)
                 + self.get_transfer_time(data_len) * MAX_GUARANTOR_SLOWDOWN;
+            let candidates = self.plan_single_request(guarantors, data_len);
             let request = |holder| self.request_bundle(holder, commitment, fetch);
             let from_guarantor = async {
                 let replies = self.collect(candidates, fetch.deadline, request).await;
                 replies.into_values().next().map(|(bundle, holder)| (bundle, Some(holder)))
             };
-            race_with_fallback(from_guarantor, sleep(delay), from_shards).await
+            self.race_sources(data_len, from_guarantor, sleep(delay), from_shards).await
         };
         let exports = self.download_exports(guarantee, fetch);
         // A holder sends one reply at a time, so on a slow link its second would time out.
-        let is_sequential = self.downloaded_len.is_some() && data_len > MAX_CONCURRENT_LEN;
+        let is_sequential = self.downlink.is_some() && data_len > MAX_CONCURRENT_LEN;
         let ((bundle, guarantor), exports) = match is_sequential {
             true => (bundle.await?, exports.await?),
             false => try_join(bundle, exports).await?,
@@ -167,8 +166,7 @@ impl Recovery {
         };
         let shards = self.collect(candidates, fetch.deadline, request).await;
         if shards.len() < required {
-            let package = guarantee.package_hash();
-            return Err(Error::Unavailable { package, actual: shards.len(), required });
+            return Err(self.describe_shortage(guarantee, shards.len()));
         }
         let decode = move || {
             let shards: Vec<_> = shards.values().map(|(index, data)| (*index, &data[..])).collect();

@@ -1,12 +1,15 @@
-//! Runs the requests that a [`Hedge`] decides on.
+//! The one loop that asks peers until enough have answered. A [`Hedge`] decides whom and when.
+//!
+//! A peer that does not answer has said nothing. A fetch therefore gives up only at its deadline, or
+//! once so many peers have given a definite answer that the others cannot complete it.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{Reason, ValIndex, codec::DecodeError};
-use coreguard_request::CallError;
+use coreguard_request::{CallError, observe_progress};
 use futures::{
     FutureExt, StreamExt,
-    future::{Either, select},
+    future::{AbortHandle, Either, abortable},
     stream::FuturesUnordered,
 };
 use tokio::{
@@ -16,28 +19,29 @@ use tokio::{
 
 use crate::{
     Recovery,
-    download::Shape,
     hedge::{Hedge, Plan, Policy},
     peers::Holder,
 };
 
-/// Five attempts span 1.5 s, in which a package guaranteed moments ago reaches its assurers.
-const MAX_ASSURER_ATTEMPT_COUNT: u32 = 5;
-/// Shards cost hundreds of requests, so one scheduling delay must not start them.
-const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(200);
-
-/// Guarantors that deliver slower than the link rate divided by this are raced with shards.
-pub(crate) const MAX_GUARANTOR_SLOWDOWN: u32 = 3;
+/// Below these lengths, of all replies and of each, duplicates cost less than measuring the link.
+const MIN_MEASURED_TOTAL_LEN: usize = 32 << 10;
+const MIN_MEASURED_REPLY_LEN: usize = 512;
 
 /// Why a request gave no usable reply.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Failure {
-    /// The peer refused or could not be reached. It may be asked again after `retry_delay`.
+    /// The peer could not be reached, or cannot tell yet. It may be asked again after `retry_delay`.
     Unanswered { retry_delay: Duration },
     /// The peer refused because it is overloaded.
     Busy { retry_delay: Duration },
+    /// The peer says that it lacks the data.
+    Denied,
     /// The peer sent something that no honest validator sends.
     Invalid,
+}
+
+impl Failure {
+    pub const UNANSWERED: Self = Self::Unanswered { retry_delay: Duration::ZERO };
 }
 
 impl From<CallError> for Failure {
@@ -50,10 +54,13 @@ impl From<CallError> for Failure {
                 let retry_delay = Duration::from_millis(refusal.retry_after_ms.into());
                 match refusal.reason {
                     Reason::Overloaded => Self::Busy { retry_delay },
-                    _ => Self::Unanswered { retry_delay },
+                    Reason::NotSynced | Reason::Timeout | Reason::LocalFailure => {
+                        Self::Unanswered { retry_delay }
+                    }
+                    _ => Self::Denied,
                 }
             }
-            _ => Self::Unanswered { retry_delay: Duration::ZERO },
+            CallError::Transport(_) | CallError::Timeout => Self::UNANSWERED,
         }
     }
 }
@@ -84,24 +91,26 @@ pub(crate) trait Collector {
     /// Returns the number of complete replies that are still required.
     fn get_deficit(&self) -> usize;
 
-    fn start_request(&self, holder: Holder) -> Self::Request;
+    /// Notes that the first `len` candidates are all going to be asked.
+    fn set_wave_len(&mut self, _len: usize) {}
 
-    /// Keeps `reply`, and returns whether it had everything that was asked for.
-    fn add_reply(&mut self, holder: Holder, reply: Self::Reply) -> bool;
+    /// Returns the time from which the replies so far are enough, despite the deficit.
+    fn get_settle_time(&self) -> Option<Instant> {
+        None
+    }
+
+    fn start_request(&mut self, holder: Holder) -> Self::Request;
+
+    /// Keeps `reply`, and fails unless it had everything that was asked for.
+    async fn add_reply(&mut self, holder: Holder, reply: Self::Reply) -> Result<(), Failure>;
 }
 
 /// Ranked peers, and the plan for asking them.
 pub(crate) struct Candidates {
-    holders: Vec<Holder>,
-    plan: Plan,
-    reply_len: usize,
-}
-
-impl Candidates {
-    /// Returns how long these candidates may deliver nothing before shards are fetched too.
-    pub fn get_fallback_delay(&self) -> Duration {
-        MIN_FALLBACK_DELAY + self.plan.round_trip * 5
-    }
+    pub holders: Vec<Holder>,
+    pub plan: Plan,
+    /// The length of each reply, if the fetch follows the measured downlink.
+    measured_len: Option<usize>,
 }
 
 impl Recovery {
@@ -112,21 +121,36 @@ impl Recovery {
         required_count: usize,
         reply_len: usize,
     ) -> Candidates {
-        let mut candidates = self.plan(holders, Policy::Adaptive, required_count, reply_len);
-        candidates.plan.max_attempt_count = MAX_ASSURER_ATTEMPT_COUNT;
-        candidates
+        self.plan_download(holders, Policy::Adaptive, required_count, reply_len)
     }
 
-    /// Plans to get one reply from `holders`, while `transfer_len` bytes arrive in all.
+    /// Plans to get one reply from `holders`, while `transfer_len` bytes arrive in all. The caller
+    /// has another source, so each is asked once.
     pub(crate) fn plan_single_request(
         &self,
         holders: Vec<Holder>,
         transfer_len: usize,
     ) -> Candidates {
-        self.plan(holders, Policy::Staggered, 1, transfer_len)
+        let mut candidates = self.plan_download(holders, Policy::Staggered, 1, transfer_len);
+        candidates.plan.is_retried = false;
+        candidates
     }
 
-    fn plan(
+    fn plan_download(
+        &self,
+        holders: Vec<Holder>,
+        policy: Policy,
+        required_count: usize,
+        reply_len: usize,
+    ) -> Candidates {
+        let policy = if self.inner.config.is_hedging_enabled { policy } else { Policy::Exact };
+        let is_large = reply_len >= MIN_MEASURED_REPLY_LEN
+            && reply_len * required_count >= MIN_MEASURED_TOTAL_LEN;
+        let candidates = self.plan(holders, policy, required_count, reply_len);
+        Candidates { measured_len: is_large.then_some(reply_len), ..candidates }
+    }
+
+    pub(crate) fn plan(
         &self,
         holders: Vec<Holder>,
         policy: Policy,
@@ -134,82 +158,75 @@ impl Recovery {
         reply_len: usize,
     ) -> Candidates {
         // The median ignores the estimates that one pause has inflated.
-        let mut round_trips: Vec<_> =
-            holders.iter().take(2 * required_count - 1).map(|holder| holder.round_trip).collect();
-        round_trips.sort_unstable();
+        let best = &holders[..holders.len().min((2 * required_count).saturating_sub(1))];
         let plan = Plan {
-            policy: if self.inner.config.is_hedging_enabled { policy } else { Policy::Exact },
+            policy,
             required_count,
             transfer_time: self.get_transfer_time(reply_len),
-            round_trip: round_trips.get(round_trips.len() / 2).copied().unwrap_or_default(),
-            max_attempt_count: 1,
+            round_trip: get_round_trip_percentile(best, 50),
+            is_retried: true,
         };
-        Candidates { holders, plan, reply_len }
+        Candidates { holders, plan, measured_len: None }
     }
 
-    /// Asks `candidates` until `collector` has no deficit, nobody is left or `deadline` passes.
+    /// Asks `candidates` until `collector` has enough, the rest cannot suffice or `deadline` passes.
     pub(crate) async fn gather(
         &self,
-        Candidates { holders, plan, reply_len }: Candidates,
+        Candidates { holders, plan, measured_len }: Candidates,
         collector: &mut impl Collector,
         deadline: Instant,
     ) {
-        let shape = Shape {
-            candidate_count: holders.len(),
-            required_count: plan.required_count,
-            reply_len,
-            round_trip: plan.round_trip,
-            max_attempt_count: plan.max_attempt_count,
-        };
-        if let Some(link_len) = self.downloaded_len.as_ref().filter(|_| shape.is_large()) {
-            return self.download(&holders, shape, link_len, collector, deadline).await;
+        let mut hedge = Hedge::new(Instant::now(), plan, holders.len());
+        if let Some((downlink, reply_len)) = self.downlink.clone().zip(measured_len) {
+            hedge.follow_downlink(downlink, reply_len);
         }
-        let hedge = Hedge::new(Instant::now(), plan, holders.len());
         let mut run = Run { recovery: self, holders, hedge };
-        let mut requests = FuturesUnordered::new();
+        let (mut requests, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         loop {
             let (now, deficit) = (Instant::now(), collector.get_deficit());
-            if deficit == 0 || now >= deadline || run.hedge.is_exhausted() {
+            let deadline = run.hedge.extend_deadline(deadline);
+            let deadline = collector.get_settle_time().map_or(deadline, |time| time.min(deadline));
+            if deficit == 0 || now >= deadline || run.hedge.is_exhausted(deficit) {
                 return;
             }
+            for candidate in run.hedge.cancel_surplus(now, deficit) {
+                AbortHandle::abort(&abort_handles[&candidate]);
+            }
             let batch = run.hedge.start_requests(now, deficit);
+            collector.set_wave_len(run.hedge.get_wave_len());
             for &candidate in &batch {
                 let request = collector.start_request(run.holders[candidate]);
-                requests.push(request.map(move |result| (candidate, result)));
+                let request = request.map(move |result| (candidate, result));
+                requests.push(match run.hedge.create_observer(candidate) {
+                    Some(observer) => {
+                        let (request, handle) = abortable(observe_progress(request, observer));
+                        abort_handles.insert(candidate, handle);
+                        Either::Left(request.map(Result::ok))
+                    }
+                    None => Either::Right(request.map(Some)),
+                });
             }
             self.update_stats(|stats| stats.request_count += batch.len() as u64);
             let wake_time = run.hedge.get_wake_time(now).unwrap_or(deadline).min(deadline);
             let mut next = tokio::select! {
                 biased;
-                Some(result) = requests.next() => Some(result),
+                Some(outcome) = requests.next() => Some(outcome),
                 // The endpoint's task transmits the batch and receives before the next decision.
                 () = yield_now(), if !batch.is_empty() => None,
                 () = sleep_until(wake_time) => None,
             };
             // Every reply that has arrived is counted before any request is judged overdue.
-            while let Some((candidate, result)) = next {
-                run.record_result(collector, candidate, result);
+            while let Some(outcome) = next {
+                if let Some((candidate, result)) = outcome {
+                    let result = match result {
+                        Ok(reply) => collector.add_reply(run.holders[candidate], reply).await,
+                        Err(failure) => Err(failure),
+                    };
+                    run.record_result(candidate, result);
+                }
                 next = requests.next().now_or_never().flatten();
             }
         }
-    }
-
-    /// Passes a reply to `collector`, or notes a failure in the history of `holder`.
-    pub(crate) fn add_result<C: Collector>(
-        &self,
-        collector: &mut C,
-        holder: Holder,
-        result: Result<C::Reply, Failure>,
-    ) -> Result<(), Failure> {
-        match result {
-            Err(Failure::Invalid) => self.record_bad_reply(holder.id),
-            Err(Failure::Busy { .. }) => {
-                self.inner.state.lock().history.record_busy(Instant::now(), holder.id)
-            }
-            _ => {}
-        }
-        let is_complete = collector.add_reply(holder, result?);
-        is_complete.then_some(()).ok_or(Failure::Unanswered { retry_delay: Duration::ZERO })
     }
 
     /// Returns the replies to `request` of up to the planned number of distinct validator indices.
@@ -226,27 +243,10 @@ impl Recovery {
     }
 }
 
-/// Returns the result of `primary` if it has one. Starts `fallback` when `primary` has failed or
-/// `soft_timeout` ends, and then returns the first success, or else the fallback's error.
-pub async fn race_with_fallback<T, E>(
-    primary: impl Future<Output = Option<T>>,
-    soft_timeout: impl Future<Output = ()>,
-    fallback: impl Future<Output = Result<T, E>>,
-) -> Result<T, E> {
-    let mut primary = pin!(primary);
-    tokio::select! {
-        biased;
-        result = &mut primary => return match result {
-            Some(value) => Ok(value),
-            None => fallback.await,
-        },
-        () = soft_timeout => {}
-    }
-    match select(primary, pin!(fallback)).await {
-        Either::Left((Some(value), _)) | Either::Right((Ok(value), _)) => Ok(value),
-        Either::Left((None, fallback)) => fallback.await,
-        Either::Right((Err(error), primary)) => primary.await.ok_or(error),
-    }
+pub(crate) fn get_round_trip_percentile(holders: &[Holder], percent: usize) -> Duration {
+    let mut round_trips = Vec::from_iter(holders.iter().map(|holder| holder.round_trip));
+    round_trips.sort_unstable();
+    round_trips.get(round_trips.len() * percent / 100).copied().unwrap_or_default()
 }
 
 /// One call of [`Recovery::gather`]. However that ends, the peers' delays enter the history.
@@ -257,21 +257,19 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn record_result<C: Collector>(
-        &mut self,
-        collector: &mut C,
-        candidate: usize,
-        result: Result<C::Reply, Failure>,
-    ) {
-        let (now, holder) = (Instant::now(), self.holders[candidate]);
-        let retry_delay = match self.recovery.add_result(collector, holder, result) {
-            Ok(()) => return self.hedge.record_success(now, candidate),
-            Err(Failure::Unanswered { retry_delay } | Failure::Busy { retry_delay }) => {
-                Some(retry_delay)
-            }
-            Err(Failure::Invalid) => None,
-        };
-        self.hedge.record_failure(now, candidate, retry_delay);
+    fn record_result(&mut self, candidate: usize, result: Result<(), Failure>) {
+        let (now, Holder { id: peer, is_connected, .. }) =
+            (Instant::now(), self.holders[candidate]);
+        if !is_connected && let Some(rtt) = self.recovery.inner.endpoint.get_peer_state(&peer).rtt {
+            self.recovery.inner.state.lock().history.record_connection(rtt);
+        }
+        let Err(failure) = result else { return self.hedge.record_success(now, candidate) };
+        match failure {
+            Failure::Invalid => self.recovery.record_bad_reply(peer),
+            Failure::Busy { .. } => self.recovery.inner.state.lock().history.record_busy(now, peer),
+            Failure::Unanswered { .. } | Failure::Denied => {}
+        }
+        self.hedge.record_failure(now, candidate, failure);
     }
 }
 
@@ -299,12 +297,12 @@ impl<T, R: Fn(Holder) -> F, F: Future<Output = Result<T, Failure>>> Collector fo
         self.required_count.saturating_sub(self.replies.len())
     }
 
-    fn start_request(&self, holder: Holder) -> F {
+    fn start_request(&mut self, holder: Holder) -> F {
         (self.request)(holder)
     }
 
-    fn add_reply(&mut self, holder: Holder, reply: T) -> bool {
+    async fn add_reply(&mut self, holder: Holder, reply: T) -> Result<(), Failure> {
         self.replies.insert(holder.validator, reply);
-        true
+        Ok(())
     }
 }

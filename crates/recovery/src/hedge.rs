@@ -4,12 +4,16 @@
 //! requests in flight to expect that many. A request stops being timely after a soft timeout that
 //! follows this fetch's own replies, so no history is needed; it stays open, and a late reply counts.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
-use crate::pacer::{BURST, Pacer};
+use crate::{
+    downlink::{Downlink, Transfers},
+    gather::Failure,
+    pacer::{BURST, Pacer},
+};
 
 /// The most requests that one call starts, so that early replies can make later requests needless.
 const BATCH_LEN: usize = 64;
@@ -27,7 +31,9 @@ const EXTRA_TRANSFER_TIME: Duration = Duration::from_millis(16);
 const MARGIN: f64 = 17.0 / 16.0;
 const HARD_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);
-const BACKOFF: Backoff = Backoff::new(FIRST_RETRY_DELAY, HARD_TIMEOUT);
+pub(crate) const BACKOFF: Backoff = Backoff::new(FIRST_RETRY_DELAY, HARD_TIMEOUT);
+/// Five denials span 1.5 s, in which a package guaranteed moments ago reaches its assurers.
+const MAX_DENIAL_COUNT: u32 = 5;
 
 /// How many requests beyond the deficit are sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,7 +41,7 @@ pub(crate) enum Policy {
     /// Enough for a third of the peers to be silent, as far as that is cheap, and more when
     /// requests are overdue.
     Adaptive,
-    /// None at first. An overdue request gets a second one beside it.
+    /// None at first. Whenever the timely requests cannot suffice, the candidates asked double.
     Staggered,
     /// None. A request is replaced only after a failure or a hard timeout.
     Exact,
@@ -52,8 +58,8 @@ pub(crate) struct Plan {
     pub transfer_time: Duration,
     /// The expected round-trip time of the slowest required candidate.
     pub round_trip: Duration,
-    /// How often a candidate that fails is asked.
-    pub max_attempt_count: u32,
+    /// Whether a candidate that fails is asked again.
+    pub is_retried: bool,
 }
 
 impl Plan {
@@ -77,10 +83,9 @@ fn get_surplus_count(reply_count: usize) -> f64 {
 #[derive(Debug)]
 pub(crate) struct Hedge {
     plan: Plan,
-    /// The candidates that are asked without evidence of a fault, unless the fetch ends first.
-    first_wave_len: usize,
-    /// How often each candidate was asked.
-    attempt_counts: Vec<u32>,
+    /// The candidates that are asked without further evidence of a fault, unless the fetch ends first.
+    wave_len: usize,
+    attempts: Vec<Attempts>,
     /// The best candidate that was never asked.
     next_candidate: usize,
     /// Candidates that failed, in order of the time at which each may be asked again.
@@ -96,22 +101,31 @@ pub(crate) struct Hedge {
     pacer: Pacer,
     /// The failed and overdue requests whose share of the link was given to others.
     refunded_count: usize,
+    /// If present, it decides which requests are overdue, in place of the soft timeout.
+    transfers: Option<Transfers>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Attempts {
+    retry_count: u32,
+    denial_count: u32,
 }
 
 impl Hedge {
     /// Creates the state of a fetch from `candidate_count` peers.
     pub fn new(now: Instant, plan: Plan, candidate_count: usize) -> Self {
-        let first_wave_len = match plan.policy {
+        let wave_len = match plan.policy {
             // The wave is paced and stops when the fetch ends, so its surplus is rarely sent in full.
             Policy::Adaptive => (plan.required_count
                 + get_surplus_count(plan.required_count) as usize)
                 .min(candidate_count),
-            Policy::Staggered | Policy::Exact => 0,
+            Policy::Staggered => plan.required_count,
+            Policy::Exact => 0,
         };
         Self {
             plan,
-            first_wave_len,
-            attempt_counts: vec![0; candidate_count],
+            wave_len,
+            attempts: vec![Attempts::default(); candidate_count],
             next_candidate: 0,
             retries: VecDeque::new(),
             pending: Vec::new(),
@@ -121,7 +135,47 @@ impl Hedge {
             failure_count: 0,
             pacer: Pacer::new(),
             refunded_count: 0,
+            transfers: None,
         }
+    }
+
+    /// Judges replies of `reply_len` bytes by their progress, instead of the planned transfer time.
+    pub fn follow_downlink(&mut self, downlink: Arc<Downlink>, reply_len: usize) {
+        (self.plan.transfer_time, self.wave_len) = (Duration::ZERO, 0);
+        let Plan { required_count, round_trip, .. } = self.plan;
+        let (shape, silence_timeout) = ((required_count, reply_len), self.get_cold_timeout(1));
+        self.transfers =
+            Some(Transfers::new(self.started_at, downlink, shape, round_trip, silence_timeout));
+    }
+
+    /// Returns how many candidates are asked whatever the deficit.
+    pub fn get_wave_len(&self) -> usize {
+        self.wave_len
+    }
+
+    /// Returns `deadline`, or a later time while measured transfers advance.
+    pub fn extend_deadline(&self, deadline: Instant) -> Instant {
+        self.transfers
+            .as_ref()
+            .and_then(Transfers::get_stall_time)
+            .unwrap_or(deadline)
+            .max(deadline)
+    }
+
+    /// Returns the function that counts the bytes from `candidate`, if transfers are measured.
+    pub fn create_observer(&self, candidate: usize) -> Option<impl Fn(usize) + use<>> {
+        Some(self.transfers.as_ref()?.create_observer(candidate))
+    }
+
+    /// Returns the requests to cancel, because enough others will finish sooner.
+    pub fn cancel_surplus(&mut self, now: Instant, deficit: usize) -> Vec<usize> {
+        let Some(transfers) = &mut self.transfers else { return Vec::new() };
+        let surplus = transfers.update(now, deficit);
+        for &candidate in &surplus {
+            self.remove_pending(now, candidate, false);
+            self.schedule_retry(now, candidate, Duration::ZERO);
+        }
+        surplus
     }
 
     /// Returns the candidates to ask now, given that `deficit` replies are missing. After a
@@ -134,19 +188,24 @@ impl Hedge {
         self.refunded_count += newly_lost_count;
 
         // While replies flow, overdue peers are slow like all others, and more requests slow them further.
-        let target = match self.get_flow_end().is_some_and(|end| now < end) {
-            true => self.get_target(deficit, 0).saturating_sub(overdue_count),
-            false => self.get_target(deficit, overdue_count),
+        let target = match &self.transfers {
+            Some(transfers) => transfers.get_target(deficit),
+            None if self.get_flow_end().is_some_and(|end| now < end) => {
+                self.get_target(deficit, 0).saturating_sub(overdue_count)
+            }
+            None => self.get_target(deficit, overdue_count),
         };
         let mut candidates = Vec::new();
         for timely_count in (self.pending.len() - overdue_count..).take(BATCH_LEN) {
-            let is_needed = timely_count < target || self.next_candidate < self.first_wave_len;
+            let is_needed = timely_count < target || self.next_candidate < self.wave_len;
             if !is_needed || !self.pacer.is_ready(now, self.get_transfer_time(timely_count)) {
                 break;
             }
             let Some(candidate) = self.take_candidate(now) else { break };
             self.pacer.charge(now, self.plan.transfer_time);
-            self.attempt_counts[candidate] += 1;
+            if let Some(transfers) = &mut self.transfers {
+                transfers.start(now, candidate);
+            }
             self.pending.push((now, candidate));
             candidates.push(candidate);
         }
@@ -156,29 +215,34 @@ impl Hedge {
     /// Records that `candidate` sent all that was asked of it.
     pub fn record_success(&mut self, now: Instant, candidate: usize) {
         self.reply_offsets.push(now - self.started_at);
-        let reply = (now - self.remove_pending(candidate), candidate);
+        let reply = (now - self.remove_pending(now, candidate, true), candidate);
         self.replies.insert(self.replies.partition_point(|other| *other < reply), reply);
     }
 
-    /// Records that `candidate` failed. With `min_retry_delay`, it may be asked again once no
-    /// other candidate is left: its shard may still be on its way to it.
-    pub fn record_failure(
-        &mut self,
-        now: Instant,
-        candidate: usize,
-        min_retry_delay: Option<Duration>,
-    ) {
-        self.remove_pending(candidate);
+    /// Records that `candidate` failed. Unless its answer is definite, it may be asked again once no
+    /// other candidate is left.
+    pub fn record_failure(&mut self, now: Instant, candidate: usize, failure: Failure) {
+        self.remove_pending(now, candidate, false);
         self.failure_count += 1;
-        let attempt_count = self.attempt_counts[candidate];
-        if let Some(min_delay) = min_retry_delay
-            && attempt_count < self.plan.max_attempt_count
-        {
-            // The seed differs between readers, and keeps the candidates in order.
-            let backoff = BACKOFF.get_delay(attempt_count - 1, self.plan.round_trip);
-            let retry = (now + backoff.max(min_delay.min(HARD_TIMEOUT)), candidate);
-            self.retries.insert(self.retries.partition_point(|other| *other < retry), retry);
+        let denial_count = &mut self.attempts[candidate].denial_count;
+        *denial_count += u32::from(matches!(failure, Failure::Denied));
+        let min_delay = match failure {
+            Failure::Unanswered { retry_delay } | Failure::Busy { retry_delay } => retry_delay,
+            Failure::Denied if *denial_count < MAX_DENIAL_COUNT => Duration::ZERO,
+            Failure::Denied | Failure::Invalid => return,
+        };
+        if self.plan.is_retried {
+            self.schedule_retry(now, candidate, min_delay.min(HARD_TIMEOUT));
         }
+    }
+
+    fn schedule_retry(&mut self, now: Instant, candidate: usize, min_delay: Duration) {
+        let retry_count = &mut self.attempts[candidate].retry_count;
+        // The seed differs between readers, and keeps the candidates in order.
+        let delay = BACKOFF.get_delay(*retry_count, self.plan.round_trip).max(min_delay);
+        *retry_count += 1;
+        let retry = (now + delay, candidate);
+        self.retries.insert(self.retries.partition_point(|other| *other < retry), retry);
     }
 
     /// Returns when [`Self::start_requests`] may next return a candidate, if nothing arrives first.
@@ -186,16 +250,20 @@ impl Hedge {
         let oldest_timely = self.pending.get(self.count_overdue(now));
         let expiry = oldest_timely.map(|(started_at, _)| *started_at + self.get_soft_timeout());
         let retry_time = self.retries.iter().map(|(time, _)| *time).find(|time| *time > now);
+        if let Some(transfers) = &self.transfers {
+            return retry_time.into_iter().chain([transfers.get_wake_time()]).min();
+        }
         let pacer_time = Some(self.pacer.get_ready_time(now)).filter(|time| *time > now);
         let flow_end = self.get_flow_end().filter(|time| *time > now);
         [expiry, retry_time, pacer_time, flow_end].into_iter().flatten().min()
     }
 
-    /// Returns whether no request is in flight and none can be started.
-    pub fn is_exhausted(&self) -> bool {
-        self.next_candidate == self.attempt_counts.len()
-            && self.retries.is_empty()
-            && self.pending.is_empty()
+    /// Returns whether the candidates without a definite answer are too few for `deficit` replies.
+    /// With [`Policy::Staggered`] every reply is of use by itself, so it takes all of them.
+    pub fn is_exhausted(&self, deficit: usize) -> bool {
+        let undecided_count =
+            self.attempts.len() - self.next_candidate + self.retries.len() + self.pending.len();
+        undecided_count < if self.plan.policy == Policy::Staggered { 1 } else { deficit }
     }
 
     /// Returns by how much each candidate was slower than the median reply. An unanswered request
@@ -237,17 +305,20 @@ impl Hedge {
         if self.plan.policy == Policy::Exact {
             return HARD_TIMEOUT;
         }
-        let total_transfer_time = self.get_transfer_time(self.plan.required_count);
         match self.get_latency_percentile(90) {
-            Some(latency) if self.has_enough_replies() => {
-                self.get_expected_latency().max(latency * 5 / 4)
-            }
-            _ => {
-                self.estimate_latency(total_transfer_time) * 2
-                    + COLD_ALLOWANCE
-                    + COLD_ALLOWANCE_PER_REPLY * self.plan.required_count as u32
-            }
+            Some(latency) if self.has_enough_replies() => match self.plan.policy {
+                Policy::Adaptive => self.get_expected_latency().max(latency * 5 / 4),
+                _ => self.get_cold_timeout(1).max(latency * 5 / 4),
+            },
+            _ => self.get_cold_timeout(self.plan.required_count),
         }
+    }
+
+    /// Returns the soft timeout of a wave of `reply_count` replies, of which none has arrived.
+    fn get_cold_timeout(&self, reply_count: usize) -> Duration {
+        self.estimate_latency(self.get_transfer_time(reply_count)) * 2
+            + COLD_ALLOWANCE
+            + COLD_ALLOWANCE_PER_REPLY * reply_count as u32
     }
 
     /// Returns the latency of a reply that queues behind a whole burst.
@@ -273,12 +344,18 @@ impl Hedge {
     }
 
     fn count_overdue(&self, now: Instant) -> usize {
+        if let Some(transfers) = &self.transfers {
+            return transfers.count_overdue();
+        }
         let soft_timeout = self.get_soft_timeout();
         self.pending.partition_point(|(started_at, _)| *started_at + soft_timeout <= now)
     }
 
     fn take_candidate(&mut self, now: Instant) -> Option<usize> {
-        if self.next_candidate < self.attempt_counts.len() {
+        if self.next_candidate < self.attempts.len() {
+            if self.plan.policy == Policy::Staggered && self.next_candidate == self.wave_len {
+                self.wave_len *= 2;
+            }
             self.next_candidate += 1;
             return Some(self.next_candidate - 1);
         }
@@ -286,7 +363,10 @@ impl Hedge {
     }
 
     /// Returns the request's start time.
-    fn remove_pending(&mut self, candidate: usize) -> Instant {
+    fn remove_pending(&mut self, now: Instant, candidate: usize, is_complete: bool) -> Instant {
+        if let Some(transfers) = &mut self.transfers {
+            transfers.finish(now, candidate, is_complete);
+        }
         let position = self.pending.iter().position(|(_, other)| *other == candidate);
         self.pending.remove(position.expect("each started request is recorded once")).0
     }
@@ -301,7 +381,7 @@ mod tests {
     fn create_hedge(start: Instant, policy: Policy, transfer_time: Duration) -> Hedge {
         let round_trip = 20 * MILLISECOND;
         let plan =
-            Plan { policy, required_count: 342, transfer_time, round_trip, max_attempt_count: 2 };
+            Plan { policy, required_count: 342, transfer_time, round_trip, is_retried: true };
         Hedge::new(start, plan, 1_023)
     }
 
@@ -354,18 +434,22 @@ mod tests {
     }
 
     #[test]
-    fn failed_candidates_are_retried_after_all_others_and_a_backoff() {
-        let mut now = Instant::now();
-        let mut hedge = create_hedge(now, Policy::Staggered, Duration::ZERO);
-        for _attempt in 0..2 {
-            assert!(!hedge.is_exhausted());
-            for candidate in 0..1_023 {
-                assert_eq!(hedge.start_requests(now, 1), [candidate]);
-                hedge.record_failure(now, candidate, Some(Duration::ZERO));
+    fn failed_candidates_are_retried_after_all_others_until_their_answer_is_definite() {
+        for (failure, expected_count) in
+            [(Failure::Invalid, 1), (Failure::Denied, 5), (Failure::UNANSWERED, 20)]
+        {
+            let (mut now, mut attempt_count) = (Instant::now(), 0);
+            let mut hedge = create_hedge(now, Policy::Exact, Duration::ZERO);
+            while !hedge.is_exhausted(1) && attempt_count < 20 {
+                for candidate in 0..1_023 {
+                    assert_eq!(hedge.start_requests(now, 1), [candidate]);
+                    hedge.record_failure(now, candidate, failure);
+                }
+                assert!(hedge.start_requests(now, 1).is_empty());
+                now += (FIRST_RETRY_DELAY * (1 << attempt_count)).min(HARD_TIMEOUT);
+                attempt_count += 1;
             }
-            assert!(hedge.start_requests(now, 1).is_empty());
-            now += FIRST_RETRY_DELAY;
+            assert_eq!(attempt_count, expected_count, "{failure:?}");
         }
-        assert!(hedge.is_exhausted());
     }
 }

@@ -6,13 +6,15 @@
 //! `docs/architecture.md` describes the policy.
 
 mod bundle;
+mod census;
 mod certificate;
 mod conflicts;
-mod download;
+mod downlink;
 mod error;
 mod gather;
 mod guarantees;
 mod hedge;
+mod lookup;
 mod pacer;
 mod package;
 mod peers;
@@ -21,13 +23,14 @@ mod sample;
 mod schedule;
 mod search;
 mod segments;
+mod sources;
 mod survey;
 mod types;
 
 pub use coreguard_protocol::{ProvenSegment, SegmentId};
 pub use error::Error;
-pub use gather::race_with_fallback;
 pub use recovery::Recovery;
 pub use schedule::{ScheduleFetchError, ScheduleFetcher};
 pub use segments::{SegmentSelection, SegmentSink};
+pub use sources::race_with_fallback;
 pub use types::{FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, Source, Stats};

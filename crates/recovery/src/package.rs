@@ -4,11 +4,7 @@ use coreguard_protocol::{Package, VerifiedGuarantee, messages::PackageRequest};
 use coreguard_request::methods::GetPackage;
 use tokio::time::sleep;
 
-use crate::{
-    Error, FetchOptions, Recovery,
-    gather::{Failure, race_with_fallback},
-    recovery::Fetch,
-};
+use crate::{Error, FetchOptions, Recovery, gather::Failure, race_with_fallback, recovery::Fetch};
 
 impl Recovery {
     /// Returns the work package that `guarantee` names, without its extrinsics and imported data.
@@ -33,6 +29,10 @@ impl Recovery {
         if let Some(refined) = self.get_refined_package(package_hash) {
             return Ok(refined.package);
         }
+        let last_package = self.inner.state.lock().last_package.clone();
+        if let Some(package) = last_package.filter(|package| package.hash() == package_hash) {
+            return Ok(package);
+        }
         let decode = |bytes: &[u8]| {
             Package::decode_from_bundle(bytes).ok().filter(|package| package.hash() == package_hash)
         };
@@ -40,8 +40,9 @@ impl Recovery {
         let mut holders = self.rank_guarantors(guarantee);
         holders
             .extend(self.rank_validators(&*self.get_latest_epoch()?, [first_holder].into_iter()));
+        holders.sort_by_key(|holder| !holder.is_connected);
+        let fallback_delay = self.get_fallback_delay(&holders);
         let candidates = self.plan_single_request(holders, 0);
-        let fallback_delay = candidates.get_fallback_delay();
 
         let request = &PackageRequest { package_hash, erasure_root: guarantee.erasure_root() };
         let request_package = |holder| async move {
@@ -57,6 +58,8 @@ impl Recovery {
             let bundle = self.decode_bundle(guarantee, fetch).await?;
             decode(&bundle).ok_or(Error::InvalidEncoding { package: package_hash })
         };
-        race_with_fallback(from_holder, sleep(fallback_delay), from_shards).await
+        let package = race_with_fallback(from_holder, sleep(fallback_delay), from_shards).await?;
+        self.inner.state.lock().last_package = Some(package.clone());
+        Ok(package)
     }
 }

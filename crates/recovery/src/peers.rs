@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use coreguard_network::PeerAddr;
+use coreguard_network::{PeerAddr, PeerState};
 use coreguard_protocol::{
     Epoch, EpochIndex, PeerDetails, PeerId, Public, ValIndex, VerifiedGuarantee,
 };
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::{Error, Recovery, Stats};
 
-/// Assumed for a peer without a connection, which needs a handshake first.
+/// Assumed for a peer without a connection, until some peer has one.
 const UNCONNECTED_LATENCY: Duration = Duration::from_millis(150);
 const UNREACHABLE_LATENCY: Duration = Duration::from_secs(5);
 const BAD_RESPONDER_LATENCY: Duration = Duration::from_secs(10);
@@ -34,7 +34,8 @@ pub(crate) struct Holder {
     pub validator: ValIndex,
     pub id: PeerId,
     address: PeerAddr,
-    /// The connection's round-trip time, or an assumption.
+    pub is_connected: bool,
+    /// The connection's round-trip time, or an estimate that includes the handshake.
     pub round_trip: Duration,
     /// The round-trip time plus the penalties from earlier fetches.
     pub latency: Duration,
@@ -51,6 +52,8 @@ impl Holder {
 pub(crate) struct PeerHistory {
     /// A delay beyond the median reply, and when it was observed.
     delays: BTreeMap<Public, (Duration, Instant)>,
+    /// The moving average of the round-trip times of new connections.
+    new_round_trip: Option<Duration>,
     bad_reply_times: BTreeMap<Public, Instant>,
     /// When each peer last refused a request as overloaded.
     busy_times: BTreeMap<Public, Instant>,
@@ -63,6 +66,11 @@ impl PeerHistory {
         } else {
             self.delays.insert(peer.0, (delay, now));
         }
+    }
+
+    pub fn record_connection(&mut self, round_trip: Duration) {
+        self.new_round_trip =
+            Some((self.new_round_trip.unwrap_or(round_trip) * 3 + round_trip) / 4);
     }
 
     pub fn record_bad_reply(&mut self, now: Instant, peer: PeerId) {
@@ -153,15 +161,27 @@ impl Recovery {
         self.rank_peers(validators.map(|index| (index, epoch.get_validator(index).to_peer())))
     }
 
-    fn rank_peers(&self, peers: impl Iterator<Item = (ValIndex, PeerDetails)>) -> Vec<Holder> {
+    pub(crate) fn rank_peers(
+        &self,
+        peers: impl Iterator<Item = (ValIndex, PeerDetails)>,
+    ) -> Vec<Holder> {
         let now = Instant::now();
         let mut state = self.inner.state.lock();
+        let history = &state.history;
+        let unconnected_round_trip =
+            history.new_round_trip.map_or(UNCONNECTED_LATENCY, |round_trip| 2 * round_trip);
         let to_holder = |(validator, peer): (_, PeerDetails)| {
             let connection = self.inner.endpoint.get_peer_state(&peer.id);
-            let round_trip = connection.rtt.unwrap_or(UNCONNECTED_LATENCY);
-            let base = if connection.is_unreachable { UNREACHABLE_LATENCY } else { round_trip };
-            let latency = base + state.history.get_penalty(now, peer.id);
-            Holder { validator, id: peer.id, address: peer.addr, round_trip, latency }
+            let round_trip = connection.rtt.unwrap_or(unconnected_round_trip);
+            let base = match connection {
+                PeerState { is_unreachable: true, .. } => UNREACHABLE_LATENCY,
+                // It may be down.
+                PeerState { rtt: None, .. } => round_trip.max(UNCONNECTED_LATENCY),
+                _ => round_trip,
+            };
+            let (latency, is_connected) =
+                (base + history.get_penalty(now, peer.id), connection.is_connected);
+            Holder { validator, id: peer.id, address: peer.addr, is_connected, round_trip, latency }
         };
         let mut holders: Vec<_> = peers.map(to_holder).collect();
         holders.shuffle(&mut state.rng);

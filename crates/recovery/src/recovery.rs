@@ -1,13 +1,10 @@
 //! The handle that all fetches share: peers' history, counters and the memory limit.
 
-use std::{
-    sync::{Arc, atomic::AtomicUsize},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
-    ChainView, EpochIndex, Parameters, PeerId, Slot, VerifiedGuarantee, WorkPackageHash,
+    ChainView, EpochIndex, Package, Parameters, PeerId, Slot, VerifiedGuarantee, WorkPackageHash,
 };
 use coreguard_request::{CallError, Method, ReplyOf, RequestOf, start_call};
 use coreguard_runtime::{ByteBudget, BytePermit, Clock, Pool};
@@ -19,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     Error, FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, ScheduleFetcher, Source,
     Stats,
+    downlink::Downlink,
     peers::{Holder, PeerHistory},
     segments::SharedDownloads,
 };
@@ -28,7 +26,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
 /// A fetch is small if this many of its size fit the memory reserved for small fetches.
 const MIN_SMALL_FETCH_COUNT: usize = 16;
 /// Longer timeouts are shortened, so that a deadline never overflows.
-const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
 
 /// Fetches and verifies data from validators. Clones share all state.
 ///
@@ -37,8 +35,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
 pub struct Recovery {
     pub(crate) inner: Arc<Inner>,
     pub(crate) schedule_fetcher: Option<ScheduleFetcher>,
-    /// The bytes that all downloads have received, if the downlink is measured.
-    pub(crate) downloaded_len: Option<Arc<AtomicUsize>>,
+    /// It is `None` if fetches rely on `link_mbit`.
+    pub(crate) downlink: Option<Arc<Downlink>>,
 }
 
 pub(crate) struct Inner {
@@ -58,6 +56,8 @@ pub(crate) struct State {
     pub history: PeerHistory,
     pub stats: Stats,
     pub rng: ChaCha8Rng,
+    /// A read by package hash needs its package twice: to check the report, and to describe it.
+    pub last_package: Option<Package>,
 }
 
 /// A running fetch's options.
@@ -90,7 +90,12 @@ impl Recovery {
         config: RecoveryConfig,
     ) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(config.seed);
-        let state = State { history: PeerHistory::default(), stats: Stats::default(), rng };
+        let state = State {
+            history: PeerHistory::default(),
+            stats: Stats::default(),
+            rng,
+            last_package: None,
+        };
         let small_limit = config.memory_limit_bytes / 4;
         let inner = Inner {
             endpoint,
@@ -103,7 +108,12 @@ impl Recovery {
             small_budget: ByteBudget::new(small_limit),
             large_budget: ByteBudget::new(config.memory_limit_bytes - small_limit),
         };
-        Self { inner: Arc::new(inner), schedule_fetcher: None, downloaded_len: None }
+        Self { inner: Arc::new(inner), schedule_fetcher: None, downlink: None }
+    }
+
+    /// Makes large fetches follow the bytes that arrive, instead of `link_mbit`.
+    pub fn with_measured_downlink(self) -> Self {
+        Self { downlink: Some(Arc::new(Downlink::new())), ..self }
     }
 
     /// Returns the counters, the bad responders and the slowest peers.

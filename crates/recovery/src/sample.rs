@@ -5,19 +5,18 @@ use coreguard_protocol::Parameters;
 /// The bound for one sample size. A search tries at most eight, so its bound is 2^-40.
 const MAX_ERROR_PROBABILITY: f64 = 1.0 / (1u64 << 43) as f64;
 
-/// Returns whether the answers of a random sample of `sample_size` validators, all but
-/// `silent_count`, include an honest holder of any given certified report.
+/// Returns how many answers of a random sample of `sample_size` validators include an honest holder
+/// of any given certified report, if any number does.
 ///
 /// More than a third of the validators are such holders. Faulty peers can choose who answers first,
-/// but not who is sampled, so a miss takes a sample with at most `silent_count` holders.
-pub(crate) fn includes_honest_holder(
-    parameters: &Parameters,
-    sample_size: usize,
-    silent_count: usize,
-) -> bool {
+/// but not who is sampled, so a miss takes a sample with no more holders than silent validators.
+pub(crate) fn count_required_answers(parameters: &Parameters, sample_size: usize) -> Option<usize> {
     // A third of the sample is expected to be holders.
-    3 * silent_count <= sample_size
-        && compute_miss_probability(parameters, sample_size, silent_count) <= MAX_ERROR_PROBABILITY
+    let silent_counts = Vec::from_iter(0..=sample_size / 3);
+    let is_safe = |&count: &usize| {
+        compute_miss_probability(parameters, sample_size, count) <= MAX_ERROR_PROBABILITY
+    };
+    Some(sample_size - silent_counts.partition_point(is_safe).checked_sub(1)?)
 }
 
 /// Returns the hypergeometric probability of at most `max_count` holders in the sample.
@@ -47,10 +46,8 @@ mod tests {
     #[test]
     fn larger_samples_tolerate_more_silent_validators() {
         let parameters = Parameters::new(1_023, Duration::ZERO);
-        let max_silent_counts = [24, 128, 402, 1_023].map(|size| {
-            (0..=size)
-                .rfind(|&silent_count| includes_honest_holder(&parameters, size, silent_count))
-        });
+        let max_silent_counts = [24, 128, 402, 1_023]
+            .map(|size| count_required_answers(&parameters, size).map(|count| size - count));
         assert_eq!(max_silent_counts, [None, Some(9), Some(80), Some(341)]);
     }
 }

@@ -9,9 +9,9 @@ use coreguard_protocol::{
 };
 use coreguard_request::{CallError, call, methods::GetScheduleRange};
 use coreguard_runtime::{Pool, run_blocking};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::Recovery;
+use crate::{Recovery, gather::Failure, peers::Holder};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first peers in the order of latency have just answered a lookup.
@@ -93,14 +93,17 @@ impl Recovery {
         let epochs = parameters.get_epoch_range(first_slot..=self.get_slot());
         let latest = fetcher.schedule.get_latest_epoch(epochs.end - 1);
         let epochs = epochs.start..latest.index();
-        let mut peers = self
-            .rank_validators(&latest, 0..parameters.validator_count)
-            .into_iter()
-            .take(MAX_HISTORY_PEER_COUNT);
-        while fetcher.schedule.find_missing(epochs.clone()).is_some()
-            && let Some(peer) = peers.next()
-        {
-            let _ = fetcher.fetch_epochs(&peer.to_peer(), epochs.clone()).await;
+        if fetcher.schedule.find_missing(epochs.clone()).is_none() {
+            return;
         }
+        let mut peers = self.rank_validators(&latest, 0..parameters.validator_count);
+        peers.truncate(MAX_HISTORY_PEER_COUNT);
+        let epochs = &epochs;
+        let fetch_records = |peer: Holder| async move {
+            let _ = fetcher.fetch_epochs(&peer.to_peer(), epochs.clone()).await;
+            fetcher.schedule.find_missing(epochs.clone()).map_or(Ok(()), |_| Err(Failure::Denied))
+        };
+        let deadline = Instant::now() + PAGE_TIMEOUT * MAX_HISTORY_PEER_COUNT as u32;
+        self.collect(self.plan_single_request(peers, 0), deadline, fetch_records).await;
     }
 }

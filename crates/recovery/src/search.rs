@@ -3,10 +3,8 @@
 use std::collections::BTreeSet;
 
 use coreguard_protocol::{
-    EpochIndex, Parameters, ValIndex, VerifiedGuarantee, WorkReport, messages::GuaranteeKey,
+    EpochIndex, ValIndex, VerifiedGuarantee, WorkReport, messages::GuaranteeKey,
 };
-
-use crate::sample::includes_honest_holder;
 
 /// The nearest peers that must return the same report for a segments root.
 pub(crate) const MIN_ROOT_SAMPLE_SIZE: usize = 16;
@@ -28,13 +26,15 @@ pub(crate) struct Search {
     pub unknown_epoch: Option<EpochIndex>,
 }
 
-/// The requests that the searches of one lookup share.
-pub(crate) struct Poll {
-    /// Whether the local store counts as one validator's answer.
-    pub is_validator: bool,
-    /// The validators asked so far, if they were drawn at random.
-    pub random_sample: BTreeSet<ValIndex>,
+/// What one poll requires of each search at present.
+pub(crate) struct Thresholds {
+    /// The answers that corroborate a package hash.
+    pub answer_count: usize,
+    /// The holders that corroborate a segments root, however many requests are pending.
+    pub max_holder_count: usize,
     pub pending_count: usize,
+    /// The answers without a retained guarantee that end the poll.
+    pub denial_count: usize,
 }
 
 impl Search {
@@ -77,17 +77,45 @@ impl Search {
         !self.is_corroborated && matches!(self.key, GuaranteeKey::Package(_))
     }
 
-    pub fn update_corroboration(&mut self, parameters: &Parameters, poll: &Poll) {
-        let threshold = parameters.confirmation_threshold();
-        self.is_corroborated |= if self.needs_honest_holder() {
-            let answer_count = self.responders.len() + usize::from(poll.is_validator);
-            let silent_count = poll.random_sample.difference(&self.responders).count();
-            answer_count + threshold > parameters.validator_count.into()
-                || includes_honest_holder(parameters, poll.random_sample.len(), silent_count)
-        } else {
-            // A segments root verifies its own data, so a false report only costs a retry. Faulty
-            // peers can answer first, so the holders must outnumber the pending requests.
-            self.holders.len() >= threshold.min(MIN_ROOT_SAMPLE_SIZE.max(2 * poll.pending_count))
-        };
+    /// Returns whether the key is resolved, or `answer_count` validators have answered.
+    pub fn is_settled(&self, answer_count: usize) -> bool {
+        self.is_resolved() || self.responders.len() >= answer_count
     }
+
+    pub fn update_corroboration(&mut self, thresholds: &Thresholds) {
+        self.is_corroborated |= self.get_corroboration_deficit(thresholds) == 0;
+    }
+
+    /// Returns the fewest further answers that can end the poll for this key.
+    pub fn get_deficit(&self, thresholds: &Thresholds) -> usize {
+        let denial_count = self.responders.len() - self.holders.len();
+        if self.is_resolved() {
+            0
+        } else if self.needs_honest_holder() {
+            self.get_corroboration_deficit(thresholds)
+        } else if self.has_retained {
+            (self.get_corroboration_deficit(thresholds))
+                .min(thresholds.denial_count.saturating_sub(denial_count))
+        } else {
+            usize::from(self.responders.len() < thresholds.denial_count)
+        }
+    }
+
+    fn get_corroboration_deficit(&self, thresholds: &Thresholds) -> usize {
+        if self.needs_honest_holder() {
+            return thresholds.answer_count.saturating_sub(self.responders.len());
+        }
+        // A segments root verifies its own data, so a false report only costs a retry. Faulty peers
+        // can answer first, so the holders must be twice the pending requests, which each answer lessens.
+        let count_missing = |count: usize| count.saturating_sub(self.holders.len());
+        (count_missing(MIN_ROOT_SAMPLE_SIZE))
+            .max(count_missing(2 * thresholds.pending_count).div_ceil(3))
+            .min(count_missing(thresholds.max_holder_count))
+    }
+}
+
+/// Returns each unresolved key with its position in `searches`.
+pub(crate) fn get_unresolved_keys(searches: &[Search]) -> Vec<(usize, GuaranteeKey)> {
+    let unresolved = searches.iter().enumerate().filter(|(_, search)| !search.is_resolved());
+    unresolved.map(|(position, search)| (position, search.key)).collect()
 }

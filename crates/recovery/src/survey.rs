@@ -14,15 +14,14 @@ use coreguard_protocol::{
     Parameters, ValIndex, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, SurveyRequest},
 };
-use coreguard_request::{Fanout, methods::SurveyKey};
-use futures::StreamExt;
-use tokio::time::{Instant, timeout_at};
+use coreguard_request::methods::SurveyKey;
 
-use crate::{Error, Recovery, peers::Holder, recovery::Fetch};
+use crate::{Error, Recovery, gather::Failure, peers::Holder, recovery::Fetch};
 
 /// How long a page waits for the remaining validators once R have answered.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same once two thirds have, who include an honest holder of every certified report.
+/// The same once two thirds have, who include an honest holder of every certified report. That
+/// suffices for a segments root, but the rest can help to decide between the reports of a package.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// One validator's reply, in ascending order of position.
@@ -70,6 +69,13 @@ impl<'a> Survey<'a> {
         let report_hashes: Vec<_> =
             tallies.iter().map(|(position, _)| position.report_hash).collect();
         let guarantees = self.recovery.find_known_reports(&report_hashes, self.fetch.class).await;
+        // An honest validator holds such a report, so it must not count as absent.
+        let is_missing = |(guarantee, (_, tally)): (&Option<_>, &(_, Tally))| {
+            guarantee.is_none() && tally.holder_count >= parameters.confirmation_threshold()
+        };
+        if guarantees.iter().zip(&tallies).any(is_missing) {
+            return Err(Error::Unreachable);
+        }
         let candidates =
             guarantees.into_iter().zip(tallies).filter_map(|(guarantee, (_, tally))| {
                 Some((guarantee.filter(|guarantee| request.key.is_match(guarantee))?, tally))
@@ -81,19 +87,19 @@ impl<'a> Survey<'a> {
         let (recovery, parameters) = (self.recovery, self.recovery.parameters());
         let holders =
             recovery.rank_assurers(parameters.get_epoch_index(request.after.anchor_slot))?;
-        recovery.update_stats(|stats| stats.request_count += holders.len() as u64);
-        let mut replies =
-            Fanout::all(holders.into_iter().map(|holder| self.request_page(holder, request)));
-        let mut silent = BTreeSet::from_iter(0..parameters.validator_count);
-        let (mut pages, mut deadline) = (Vec::new(), self.fetch.deadline);
-        while let Ok(Some(page)) = timeout_at(deadline, replies.next()).await {
-            pages.extend(page.inspect(|(validator, _)| _ = silent.remove(validator)));
-            if silent.len() < parameters.confirmation_threshold() {
-                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
-            } else if pages.len() >= parameters.recovery_threshold() {
-                deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT);
+        let get_wait = |answer_count, _| {
+            let silent_count = usize::from(parameters.validator_count) - answer_count;
+            match request.key {
+                _ if silent_count >= parameters.confirmation_threshold() => {
+                    (answer_count >= parameters.recovery_threshold()).then_some(MINORITY_TIMEOUT)
+                }
+                GuaranteeKey::Package(_) => Some(STRAGGLER_TIMEOUT),
+                _ => Some(Duration::ZERO),
             }
-        }
+        };
+        let request_page = |holder| self.request_page(holder, request);
+        let pages =
+            recovery.take_census(holders, true, self.fetch.deadline, get_wait, request_page).await;
         if pages.len() < parameters.recovery_threshold() {
             Err(Error::Unreachable)
         } else {
@@ -101,12 +107,16 @@ impl<'a> Survey<'a> {
         }
     }
 
-    async fn request_page(&self, holder: Holder, request: SurveyRequest) -> Option<Page> {
+    async fn request_page(
+        &self,
+        holder: Holder,
+        request: SurveyRequest,
+    ) -> Result<Vec<ListPosition>, Failure> {
         let reply =
             self.recovery.call_holder::<SurveyKey>(holder, self.fetch, &request, usize::MAX);
-        let page = reply.await.ok()?;
+        let page = reply.await?;
         let positions = [request.after].into_iter().chain(page.iter().copied());
-        positions.is_sorted_by(|left, right| left < right).then_some((holder.validator, page))
+        positions.is_sorted_by(|left, right| left < right).then_some(page).ok_or(Failure::Invalid)
     }
 }
 

@@ -44,23 +44,27 @@ pub async fn run(command: Command) -> Result<Report> {
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package)
         .run_with_guarantee(async |client, guarantee| {
-            let contents = match &command {
-                Command::Bundle(_) => {
-                    client.fetch_bundle(&guarantee, source).await?.encoded().clone()
-                }
-                Command::File(_) => client.fetch_file(&guarantee, source).await?,
-                Command::Segments { ranges, .. } => {
-                    let indices = match ranges.as_slice() {
-                        [] => (0..guarantee.export_count()).collect(),
-                        ranges => expand_ranges(ranges)?,
-                    };
-                    client.fetch_segments(&guarantee, &indices, source).await?
-                }
+            let fetch = async {
+                Ok::<_, anyhow::Error>(match &command {
+                    Command::Bundle(_) => {
+                        client.fetch_bundle(&guarantee, source).await?.encoded().clone()
+                    }
+                    Command::File(_) => client.fetch_file(&guarantee, source).await?,
+                    Command::Segments { ranges, .. } => {
+                        let indices = match ranges.as_slice() {
+                            [] => (0..guarantee.export_count()).collect(),
+                            ranges => expand_ranges(ranges)?,
+                        };
+                        client.fetch_segments(&guarantee, &indices, source).await?
+                    }
+                })
             };
+            let (contents, package) =
+                tokio::try_join!(fetch, async { Ok(client.find_package(&guarantee).await) })?;
             write_output(&args.output, &contents)?;
 
             let report = Report::from_guarantee(client.parameters(), &guarantee)
-                .with_package(client.find_package(&guarantee).await.as_ref());
+                .with_package(package.as_ref());
             Ok(report.with("byte_count", contents.len()))
         })
         .await

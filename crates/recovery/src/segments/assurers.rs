@@ -21,7 +21,7 @@ use super::{
     decoding::{Query, Rows},
     round::Round,
 };
-use crate::{Error, Recovery, gather::race_with_fallback, recovery::Fetch};
+use crate::{Error, Recovery, race_with_fallback, recovery::Fetch};
 
 /// The segments that a round probes, besides their proof pages.
 const PROBED_SEGMENT_COUNT: usize = 4;
@@ -101,7 +101,7 @@ impl Recovery {
                 let (root, package) = (selection.root(), selection.guarantees[0].package_hash());
                 let is_wrong = |id: &SegmentId| id.0 == root && !decoded.contains_key(id);
                 if actual < required {
-                    return Err(Error::Unavailable { package, actual, required });
+                    return Err(self.describe_shortage(&selection.guarantees[0], actual));
                 }
                 // Shards that were all proven decode to a segment that is not under the root.
                 if probes.iter().any(is_wrong) {

@@ -21,11 +21,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{SegmentSink, Selections};
 use crate::{
-    Recovery,
-    gather::{Failure, MAX_GUARANTOR_SLOWDOWN},
-    pacer::Pacer,
-    peers::Holder,
-    recovery::Fetch,
+    Recovery, gather::Failure, pacer::Pacer, peers::Holder, recovery::Fetch,
+    sources::MAX_GUARANTOR_SLOWDOWN,
 };
 
 /// Chunks are verified and passed on while later ones arrive, and only late ones are asked again.
@@ -150,9 +147,10 @@ impl<'a> GuarantorDownload<'a> {
                 chunks.push(Chunk { guarantee, indices, holders, near_count, is_refusable });
                 remaining_len -= indices.len() * SEGMENT_LEN;
             }
-            let candidates = recovery.plan_single_request(holders, 0);
-            fallback_delay = fallback_delay.max(candidates.get_fallback_delay());
+            fallback_delay = fallback_delay.max(recovery.get_fallback_delay(&holders));
         }
+        // Shards that start beside the chunks would take as long, and slow both.
+        fallback_delay += recovery.get_transfer_time(segment_count * SEGMENT_LEN);
         Self { recovery, fetch, chunks, fallback_delay, state: Mutex::default() }
     }
 

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 pub(crate) use sharing::SharedDownloads;
 use tokio::time::timeout_at;
 
-use crate::{Error, FetchOptions, Recovery, Source, gather::race_with_fallback, recovery::Fetch};
+use crate::{Error, FetchOptions, Recovery, Source, recovery::Fetch};
 
 /// The segments from guarantors, the decoder's input and output, and the proof pages.
 const COPY_COUNT: usize = 4;
@@ -212,7 +212,9 @@ impl Recovery {
         let from_guarantors = async { download.run(sink).await.then_some(()) };
         let from_assurers =
             async { decode(selections.filter(|id| !download.has_received(id))).await };
-        race_with_fallback(from_guarantors, download.wait_until_behind(), from_assurers).await
+        let (data_len, late) =
+            (selections.count_segments() * SEGMENT_LEN, download.wait_until_behind());
+        self.race_sources(data_len, from_guarantors, late, from_assurers).await
     }
 
     /// Checks that `guarantee` is retained and has the exports at `indices`.

@@ -102,12 +102,12 @@ impl<'a> Collector for Round<'a> {
         self.list_incomplete().map(get_deficit).max().unwrap_or(0)
     }
 
-    fn start_request(&self, holder: Holder) -> Self::Request {
+    fn start_request(&mut self, holder: Holder) -> Self::Request {
         let positions = self.list_incomplete().collect();
         self.recovery.request_rows(holder, self.queries.clone(), positions, self.fetch).boxed()
     }
 
-    fn add_reply(&mut self, holder: Holder, reply: Reply) -> bool {
+    async fn add_reply(&mut self, holder: Holder, reply: Reply) -> Result<(), Failure> {
         let (parameters, mut is_complete) = (self.recovery.parameters(), true);
         for &(position, ref row) in &reply {
             let (rows, core) = (&mut self.rows[position], self.queries[position].guarantee.core());
@@ -119,7 +119,7 @@ impl<'a> Collector for Round<'a> {
             }
         }
         self.replies.push((holder, reply));
-        is_complete
+        is_complete.then_some(()).ok_or(Failure::Denied)
     }
 }
 

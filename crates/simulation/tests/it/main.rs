@@ -27,6 +27,7 @@ mod retention;
 mod schedule;
 mod shard_relays;
 mod signing;
+mod silent_holders;
 mod slow_reads;
 mod slow_uploads;
 mod standard_streams;

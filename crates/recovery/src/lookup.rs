@@ -1,0 +1,240 @@
+//! One poll of peers for the guarantees of some keys (CE 205).
+//!
+//! A certified package is known to at least half of the live validators, so a small sample finds it.
+//! The sample doubles whenever its answers cannot suffice, or are overdue.
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    GuaranteeError, PeerDetails, VerifiedGuarantee,
+    codec::Encode,
+    messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEES_PER_KEY},
+};
+use coreguard_request::{methods::FindGuarantees, start_call};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{FutureExt, future::BoxFuture};
+use tokio::time::Instant;
+
+use crate::{
+    Recovery,
+    gather::{Collector, Failure, get_round_trip_percentile},
+    hedge::Policy,
+    peers::Holder,
+    sample::count_required_answers,
+    search::{MIN_ROOT_SAMPLE_SIZE, Search, Thresholds, get_unresolved_keys},
+};
+
+/// With a third of the validators down, one of these answers 26 times in 27.
+const MIN_SAMPLE_SIZE: usize = 3;
+/// A validator first asks this many random peers for a package hash. A few may then be silent.
+const FIRST_RANDOM_SAMPLE_SIZE: usize = 128;
+/// A random sample must hear from distant regions too, but not from slow validators.
+const ROUND_TRIP_PERCENTILE: usize = 83;
+/// The usual length of a guarantee.
+const LOOKUP_LEN: usize = 600;
+/// The rest of a longer reply is not read. Other peers are asked for those keys.
+const MAX_REPLY_LEN: usize = 1 << 20;
+
+type Lookups = Vec<(usize, GuaranteeLookup)>;
+
+/// The limits of one poll.
+#[derive(Clone, Copy)]
+pub(crate) struct PollOptions {
+    pub class: TrafficClass,
+    /// Whether the peers are in random order, so that a sample can stand for all.
+    pub is_random: bool,
+    /// The poll ends for a key that this many validators, or two thirds, have answered without a
+    /// retained guarantee.
+    pub max_answer_count: usize,
+    /// From this time on, it also ends once each key has had `Recovery::count_required_denials` answers.
+    pub settle_time: Instant,
+    pub deadline: Instant,
+}
+
+struct Poll<'a> {
+    recovery: &'a Recovery,
+    searches: &'a mut [Search],
+    options: PollOptions,
+    peer_count: usize,
+    sample_size: usize,
+    /// The answers that include an honest holder of every certified report.
+    required_answer_count: usize,
+    reply_count: usize,
+}
+
+impl Recovery {
+    /// Asks `holders`, in their order, for the unresolved keys of `searches`.
+    pub(crate) async fn poll_peers(
+        &self,
+        searches: &mut [Search],
+        holders: Vec<Holder>,
+        options: PollOptions,
+    ) {
+        let get_sample_size = |search: &Search| match search.key {
+            _ if search.is_corroborated => MIN_SAMPLE_SIZE,
+            GuaranteeKey::Package(_) if options.is_random => FIRST_RANDOM_SAMPLE_SIZE,
+            GuaranteeKey::Package(_) => holders.len(),
+            // Enough answer even if a third is silent.
+            _ => MIN_ROOT_SAMPLE_SIZE * 3 / 2,
+        };
+        let sample_size = searches.iter().map(get_sample_size).max().unwrap_or_default();
+        let reply_len = (get_unresolved_keys(searches).len() * LOOKUP_LEN).min(MAX_REPLY_LEN);
+        let mut poll = Poll {
+            recovery: self,
+            searches,
+            options,
+            peer_count: holders.len(),
+            sample_size: 0,
+            required_answer_count: 0,
+            reply_count: 0,
+        };
+        poll.set_sample_size(sample_size);
+        let round_trip =
+            get_round_trip_percentile(&holders[..poll.sample_size], ROUND_TRIP_PERCENTILE);
+        let mut candidates = self.plan(holders, Policy::Staggered, poll.sample_size, reply_len);
+        candidates.plan.round_trip = round_trip;
+        self.gather(candidates, &mut poll, options.deadline).await;
+    }
+
+    pub(crate) async fn request_lookups(
+        &self,
+        peer: PeerDetails,
+        keys: Vec<(usize, GuaranteeKey)>,
+        class: TrafficClass,
+    ) -> Result<Lookups, Failure> {
+        let request = keys.iter().map(|&(_, key)| key).collect();
+        let endpoint = &self.inner.endpoint;
+        let mut replies = start_call::<FindGuarantees>(endpoint, &peer, class, &request).await?;
+        let (mut lookups, mut reply_len) = (Vec::new(), 0);
+        for (position, _) in keys {
+            let lookup = replies.receive(usize::MAX).await?;
+            self.fetch_signer_records(&peer, &lookup).await;
+            reply_len += lookup.encoded_size();
+            lookups.push((position, lookup));
+            if reply_len > MAX_REPLY_LEN {
+                return Ok(lookups);
+            }
+        }
+        replies.receive_end().await?;
+        Ok(lookups)
+    }
+}
+
+impl Poll<'_> {
+    fn set_sample_size(&mut self, sample_size: usize) {
+        let parameters = self.recovery.parameters();
+        self.sample_size = sample_size.min(self.peer_count);
+        let count = self.count_two_thirds();
+        let sampled_count =
+            self.options.is_random.then(|| count_required_answers(parameters, self.sample_size));
+        self.required_answer_count = count.min(sampled_count.flatten().unwrap_or(count));
+    }
+
+    /// Returns how many peers make two thirds of the validators. An own store counts as one.
+    fn count_two_thirds(&self) -> usize {
+        let parameters = self.recovery.parameters();
+        usize::from(parameters.validator_count) + usize::from(self.recovery.inner.local.is_none())
+            - parameters.confirmation_threshold()
+    }
+
+    fn get_thresholds(&self) -> Thresholds {
+        Thresholds {
+            answer_count: self.required_answer_count,
+            max_holder_count: self.recovery.parameters().confirmation_threshold(),
+            pending_count: self.sample_size.saturating_sub(self.reply_count),
+            denial_count: self.options.max_answer_count.min(self.count_two_thirds()),
+        }
+    }
+
+    async fn add_lookups(&mut self, holder: Holder, lookups: Lookups) -> Result<(), Failure> {
+        let (mut positions, mut unverified) = (Vec::new(), Vec::new());
+        for (position, lookup) in lookups {
+            let search = &mut self.searches[position];
+            match lookup {
+                _ if search.is_resolved() => {}
+                GuaranteeLookup::Found(found) if found.len() > MAX_GUARANTEES_PER_KEY => {
+                    return Err(Failure::Invalid);
+                }
+                GuaranteeLookup::Found(found)
+                    if !found.is_empty()
+                        && found.iter().all(|other| search.contains(&other.report)) =>
+                {
+                    search.add_holder(holder.validator)
+                }
+                GuaranteeLookup::Found(found) => {
+                    positions.extend(found.iter().map(|_| position));
+                    unverified.extend(found);
+                }
+                GuaranteeLookup::Unknown => drop(search.responders.insert(holder.validator)),
+                GuaranteeLookup::NotSynced => search.has_unsynced_reply = true,
+            }
+        }
+        if unverified.is_empty() {
+            return Ok(());
+        }
+        let (recovery, chain) = (self.recovery, self.recovery.inner.chain.clone());
+        let verify = move || VerifiedGuarantee::verify_all(&*chain, unverified);
+        let current_epoch = recovery.parameters().get_epoch_index(recovery.get_slot());
+        for (position, result) in positions.into_iter().zip(run_blocking(Pool::Short, verify).await)
+        {
+            let search = &mut self.searches[position];
+            match result {
+                Ok(guarantee) if search.key.is_match(&guarantee) => {
+                    recovery.add_found(search, guarantee);
+                    search.add_holder(holder.validator);
+                }
+                Err(GuaranteeError::UnknownEpoch(epoch)) if epoch <= current_epoch => {
+                    search.unknown_epoch = Some(epoch);
+                }
+                _ => return Err(Failure::Invalid),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Collector for Poll<'a> {
+    type Reply = Lookups;
+    type Request = BoxFuture<'a, Result<Lookups, Failure>>;
+
+    fn get_deficit(&self) -> usize {
+        let thresholds = self.get_thresholds();
+        self.searches.iter().map(|search| search.get_deficit(&thresholds)).max().unwrap_or(0)
+    }
+
+    fn set_wave_len(&mut self, len: usize) {
+        if len.min(self.peer_count) > self.sample_size {
+            self.set_sample_size(len);
+        }
+    }
+
+    fn get_settle_time(&self) -> Option<Instant> {
+        let thresholds = self.get_thresholds();
+        // While most requests for a root are pending, the network is slow. A survey would slow it more.
+        let is_backlogged = |search: &Search| {
+            !search.is_resolved()
+                && search.has_retained
+                && !search.needs_honest_holder()
+                && search.responders.len() < thresholds.pending_count
+        };
+        (self.searches.iter())
+            .all(|search| {
+                search.is_settled(self.recovery.count_required_denials()) && !is_backlogged(search)
+            })
+            .then_some(self.options.settle_time)
+    }
+
+    fn start_request(&mut self, holder: Holder) -> Self::Request {
+        let keys = get_unresolved_keys(self.searches);
+        self.recovery.request_lookups(holder.to_peer(), keys, self.options.class).boxed()
+    }
+
+    async fn add_reply(&mut self, holder: Holder, lookups: Lookups) -> Result<(), Failure> {
+        self.add_lookups(holder, lookups).await?;
+        let is_complete = (self.searches.iter())
+            .all(|search| search.is_resolved() || search.responders.contains(&holder.validator));
+        self.reply_count += usize::from(is_complete);
+        let thresholds = self.get_thresholds();
+        self.searches.iter_mut().for_each(|search| search.update_corroboration(&thresholds));
+        is_complete.then_some(()).ok_or(Failure::UNANSWERED)
+    }
+}
