@@ -6,7 +6,6 @@
 //! replaced underneath.
 
 mod ack_delay;
-mod cipher;
 mod config;
 mod congestion;
 mod endpoint;

@@ -22,7 +22,7 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 
-use crate::{EndpointConfig, PeerId, Role, ack_delay::WithAckDelay, cipher::select_cipher_suite};
+use crate::{EndpointConfig, PeerId, Role, ack_delay::WithAckDelay};
 
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] =
@@ -51,7 +51,7 @@ impl Tls {
 
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange; the data is public")]
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![select_cipher_suite()],
+            cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
             // The default list starts with P-384, which triples the cost of a handshake.
             kx_groups: vec![provider::kx_group::X25519, provider::kx_group::SECP256R1],
             ..provider::default_provider()
