@@ -13,6 +13,7 @@
 //! `journal/measured-paths.md` has the alternatives and the measurements.
 
 mod burst;
+mod min_rtt;
 mod pacer;
 mod path;
 mod round;

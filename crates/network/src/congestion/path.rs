@@ -19,6 +19,7 @@ use quinn_proto::{
 use super::{
     Feedback,
     burst::Burst,
+    min_rtt::MinRtt,
     pacer::TokenBucket,
     round::Round,
     window::{Adjustment, Window, get_window_seconds},
@@ -58,7 +59,9 @@ struct PathState {
     bucket: TokenBucket,
     burst: Burst,
     mtu: u64,
-    min_rtt: Option<Duration>,
+    /// Earlier packets took another path.
+    started_at: Instant,
+    min_rtt: MinRtt,
     latest_rtt: Duration,
     in_flight_bytes: u64,
     /// Whether quinn's next transmission waits for `bucket`.
@@ -67,31 +70,19 @@ struct PathState {
     is_blocked: bool,
     /// Whether the next transmission is a liveness probe, which passes every limit.
     has_probe: bool,
-    /// A further limit on the window, which doubles every round trip.
-    slow_start_window: Option<u64>,
+    /// A further limit on the window of one of many replies. It doubles every round trip.
+    fan_in_window: Option<u64>,
+    /// The same after persistent congestion, until the burst ends.
+    restart_window: Option<u64>,
+    /// Set until a packet from this time or later is acknowledged.
+    outage_at: Option<Instant>,
     round: Option<Round>,
     feedback: Option<Feedback>,
 }
 
 impl Path {
     pub fn new(link_rate: f64, now: Instant) -> Self {
-        Self(Arc::new(Mutex::new(PathState {
-            rate: None,
-            link_rate,
-            window: Window::new(now),
-            bucket: TokenBucket::new(now),
-            burst: Burst::new(None, now),
-            mtu: 0,
-            min_rtt: None,
-            latest_rtt: Duration::ZERO,
-            in_flight_bytes: 0,
-            is_paced: false,
-            is_blocked: false,
-            has_probe: false,
-            slow_start_window: None,
-            round: None,
-            feedback: None,
-        })))
+        Self(Arc::new(Mutex::new(PathState::new(link_rate, now))))
     }
 
     /// Returns what was acknowledged or lost since the last call, and adjusts the window to it.
@@ -107,7 +98,7 @@ impl Path {
     }
 
     pub fn get_min_rtt(&self) -> Duration {
-        self.0.lock().min_rtt.unwrap_or_default()
+        self.0.lock().min_rtt.get_value()
     }
 
     /// Returns the bytes in flight that may be waiting in a queue. If `is_network_congested`, all may.
@@ -116,7 +107,7 @@ impl Path {
         if is_network_congested {
             return state.in_flight_bytes;
         }
-        let transit_time = state.min_rtt.unwrap_or_default().min(MAX_TRANSIT_TIME);
+        let transit_time = state.min_rtt.get_value().min(MAX_TRANSIT_TIME);
         let transit_bytes = state.get_rate().min(state.link_rate) * transit_time.as_secs_f64();
         state.in_flight_bytes.saturating_sub(transit_bytes as u64)
     }
@@ -165,11 +156,18 @@ impl Path {
     pub fn enter_slow_start(&self, sender_count: NonZero<usize>) {
         let mut state = self.0.lock();
         let share = state.link_rate * FAN_IN_QUEUE.as_secs_f64() / sender_count.get() as f64;
-        state.slow_start_window = Some((share as u64).max(MIN_FAN_IN_PACKETS * state.mtu));
+        state.fan_in_window = Some((share as u64).max(MIN_FAN_IN_PACKETS * state.mtu));
     }
 
     pub fn leave_slow_start(&self) {
-        self.0.lock().slow_start_window = None;
+        self.0.lock().fan_in_window = None;
+    }
+
+    /// Notes that the peer has stopped acknowledging. If data then proves lost, that is persistent
+    /// congestion (RFC 9002, section 7.6). quinn's own detection misses it, because the first late
+    /// acknowledgement inflates its threshold.
+    pub fn record_outage(&self, now: Instant) {
+        self.0.lock().outage_at = Some(now);
     }
 
     /// Makes room for one probe, even if the window is full.
@@ -179,10 +177,33 @@ impl Path {
 }
 
 impl PathState {
+    fn new(link_rate: f64, now: Instant) -> Self {
+        Self {
+            rate: None,
+            link_rate,
+            window: Window::new(now),
+            bucket: TokenBucket::new(now),
+            burst: Burst::new(None, now),
+            mtu: 0,
+            started_at: now,
+            min_rtt: MinRtt::default(),
+            latest_rtt: Duration::ZERO,
+            in_flight_bytes: 0,
+            is_paced: false,
+            is_blocked: false,
+            has_probe: false,
+            fan_in_window: None,
+            restart_window: None,
+            outage_at: None,
+            round: None,
+            feedback: None,
+        }
+    }
+
     /// Returns the round-trip time without queues.
     fn get_base_rtt(&self) -> Duration {
         let burst_rtt = self.burst.min_rtt.unwrap_or_default();
-        self.min_rtt.unwrap_or_default().max(burst_rtt.saturating_sub(MAX_FOREIGN_QUEUE))
+        self.min_rtt.get_value().max(burst_rtt.saturating_sub(MAX_FOREIGN_QUEUE))
     }
 
     fn get_window_seconds(&self) -> f64 {
@@ -200,7 +221,10 @@ impl PathState {
     }
 
     fn get_window(&self) -> u64 {
-        self.get_rate_window().min(self.slow_start_window.unwrap_or(u64::MAX))
+        self.fan_in_window
+            .into_iter()
+            .chain(self.restart_window)
+            .fold(self.get_rate_window(), u64::min)
     }
 
     fn is_window_full(&self) -> bool {
@@ -216,14 +240,14 @@ impl PathState {
         self.burst = self.burst.create_successor(self.link_rate, self.get_window_seconds(), now);
         // A window above `link_rate` covers delays that are not congestion, and is kept too.
         self.rate = self.burst.path_rate.or(self.rate.filter(|rate| *rate > self.link_rate));
-        (self.window, self.round) = (Window::new(now), None);
+        (self.window, self.round, self.restart_window) = (Window::new(now), None, None);
     }
 
     /// Returns the pending feedback, which starts with a packet from `sent_at`.
     fn get_feedback(&mut self, sent_at: Instant) -> &mut Feedback {
         self.feedback.get_or_insert(Feedback {
             sent_at,
-            queue_delay: self.latest_rtt - self.min_rtt.unwrap_or_default(),
+            queue_delay: self.latest_rtt.saturating_sub(self.min_rtt.get_value()),
             acked_bytes: 0,
             lost_bytes: 0,
             lost_sent_at: None,
@@ -232,7 +256,29 @@ impl PathState {
         })
     }
 
+    fn record_ack(&mut self, sent: Instant, bytes: u64, now: Instant) {
+        let rtt = now.saturating_duration_since(sent);
+        if sent >= self.started_at {
+            self.min_rtt.record_sample(rtt, bytes >= MIN_DATA_BYTES, now);
+            self.burst.min_rtt = Some(self.burst.min_rtt.unwrap_or(rtt).min(rtt));
+            self.latest_rtt = rtt;
+        }
+        for window in self.fan_in_window.iter_mut().chain(&mut self.restart_window) {
+            *window += bytes;
+        }
+        let queue_delay = self.latest_rtt.saturating_sub(self.min_rtt.get_value());
+        // Packets are reported in sending order, so the last call describes the newest one.
+        let feedback = self.get_feedback(sent);
+        (feedback.sent_at, feedback.queue_delay) = (sent, queue_delay);
+        feedback.acked_bytes += bytes;
+    }
+
     fn record_feedback(&mut self, feedback: &Feedback, now: Instant) {
+        let min_window = MIN_WINDOW_PACKETS * self.mtu;
+        if self.outage_at.is_some() && feedback.lost_bytes > min_window {
+            (self.restart_window, self.burst.last_used_at) = (Some(min_window), now);
+        }
+        self.outage_at.take_if(|outage_at| feedback.sent_at >= *outage_at);
         self.burst.acked_bytes += feedback.acked_bytes;
         self.burst.lost_bytes += feedback.lost_bytes;
         Round::add_feedback(&mut self.round, feedback, now);
@@ -264,8 +310,10 @@ impl PathState {
 }
 
 impl ControllerFactory for Path {
-    fn build(self: Arc<Self>, _now: Instant, current_mtu: u16) -> Box<dyn Controller> {
-        self.0.lock().mtu = current_mtu.into();
+    /// quinn calls this for the first path, and whenever the peer moves to another IP address.
+    fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
+        let mut state = self.0.lock();
+        *state = PathState { mtu: current_mtu.into(), ..PathState::new(state.link_rate, now) };
         self.clone_box()
     }
 }
@@ -285,17 +333,7 @@ impl Controller for Path {
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        let state = &mut *self.0.lock();
-        let rtt = now.saturating_duration_since(sent);
-        let min_rtt = state.min_rtt.map_or(rtt, |min_rtt| min_rtt.min(rtt));
-        state.min_rtt = Some(min_rtt);
-        state.burst.min_rtt = Some(state.burst.min_rtt.unwrap_or(rtt).min(rtt));
-        state.latest_rtt = rtt;
-        state.slow_start_window = state.slow_start_window.map(|window| window + bytes);
-        // Packets are reported in sending order, so the last call describes the newest one.
-        let feedback = state.get_feedback(sent);
-        (feedback.sent_at, feedback.queue_delay) = (sent, rtt - min_rtt);
-        feedback.acked_bytes += bytes;
+        self.0.lock().record_ack(sent, bytes, now);
     }
 
     fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
@@ -335,5 +373,59 @@ impl Controller for Path {
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK_RATE: f64 = 62_500_000.0;
+
+    /// Returns the queueing delay that a packet of `len` bytes reports after `rtt_ms`.
+    fn acknowledge_packet(path: &Path, len: u64, sent_at: Instant, rtt_ms: u64) -> u128 {
+        let now = sent_at + Duration::from_millis(rtt_ms);
+        path.0.lock().record_ack(sent_at, len, now);
+        path.take_feedback(now).unwrap().queue_delay.as_millis()
+    }
+
+    fn create_path(now: Instant) -> Path {
+        let path = Path::new(LINK_RATE, now);
+        Arc::new(path.clone()).build(now, 1_452);
+        path
+    }
+
+    #[test]
+    fn min_rtt_follows_a_longer_route_but_no_short_queue_or_ack_delay() {
+        for (len, rtt_ms, expected_delay_ms) in [(1_452, 80, 0), (1_452, 30, 10), (100, 200, 180)] {
+            let start = Instant::now();
+            let path = create_path(start);
+            acknowledge_packet(&path, 1_452, start, 20);
+            let delays_ms: Vec<_> = (1..=50)
+                .map(|slot| {
+                    acknowledge_packet(&path, len, start + Duration::from_secs(6 * slot), rtt_ms)
+                })
+                .collect();
+            assert_eq!(
+                [delays_ms[10], delays_ms[49]],
+                [u128::from(rtt_ms) - 20, expected_delay_ms]
+            );
+        }
+    }
+
+    #[test]
+    fn new_path_inherits_neither_the_rate_nor_round_trip_times() {
+        let start = Instant::now();
+        let path = create_path(start);
+        acknowledge_packet(&path, 1_452, start, 20);
+        path.0.lock().rate = Some(LINK_RATE / 100.0);
+        let migrated_at = start + Duration::from_secs(1);
+        assert!(path.prepare_batch(LINK_RATE, start) < 10);
+
+        Arc::new(path.clone()).build(migrated_at, 1_452);
+
+        assert!(path.prepare_batch(LINK_RATE, migrated_at) > 100);
+        acknowledge_packet(&path, 1_452, migrated_at - Duration::from_millis(10), 30);
+        assert_eq!(acknowledge_packet(&path, 1_452, migrated_at, 150), 0);
     }
 }

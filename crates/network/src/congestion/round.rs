@@ -10,7 +10,7 @@ pub(super) const ROUND_SPAN: Duration = Duration::from_millis(20);
 pub(super) const QUEUE_THRESHOLD: Duration = Duration::from_millis(5);
 
 /// A smaller `min_delay` may be explained by hosts whose CPUs are busy.
-const LONG_QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
+pub(super) const LONG_QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
 
 /// The sum of consecutive [`Feedback`].
 #[derive(Debug)]

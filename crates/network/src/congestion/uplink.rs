@@ -20,6 +20,8 @@ use crate::engine::ConnectionKey;
 
 /// The loss of fewer connections may be at the peers' own links.
 const MIN_LOSSY_CONNECTIONS: usize = 3;
+/// How far jitter and busy hosts may let one connection's packets overtake another's.
+const MAX_OVERTAKING: Duration = Duration::from_millis(30);
 /// How long a batch stays charged after its acknowledgement is due, plus twice `mean_delay`.
 const MIN_CHARGE_TIMEOUT: Duration = Duration::from_millis(30);
 /// The speed at which `safe_rate` grows, relative to `rate`.
@@ -52,11 +54,16 @@ pub(crate) struct Uplink {
     due_times: BTreeSet<(Instant, (ConnectionKey, Instant))>,
     charged_rate: f64,
     mean_delay: Duration,
+    /// The latest time at which a received acknowledgement would have arrived without queues.
+    latest_due_at: Instant,
     round: Option<Round>,
     /// The latest period in which data was held back. Only its packets tell the uplink's capacity.
     limited_period: LimitedPeriod,
     /// The connections with loss in `round` and in the rounds with a queue that directly precede it.
     lossy_connections: BTreeSet<ConnectionKey>,
+    /// The connections that lost packets in `limited_period` while later packets of others passed
+    /// theirs. A shared queue keeps the order, so their loss is at their peers' links.
+    overtaken_connections: BTreeSet<ConnectionKey>,
 }
 
 impl Uplink {
@@ -72,9 +79,11 @@ impl Uplink {
             due_times: BTreeSet::new(),
             charged_rate: 0.0,
             mean_delay: Duration::ZERO,
+            latest_due_at: now,
             round: None,
             limited_period: LimitedPeriod::new(now),
             lossy_connections: BTreeSet::new(),
+            overtaken_connections: BTreeSet::new(),
         }
     }
 
@@ -100,6 +109,7 @@ impl Uplink {
         };
         if !self.limited_period.extend_until(resume_at, MAX_PAUSE, now) {
             self.round = None;
+            self.overtaken_connections.clear();
             self.lossy_connections.clear();
         }
         Some(resume_at)
@@ -150,6 +160,15 @@ impl Uplink {
         if is_outsider && (feedback.lost_bytes > 0 || feedback.queue_delay > QUEUE_THRESHOLD) {
             return;
         }
+        let due_at = now - feedback.queue_delay;
+        self.latest_due_at = self.latest_due_at.max(due_at);
+        if feedback.lost_bytes > feedback.mtu && due_at + MAX_OVERTAKING < self.latest_due_at {
+            self.overtaken_connections.insert(connection);
+        }
+        let feedback = &match self.overtaken_connections.contains(&connection) {
+            true => Feedback { lost_bytes: 0, lost_sent_at: None, ..*feedback },
+            false => *feedback,
+        };
         self.pacer.record_feedback(feedback, now);
         let delay = feedback.queue_delay.min(MAX_DELAY_SAMPLE);
         self.mean_delay = self.mean_delay.mul_f64(1.0 - DELAY_GAIN) + delay.mul_f64(DELAY_GAIN);

@@ -301,6 +301,7 @@ impl Engine {
             Action::Ping => connection.send_ping(now),
             Action::MarkUnreachable => {
                 connection.liveness.stage = Stage::Unreachable;
+                connection.path.record_outage(now);
                 connection.send_ping(now);
                 if let Some(id) = self.get_primary_peer(key) {
                     self.mark_unreachable(id, now);

@@ -11,6 +11,7 @@ mod outsiders;
 mod rebinding;
 mod reordering;
 mod scheduling;
+mod slow_peers;
 mod sockets;
 mod stalls;
 mod streams;
