@@ -13,6 +13,7 @@ mod engine;
 mod error;
 mod interceptor;
 mod mtu;
+mod parity;
 mod quic;
 mod reordering;
 mod scheduler;

@@ -16,7 +16,7 @@ use crate::EndpointConfig;
 
 pub(crate) const MTU_RANGE: RangeInclusive<u16> = 1_200..=16_000;
 /// The UDP payload of a 1,500-byte IPv6 packet.
-const ETHERNET_MTU: u16 = 1_452;
+pub(crate) const ETHERNET_MTU: u16 = 1_452;
 /// quinn mistakes burst loss for a black hole, and uses the minimum size for this long.
 const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
 const MAX_SUBNET_COUNT: usize = 4_096;

@@ -20,6 +20,8 @@ use crate::{
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// Leaves credit for other streams while the readers of two full streams are paused.
 const CONNECTION_WINDOW_BYTES: u32 = 3 * STREAM_WINDOW_BYTES;
+/// Holds the frames of `parity` until the engine next visits the connection.
+const PARITY_BUFFER_BYTES: usize = 16 << 10;
 /// quinn allocates table entries for the whole limit, so it starts low and grows with use.
 pub(crate) const INITIAL_STREAM_LIMIT: u32 = 24;
 
@@ -115,7 +117,8 @@ impl QuicSettings {
         transport
             .max_concurrent_bidi_streams(stream_limit.into())
             .max_concurrent_uni_streams(0u32.into())
-            .datagram_receive_buffer_size(None)
+            .datagram_receive_buffer_size(Some(PARITY_BUFFER_BYTES))
+            .datagram_send_buffer_size(PARITY_BUFFER_BYTES)
             // Without an idle timeout there is no need for keep-alives; see `engine::liveness`.
             .max_idle_timeout(None)
             .stream_receive_window(STREAM_WINDOW_BYTES.into())

@@ -39,10 +39,11 @@ impl Account {
 }
 
 impl Engine {
-    /// Charges a received datagram of `len` bytes if it carried stream data.
+    /// Charges a received datagram of `len` bytes if it carried stream data or parity.
     pub(super) fn charge_unread(&mut self, key: ConnectionKey, len: usize, now: Instant) {
         let connection = &mut self.connections[key];
-        let frame_count = connection.quic.stats().frame_rx.stream;
+        let frames = connection.quic.stats().frame_rx;
+        let frame_count = frames.stream + frames.datagram;
         let old_count = std::mem::replace(&mut connection.account.stream_frame_count, frame_count);
         // quinn also counts the frames that a closed connection discards.
         if frame_count != old_count && connection.error.is_none() {

@@ -146,6 +146,10 @@ impl Engine {
                 }
             }
         }
+        // After the events, which have accepted the streams that the frames refer to.
+        while let Some(datagram) = self.connections[key].quic.datagrams().recv() {
+            self.handle_parity_frame(key, &datagram);
+        }
         let connection = &mut self.connections[key];
         let mtu = connection.quic.current_mtu();
         if std::mem::replace(&mut connection.previous_mtu, mtu) != mtu {

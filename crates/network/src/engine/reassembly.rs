@@ -2,26 +2,39 @@
 //!
 //! quinn closes a connection once a stream buffers data behind more than 1,024 gaps. The first
 //! bundle to a distant peer with a slower link causes more, because that link drops every other
-//! packet for a round trip. Such data therefore leaves quinn unordered, and waits here.
+//! packet for a round trip. Such data therefore leaves quinn unordered, and waits here, until the gap
+//! is retransmitted or recovered from parity.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use quinn_proto::{Chunk, ReadError};
 
-use crate::quic::STREAM_WINDOW_BYTES;
+use crate::{
+    parity::{ParityFrame, RowSum},
+    quic::STREAM_WINDOW_BYTES,
+};
 
 /// The least mean length of held chunks. Shorter ones would use more memory than is charged.
 const MIN_MEAN_CHUNK_LEN: usize = 256;
 /// Chunks that may be held whatever their length, as in quinn.
 const MIN_CHUNK_LIMIT: usize = 2_048;
 
+/// Covers the data of a long round trip, which may wait behind a gap that parity cannot fill.
+const MAX_PARITY_FRAMES: usize = 256;
+/// Bounds the work of one attempt at recovery.
+const MAX_RECOVERY_SPAN: u64 = 384 << 10;
+
 #[derive(Default)]
 pub(super) struct Reassembly {
     /// Whether the stream is read unordered, which quinn cannot revert.
     pub is_enabled: bool,
-    /// The stream offset of the next byte for the reader.
-    offset: u64,
+    /// Covers the bytes that the reader has got.
+    read_sum: RowSum,
+    /// In the order of arrival.
+    parity_frames: VecDeque<ParityFrame>,
+    /// The length of the stream, if a parity frame has stated it.
+    final_offset: Option<u64>,
     /// By stream offset. quinn returns each byte once.
     chunks: BTreeMap<u64, Bytes>,
     held_bytes: usize,
@@ -37,16 +50,34 @@ impl Reassembly {
             || self.chunks.len() > MIN_CHUNK_LIMIT + self.held_bytes / MIN_MEAN_CHUNK_LEN
     }
 
+    /// Returns whether quinn has yet to report the end of the stream.
+    pub fn is_ahead_of_quic(&self) -> bool {
+        !self.is_finished
+    }
+
+    pub fn insert_parity(&mut self, frame: ParityFrame) {
+        // quinn returns data that follows a gap only in an unordered read.
+        self.is_enabled = true;
+        if frame.is_final {
+            self.final_offset = Some(frame.end);
+        }
+        if self.parity_frames.len() == MAX_PARITY_FRAMES {
+            self.parity_frames.pop_front();
+        }
+        self.parity_frames.push_back(frame);
+    }
+
     /// Returns the next 1 to `max_len` bytes, or `None` at the end of the stream.
     pub fn read_chunk(
         &mut self,
         mut read_quic: impl FnMut(usize) -> Result<Option<Chunk>, ReadError>,
         max_len: usize,
     ) -> Result<Option<Bytes>, ReadError> {
+        let offset = self.read_sum.get_end();
         let bytes = loop {
-            if let Some(mut bytes) = self.chunks.remove(&self.offset) {
+            if let Some(mut bytes) = self.chunks.remove(&offset) {
                 if bytes.len() > max_len {
-                    self.chunks.insert(self.offset + max_len as u64, bytes.split_off(max_len));
+                    self.chunks.insert(offset + max_len as u64, bytes.split_off(max_len));
                 }
                 self.held_bytes -= bytes.len();
                 break bytes;
@@ -54,26 +85,51 @@ impl Reassembly {
             if self.is_finished {
                 return Ok(None);
             }
-            match read_quic(if self.is_enabled { usize::MAX } else { max_len })? {
-                Some(chunk) if chunk.offset == self.offset && chunk.bytes.len() <= max_len => {
-                    break chunk.bytes;
+            match read_quic(if self.is_enabled { usize::MAX } else { max_len }) {
+                Ok(Some(Chunk { offset: chunk_offset, bytes })) => {
+                    // The retransmission of recovered bytes is skipped.
+                    let skipped_len = offset.saturating_sub(chunk_offset);
+                    match bytes.get(skipped_len as usize..).unwrap_or_default() {
+                        [] => {}
+                        _ if chunk_offset == offset && bytes.len() <= max_len => break bytes,
+                        // The copy frees the buffer that the packet shares with others.
+                        new_bytes => self.hold_chunk(chunk_offset + skipped_len, new_bytes),
+                    }
                 }
-                Some(chunk) => {
-                    self.held_bytes += chunk.bytes.len();
-                    // The copy frees the buffer that the packet shares with others.
-                    self.chunks.insert(chunk.offset, Bytes::copy_from_slice(&chunk.bytes));
+                Ok(None) => self.is_finished = true,
+                Err(ReadError::Blocked) if self.final_offset == Some(offset) => return Ok(None),
+                Err(ReadError::Blocked) => {
+                    let mut bytes = self.recover_bytes().ok_or(ReadError::Blocked)?;
+                    // Holding the rest would overlap its retransmission.
+                    bytes.truncate(max_len);
+                    break bytes;
                 }
-                None => self.is_finished = true,
+                Err(error) => return Err(error),
             }
         };
-        self.offset += bytes.len() as u64;
+        self.read_sum.append(&bytes);
         Ok(Some(bytes))
+    }
+
+    fn hold_chunk(&mut self, offset: u64, bytes: &[u8]) {
+        self.held_bytes += bytes.len();
+        self.chunks.insert(offset, Bytes::copy_from_slice(bytes));
+    }
+
+    /// Returns the first missing bytes, if one of the two nearest sums determines them.
+    fn recover_bytes(&mut self) -> Option<Bytes> {
+        let offset = self.read_sum.get_end();
+        self.parity_frames.retain(|frame| frame.end > offset);
+        let chunks = self.chunks.iter().map(|(offset, bytes)| (*offset, &bytes[..]));
+        (self.parity_frames.iter().take(4))
+            .filter(|frame| frame.end - offset <= MAX_RECOVERY_SPAN)
+            .find_map(|frame| self.read_sum.recover_bytes(frame, chunks.clone()))
     }
 
     /// Frees the held data. The stream can no longer reach its end.
     pub fn discard_chunks(&mut self) {
         self.is_finished &= self.chunks.is_empty();
-        (self.chunks, self.held_bytes) = Default::default();
+        (self.chunks, self.held_bytes, self.parity_frames) = Default::default();
     }
 }
 

@@ -4,10 +4,12 @@ use std::task::{Context, Poll, Waker};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use quinn_proto::ReadError;
+use quinn_proto::{ReadError, VarInt};
 
-use super::{Engine, StreamKey, get_now, reassembly::Reassembly, streams::encode_varint, wake};
-use crate::{Error, Result};
+use super::{
+    ConnectionKey, Engine, StreamKey, get_now, reassembly::Reassembly, streams::encode_varint, wake,
+};
+use crate::{Error, Result, parity::ParityFrame};
 
 /// A blocked stream enables its `Reassembly` if its connection has more unread bytes than this.
 const MAX_ORDERED_BYTES: usize = 768 << 10;
@@ -84,6 +86,11 @@ impl Engine {
                 }
             }
             has_credit_to_send = reader.is_some_and(|reader| reader.finalize().should_transmit());
+            // Parity has completed the stream, so quinn has not seen its end and still holds it.
+            if matches!(state.outcome, Some(Ok(()))) && state.reassembly.is_ahead_of_quic() {
+                let _ = connection.quic.recv_stream(stream.id).stop(VarInt::default());
+                has_credit_to_send = true;
+            }
         }
         let poll = match (len, &state.outcome, &state.failure) {
             (1.., ..) | (_, Some(Ok(())), _) => Poll::Ready(Ok(len)),
@@ -97,6 +104,17 @@ impl Engine {
             self.mark_dirty(connection_key);
         }
         poll
+    }
+
+    pub(super) fn handle_parity_frame(&mut self, connection_key: ConnectionKey, datagram: &[u8]) {
+        if let Some((id, frame)) = ParityFrame::decode(datagram)
+            && let Some(key) = self.connections[connection_key].find_stream(id)
+            && let state = &mut self.streams[key].receive
+            && state.outcome.is_none()
+        {
+            state.reassembly.insert_parity(frame);
+            wake(&mut state.waker);
+        }
     }
 
     pub fn stop_receiving(&mut self, key: StreamKey, code: u64) {

@@ -18,6 +18,7 @@ use super::{ConnectionKey, Engine, StreamKey, streams::encode_varint, wake};
 use crate::{
     CANCELLED, Error, Result, TrafficClass,
     congestion::{Feedback, MIN_DATA_BYTES},
+    parity::{PARITY_LEN, ParityEncoder},
     scheduler::Position,
 };
 
@@ -43,6 +44,7 @@ pub(super) struct SendState {
     /// The bytes charged to the connection when the caller dropped the stream.
     charged_bytes: usize,
     phase: Phase,
+    parity: ParityEncoder,
     /// Set while the stream is in the scheduler or blocked.
     position: Option<Position>,
     /// Whether the stream is among the engine's written streams.
@@ -69,6 +71,7 @@ impl SendState {
             queued_bytes: 0,
             charged_bytes: 0,
             phase: Phase::Open,
+            parity: ParityEncoder::default(),
             position: None,
             is_written: false,
             waker: None,
@@ -280,10 +283,16 @@ impl Engine {
     }
 
     /// Moves up to `max_len` bytes from the stream's queue to quinn and returns their count.
-    fn feed_connection(&mut self, key: StreamKey, max_len: usize, now: Instant) -> usize {
+    fn feed_connection(&mut self, key: StreamKey, mut max_len: usize, now: Instant) -> usize {
         let stream = &mut self.streams[key];
         let (state, connection_key) = (&mut stream.send, stream.connection);
         let connection = &mut self.connections[connection_key];
+        let has_parity =
+            ParityEncoder::is_useful(connection.path.get_min_rtt(), connection.quic.current_mtu());
+        if has_parity && state.parity.is_due(max_len, false, false) {
+            // The parity then fits the same system call.
+            max_len -= PARITY_LEN.min(max_len / 2);
+        }
         let mut quic_stream = connection.quic.send_stream(stream.id);
         // Errors here and below mean that the stream was stopped, which arrives as an event.
         let _ = quic_stream.set_priority(-(state.class as i32));
@@ -293,6 +302,7 @@ impl Engine {
         {
             let mut part = [chunk.slice(..chunk.len().min(max_len - len))];
             result = quic_stream.write_chunks(&mut part).map(|written| {
+                state.parity.append(&chunk[..written.bytes]);
                 chunk.advance(written.bytes);
                 len += written.bytes;
             });
@@ -305,6 +315,12 @@ impl Engine {
             connection.return_stream_credit();
         }
         if len > 0 || has_sent_end {
+            if has_parity && state.parity.is_due(0, is_complete, has_sent_end) {
+                for frame in state.parity.encode_frames(stream.id, has_sent_end) {
+                    // Fails if the peer accepts no DATAGRAM frames.
+                    let _ = connection.quic.datagrams().send(frame, true);
+                }
+            }
             connection.backlog_bytes += len;
             connection.liveness.expect_acknowledgement(len, now);
         }

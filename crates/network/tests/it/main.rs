@@ -8,6 +8,7 @@ mod fixtures;
 mod handshakes;
 mod mtu;
 mod outsiders;
+mod parity;
 mod rebinding;
 mod reordering;
 mod scheduling;

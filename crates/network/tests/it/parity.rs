@@ -1,0 +1,86 @@
+//! Random loss on long paths. All times are virtual.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coreguard_network::{Endpoint, Role, TrafficClass};
+use futures::future::join;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    echo::{KIND, MAX_LEN, get_details},
+    fixtures::*,
+    simulation::{Link, Network},
+};
+
+/// Sends `content` as messages of `message_len` bytes, and checks what arrives. Returns the time
+/// until the receiver has the end of the stream.
+async fn measure_transfer(
+    [sender, receiver]: &[Endpoint; 2],
+    content: &Bytes,
+    message_len: usize,
+) -> Duration {
+    let stream = sender.open(&get_details(receiver), KIND, TrafficClass::Critical).await;
+    let mut stream = stream.expect("the receiver is reachable");
+    let start = Instant::now();
+    let send_messages = async {
+        for message in content.chunks(message_len) {
+            stream.send(content.slice_ref(message)).await.expect("the receiver reads to the end");
+        }
+        stream.finish();
+    };
+    let receive_messages = async {
+        let mut stream = receiver.accept().await.expect("the receiver is open").stream;
+        for message in content.chunks(message_len) {
+            assert!(stream.receive(MAX_LEN).await.is_ok_and(|received| received == message));
+        }
+        assert_eq!(stream.receive_end().await, Ok(()));
+    };
+    join(send_messages, receive_messages).await;
+    start.elapsed()
+}
+
+async fn start_distant_pair(network: &Network, loss: f64) -> [Endpoint; 2] {
+    let pair = [0, 1].map(|index| start_host(network, index, Role::Validator));
+    network.set_link(1, Link { delay: millis(170), ..Link::default() });
+    pair[0].connect(&get_details(&pair[1])).await.expect("the receiver is reachable");
+    sleep(millis(3_000)).await;
+    network.set_link(1, Link { delay: millis(170), loss, ..Link::default() });
+    pair
+}
+
+fn generate_content(len: usize) -> Bytes {
+    let mut content = vec![0; len];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    content.into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_lost_packets_cost_no_round_trip() {
+    let pair = start_distant_pair(&Network::new(1), 0.0003).await;
+    let content = generate_content(2_000_000);
+    let mut delayed_count = 0;
+    for message_len in [2_000_000, 65_536, 999].into_iter().cycle().take(60) {
+        // 34 ms on the link and 10 ms to the receiver. A retransmission takes 180 ms more.
+        delayed_count +=
+            usize::from(measure_transfer(&pair, &content, message_len).await > millis(60));
+        sleep(millis(1_000)).await;
+    }
+    let lost_count = pair[0].get_stats().lost_bytes / 1_452;
+    assert!(lost_count >= 15 && delayed_count <= 1, "{lost_count} lost, {delayed_count} delayed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovered_and_retransmitted_bytes_arrive_once_and_streams_are_released() {
+    for (seed, loss) in [(1, 0.003), (2, 0.01), (3, 0.05)] {
+        let pair = start_distant_pair(&Network::new(seed), loss).await;
+        let content = generate_content(400_000);
+        // More streams than the receiver allows at once.
+        for index in 0..60 {
+            let content = content.slice(index * 4_999..);
+            measure_transfer(&pair, &content, [400_000, 3_001, 100][index % 3]).await;
+        }
+        wait_until(millis(5_000), || pair.iter().all(|host| host.get_stats().stream_count == 0))
+            .await;
+    }
+}
