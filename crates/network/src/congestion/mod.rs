@@ -38,4 +38,6 @@ pub(crate) struct Feedback {
     lost_sent_at: Option<Instant>,
     pub in_flight_bytes: u64,
     mtu: u64,
+    /// Whether earlier loss has limited the connection to a small fraction of the node's link rate.
+    is_path_slow: bool,
 }

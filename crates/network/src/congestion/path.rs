@@ -43,6 +43,9 @@ const MIN_DECREASE_FACTOR: f64 = 0.25;
 /// On a longer path, a queue at the receiver shows too late, so further bytes count as queued.
 const MAX_TRANSIT_TIME: Duration = Duration::from_millis(15);
 
+/// The fraction of the link rate below which a path counts as slow.
+const MAX_SLOW_FRACTION: f64 = 0.2;
+
 /// The queue that a requester's link is assumed to have, for the replies of many peers together.
 const FAN_IN_QUEUE: Duration = Duration::from_millis(50);
 const MIN_FAN_IN_PACKETS: u64 = 8;
@@ -253,6 +256,7 @@ impl PathState {
             lost_sent_at: None,
             in_flight_bytes: self.in_flight_bytes,
             mtu: self.mtu,
+            is_path_slow: self.rate.is_some_and(|rate| rate < MAX_SLOW_FRACTION * self.link_rate),
         })
     }
 

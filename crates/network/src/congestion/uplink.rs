@@ -156,8 +156,11 @@ impl Uplink {
         if feedback.acked_bytes + feedback.lost_bytes <= feedback.mtu {
             return;
         }
-        // Anyone can open slow connections, which must not reduce the node's rate.
-        if is_outsider && (feedback.lost_bytes > 0 || feedback.queue_delay > QUEUE_THRESHOLD) {
+        // A slow path answers its own loss, and anyone can open slow connections as an outsider.
+        // While only these send, their queues would look like the uplink's.
+        if (is_outsider || feedback.is_path_slow)
+            && (feedback.lost_bytes > 0 || feedback.queue_delay > QUEUE_THRESHOLD)
+        {
             return;
         }
         let due_at = now - feedback.queue_delay;

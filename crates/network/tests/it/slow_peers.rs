@@ -1,11 +1,13 @@
 //! Peers whose links are slower than this node's. All times are virtual.
 
-use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass};
 use futures::future::{join, join_all};
-use tokio::time::sleep;
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    echo::Request,
+    echo::{Request, create_config, get_details, spawn_server},
     fixtures::*,
     simulation::{Link, Network},
 };
@@ -55,4 +57,34 @@ async fn transfer_restarts_slowly_after_persistent_congestion() {
     let lost_bytes = sender.get_stats().lost_bytes - outage_lost_bytes;
     // The former window would lose 2 MB.
     assert!(time < millis(5_000) && lost_bytes < 700_000, "{time:?}, lost {lost_bytes} bytes");
+}
+
+/// As in `scenarios/rotation.toml`, only the throttled peers receive for most of each slot.
+#[tokio::test(start_paused = true)]
+async fn lasting_loss_at_throttled_peers_does_not_reduce_the_rate_of_the_senders() {
+    let (network, mut rng) = (Network::new(1), ChaCha8Rng::seed_from_u64(1));
+    let start_validator = |index| {
+        let throttled_link = Link { mbit: 10, queue: millis(100), ..Link::default() };
+        let link = if index < 5 { throttled_link } else { Link::default() };
+        let config = EndpointConfig { mtu: 16_000, ..create_config(index, Role::Validator) };
+        network.start_endpoint(index, config, link)
+    };
+    let validators: Vec<_> = (0..12).map(start_validator).inspect(spawn_server).collect();
+    for slot in 0..6 {
+        for sender in &validators {
+            let delay = millis(rng.random_range(0..1_000));
+            let others = validators.iter().filter(|peer| peer.local_id() != sender.local_id());
+            for peer in others.choose_multiple(&mut rng, 8) {
+                let (sender, peer) = (sender.clone(), get_details(peer));
+                tokio::spawn(async move {
+                    sleep(delay).await;
+                    let shard = Request::new(TrafficClass::Shards, 1_600_000);
+                    timeout(millis(12_000), shard.send(&sender, &peer)).await
+                });
+            }
+        }
+        sleep(millis(6_000)).await;
+        let rates_mbit: Vec<_> = validators[5..].iter().map(Endpoint::get_send_rate_mbit).collect();
+        assert!(rates_mbit.iter().all(|rate| *rate >= 400), "{rates_mbit:?} in slot {slot}");
+    }
 }
