@@ -1,5 +1,7 @@
 # PVM programs
 
+[Workers](pvm-workers.md) have since replaced the tiers, the overrun lock and the unit's namespaces that this entry describes.
+
 All figures are from one shared 32-core host with a load average of 40 to 100, and single runs unless a range is given.
 
 ## Where the dispatch is

@@ -22,8 +22,8 @@ use coreguard_coding::{Allocator, configure_allocator};
 
 use crate::{
     commands::{
-        audit, commit, demo, fetch, follow, keys, list, network, node, receipt, status, submit,
-        tickets, verify,
+        audit, commit, demo, fetch, follow, keys, list, network, node, receipt, run, status,
+        submit, tickets, verify,
     },
     output::Report,
     process::run_interruptible,
@@ -51,6 +51,8 @@ enum Command {
     Devnet(commands::devnet::Args),
     /// Run one validator
     Node(node::Args),
+    /// Run a PVM program locally, and show its output, exports, gas, time and log
+    Run(run::Args),
     /// Publish a file and wait for its receipt
     Submit(submit::Args),
     /// Rebuild and verify a package's bundle, segments or file
@@ -86,7 +88,7 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
     // Retained memory would only delay the exit of a process that computes one package.
-    if !matches!(command, Command::Submit(_)) {
+    if !matches!(command, Command::Run(_) | Command::Submit(_)) {
         configure_allocator();
     }
     let logger = logger::Logger::install(json);
@@ -104,6 +106,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Demo(args) => run_interruptible(demo::run(args)),
         Command::Devnet(args) => commands::devnet::run(args),
         Command::Node(args) => node::run(args),
+        Command::Run(args) => run::run(args, is_json),
         Command::Submit(args) => submit::run(args, is_json),
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
         Command::Verify(args) => run_interruptible(verify::run(args)),

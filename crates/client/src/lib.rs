@@ -38,6 +38,7 @@ mod follow;
 mod holders;
 mod listing;
 mod local_report;
+mod local_run;
 mod read;
 mod status;
 mod submit;
@@ -49,6 +50,7 @@ pub use coreguard_recovery::Source;
 pub use coreguard_request::CallError as RequestError;
 pub use error::Error;
 pub use follow::{Cursor, Follower, PackageFilter};
+pub use local_run::LocalRun;
 pub use read::is_published_file;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Mappings, Package, Refusal, VerifiedBundle, WorkReport, codec::Encode, messages::GuaranteeKey,
@@ -19,20 +20,25 @@ impl Client {
         package: &SignedPackage,
         refiner: Arc<dyn Refiner>,
     ) -> Result<WorkReport, Error> {
-        let (code, extrinsics) = (self.parameters().code(), package.extrinsics.clone());
+        let code = self.parameters().code();
+        self.use_bundle(package, move |bundle| {
+            Ok(compute_report(&*refiner, code, &bundle).map_err(Error::Report)?.report)
+        })
+        .await
+    }
+
+    /// Fetches the imports of `package`, and passes its bundle to `task` on a blocking thread.
+    pub(crate) async fn use_bundle<T: Send + 'static>(
+        &self,
+        package: &SignedPackage,
+        task: impl FnOnce(VerifiedBundle) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let extrinsics = package.extrinsics.clone();
         let package = Package::decode(&package.encoded)
             .map_err(|error| Error::InvalidPackage(Refusal::from(error).reason))?;
         let (mappings, imports) = self.fetch_imports(&package).await?;
         run_blocking(Pool::Long, move || {
-            let mut encoded = Vec::with_capacity(package.max_bundle_len());
-            let parts = [package.encoded()].into_iter().chain(&extrinsics);
-            for part in parts.chain(imports.iter().map(ProvenSegment::data)) {
-                encoded.extend_from_slice(part);
-            }
-            imports.iter().for_each(|segment| segment.proof().encode_to(&mut encoded));
-            let bundle = VerifiedBundle::verify(package, mappings, encoded.into())
-                .map_err(|refusal| Error::InvalidPackage(refusal.reason))?;
-            Ok(compute_report(&*refiner, code, &bundle).map_err(Error::Report)?.report)
+            task(assemble_bundle(package, &extrinsics, mappings, &imports)?)
         })
         .await
     }
@@ -72,4 +78,20 @@ impl Client {
             .filter_map(|import| segments_by_key.get_mut(&import.root.into())?.next());
         Ok((mappings, imports.collect()))
     }
+}
+
+pub(crate) fn assemble_bundle(
+    package: Package,
+    extrinsics: &[Bytes],
+    mappings: Mappings,
+    imports: &[ProvenSegment],
+) -> Result<VerifiedBundle, Error> {
+    let mut encoded = Vec::with_capacity(package.max_bundle_len());
+    let parts = [package.encoded()].into_iter().chain(extrinsics);
+    for part in parts.chain(imports.iter().map(ProvenSegment::data)) {
+        encoded.extend_from_slice(part);
+    }
+    imports.iter().for_each(|segment| segment.proof().encode_to(&mut encoded));
+    VerifiedBundle::verify(package, mappings, encoded.into())
+        .map_err(|refusal| Error::InvalidPackage(refusal.reason))
 }

@@ -193,7 +193,7 @@ impl PackageBuilder {
 #[derive(Clone, Debug)]
 pub struct Work {
     template: WorkPackage,
-    extrinsics: Vec<Bytes>,
+    pub(crate) extrinsics: Vec<Bytes>,
 }
 
 impl Work {
@@ -211,7 +211,7 @@ impl Work {
         SignedPackage::new(core, &package, self.extrinsics.clone())
     }
 
-    fn complete_package(
+    pub(crate) fn complete_package(
         &self,
         network_id: NetworkId,
         core: CoreIndex,

@@ -12,6 +12,7 @@ pub mod list;
 pub mod network;
 pub mod node;
 pub mod receipt;
+pub mod run;
 pub mod status;
 pub mod submit;
 pub mod tickets;

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use coreguard_client::{
     Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, ReportCheck, SubmitError,
     SubmitEvent, SubmitOptions, Work,
@@ -18,6 +18,7 @@ use coreguard_protocol::{
 };
 use tokio::time::sleep;
 
+use super::run::{Failure, read_program};
 use crate::{
     inputs::{NetworkArg, load_seed, parse_index_range, read_bytes},
     output::{Report, check_output, format_error, is_stream, print_progress, write_output},
@@ -43,12 +44,12 @@ pub struct Args {
     #[arg(long, value_name = "FILE", required_unless_present = "program")]
     file: Option<PathBuf>,
     /// The PVM program to run, as `cargo jam-build` writes it
-    #[arg(long, value_name = "FILE.jam", requires = "export_count")]
+    #[arg(long, value_name = "FILE.jam")]
     program: Option<PathBuf>,
     /// The file with the payload of --program
     #[arg(long, value_name = "FILE", requires = "program")]
     payload: Option<PathBuf>,
-    /// The exact number of segments that --program exports
+    /// The exact number of segments that --program exports [default: as in a local run]
     #[arg(long, value_name = "COUNT", requires = "program")]
     export_count: Option<usize>,
     /// Import a segment, or an inclusive range FIRST-LAST, of a segments root
@@ -105,8 +106,13 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
     let builder = add_imports(builder, &args.imports, |hash| RootIdentifier::Direct(hash.into()));
     let builder =
         add_imports(builder, &args.package_imports, |hash| RootIdentifier::Indirect(hash.into()));
-    let work = builder.build()?;
+    let work = builder.clone().build()?;
     let task = async |client: &Client| {
+        let work = if args.program.is_some() && args.export_count.is_none() {
+            builder.export_count(find_export_count(&args, client, &work, &key).await?).build()?
+        } else {
+            work
+        };
         let journal = open_journal(&args, client, &work, &key)?;
         let receipt = match submit_work(&args, client, &work, &key, &journal).await {
             Ok(receipt) => receipt,
@@ -118,7 +124,9 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
         let guarantee = receipt.guarantee();
         if !guarantee.is_successful() {
             let results = guarantee.format_results().join(", ");
-            print_progress(format_args!("warning: the program failed with {results}"));
+            print_progress(format_args!(
+                "warning: the program failed with {results}; `coreguard run` says why"
+            ));
         }
         let package = work.sign(client.network(), guarantee.core(), guarantee.anchor_slot(), &key);
         let report = Report::from_receipt(client.parameters(), &receipt)
@@ -133,16 +141,27 @@ fn read_inputs(args: &Args) -> Result<PackageBuilder> {
         let file = args.file.as_ref().expect("--file is required without --program");
         return Ok(PackageBuilder::publish(read_bytes(file, PackageBuilder::max_file_len())?));
     };
-    let max_len = PackageBuilder::max_input_len();
-    let mut builder = PackageBuilder::pvm(read_bytes(program, max_len)?)
-        .export_count(args.export_count.expect("--program requires --export-count"));
-    if let Some(path) = &args.payload {
-        builder = builder.payload(&read_bytes(path, max_len)?);
+    let builder = read_program(program, args.payload.as_deref(), args.file.as_deref())?;
+    Ok(builder.export_count(args.export_count.unwrap_or(0)))
+}
+
+/// Runs the program of `work`. The anchor slot is fixed, so that a resumed run finds the same count.
+async fn find_export_count(
+    args: &Args,
+    client: &Client,
+    work: &Work,
+    key: &SigningKey,
+) -> Result<usize> {
+    let package = work.sign(client.network(), args.core, 0, key);
+    let run = client.run_program(&package).await.context("cannot find the export count")?.run;
+    if let Some(failure) = Failure::from_run(&run) {
+        bail!(
+            "the program failed in a local run, so nothing was submitted: {}\n\
+             `coreguard run` shows its log, and --export-count submits it without a local run",
+            failure.message
+        );
     }
-    if let Some(path) = &args.file {
-        builder = builder.extrinsic(read_bytes(path, max_len)?);
-    }
-    Ok(builder)
+    Ok(run.export_count.into())
 }
 
 /// The default name depends on the work, so that other work may use the same `--receipt`.

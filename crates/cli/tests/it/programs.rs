@@ -3,9 +3,9 @@
 use std::fs;
 
 use coreguard_protocol::hex::to_hex;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::Workspace;
+use crate::harness::{Workspace, get_text};
 
 const NETWORK: &str = "--network net/network.json";
 
@@ -15,14 +15,84 @@ fn build_blob(instruction: &[u8]) -> Vec<u8> {
     [&[0; 12][..], &(code.len() as u32).to_le_bytes(), &code].concat()
 }
 
+fn copy_programs(workspace: &Workspace) {
+    for name in ["hello.jam", "ledger.jam", "mistakes.jam", "publish.jam"] {
+        let path = format!("{}/../../programs/blobs/{name}", env!("CARGO_MANIFEST_DIR"));
+        fs::copy(path, workspace.get_path(name)).unwrap();
+    }
+}
+
+#[test]
+fn run_shows_output_exports_gas_and_log() {
+    let workspace = Workspace::new();
+    copy_programs(&workspace);
+    workspace.write_file("payload", "text");
+    let command = "run --program mistakes.jam --payload payload";
+    let report = workspace.run_json(command);
+    assert_eq!((&report["result"], &report["output"]), (&json!("Ok"), &json!(to_hex(b"text"))));
+    assert_eq!(report["log"], json!([{ "level": "info", "text": "payload of 4 bytes\x1b[2J" }]));
+    assert!(report["gas_used"].as_u64().unwrap() > 1_000 && report["elapsed_ms"].is_u64());
+    let text = workspace.run_text(command);
+    assert!(
+        text.contains(r#"info   "payload of 4 bytes\u{1b}[2J""#) && text.contains(r#""text""#),
+        "{text}"
+    );
+
+    let mut file = workspace.generate_file("file", 5_000);
+    let report = workspace.run_json("run --program publish.jam --file file --exports exports");
+    file.resize(2 * 4_104, 0);
+    assert!(report["export_count"] == 2 && workspace.read_file("exports") == file);
+    workspace.assert_failure("run --program publish.jam --imports file", 1, "invalid --imports");
+    workspace.assert_failure(
+        "run --program publish.jam --file file --exports file",
+        1,
+        "also an input",
+    );
+
+    // The ledger's output is its height, which the imported state holds.
+    workspace.write_file("issuer", [7; 32]);
+    workspace.write_file("block", [0]);
+    let ledger = "run --program ledger.jam --payload issuer --file block";
+    let outputs = ["--exports state", "--imports state"]
+        .map(|option| workspace.run_json(&format!("{ledger} {option}"))["output"].clone());
+    assert_eq!(outputs, [1_u64, 2].map(|height| json!(to_hex(&height))));
+}
+
+#[test]
+fn run_diagnoses_each_mistake_on_both_backends() {
+    let workspace = Workspace::new();
+    copy_programs(&workspace);
+    workspace.write_file("text.jam", "not a program");
+    for (program, payload, result, cause, message) in [
+        ("mistakes", "index", "Panic", "panic", "mistakes/src/lib.rs:25:37: index out of bounds"),
+        ("mistakes", "recursion", "Panic", "stack", "the stack has 8192 bytes"),
+        ("mistakes", "allocation", "Panic", "memory", "out of memory"),
+        ("mistakes", "pointer", "Panic", "memory", "read of address 0x70000000 (at code offset"),
+        ("mistakes", "output", "OutputOversize", "output", "exceeds 49152 bytes"),
+        ("ledger", "", "Panic", "trap", "`immediate-abort = false`"),
+        ("text", "", "BadCode", "code", "not a `.jam` program"),
+    ] {
+        workspace.write_file("payload", payload);
+        for backend in ["compiler", "interpreter"] {
+            let line = format!("run --program {program}.jam --payload payload --json");
+            let output =
+                workspace.build_command(&line).env("POLKAVM_BACKEND", backend).output().unwrap();
+            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+            assert!(
+                report["result"] == result && report["diagnosis"]["cause"] == cause,
+                "{report}"
+            );
+            assert!(get_text(&report["diagnosis"], "message").contains(message), "{report}");
+            assert_eq!(output.status.code(), Some(1));
+        }
+    }
+}
+
 #[test]
 fn programs_and_their_errors_are_certified_and_audited() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 1000");
-    for name in ["hello.jam", "publish.jam"] {
-        let path = format!("{}/../../programs/blobs/{name}", env!("CARGO_MANIFEST_DIR"));
-        fs::copy(path, workspace.get_path(name)).unwrap();
-    }
+    copy_programs(&workspace);
     let submit = format!("submit {NETWORK} --key net/builder.key --receipt receipt");
     let run_program = |options: &str| {
         let report = workspace.run_json(&format!("{submit} {options}"));
@@ -48,11 +118,20 @@ fn programs_and_their_errors_are_certified_and_audited() {
     assert_eq!(report["outputs"], json!([to_hex(b"Hello world")]));
 
     workspace.generate_file("file", 100_000);
-    let report = run_program("--core 1 --program publish.jam --file file --export-count 25");
+    let report = run_program("--core 1 --program publish.jam --file file");
     assert_eq!(report["segments_root"], run_program("--core 0 --file file")["segments_root"]);
 
+    // The local run that finds the export count needs the imports.
+    workspace.write_file("issuer", [7; 32]);
+    workspace.write_file("block", [0]);
+    let parent = run_program("--core 0 --program ledger.jam --payload issuer --file block");
+    let root = get_text(&parent, "segments_root");
+    let child =
+        run_program(&format!("--core 1 --program ledger.jam --file block --import {root}:0"));
+    assert_eq!((&child["outputs"], &child["export_count"]), (&json!([to_hex(&2_u64)]), &json!(1)));
+
     for (options, code, message) in [
-        ("--program hello.jam", 2, "--export-count"),
+        ("--program ledger.jam", 1, "failed in a local run, so nothing was submitted: trap"),
         ("--file file --payload payload", 2, "--program"),
         ("--program hello.jam --export-count 3073", 1, "the limit is 3072"),
     ] {

@@ -33,6 +33,8 @@ pub enum Fault {
     HostCallMemory { address: u64, len: u64 },
     #[error("out of memory: the data and the stack exceed {} bytes", MAX_PAGE_COUNT * PAGE_LEN)]
     MemoryLimit,
+    #[error("out of memory: a heap of {heap_len} bytes exceeds the limit of {} bytes in all", MAX_PAGE_COUNT * PAGE_LEN)]
+    HeapExhausted { heap_len: u64 },
     #[error(
         "trap: a `trap` instruction or an invalid jump; a Rust panic is one too, unless \
          [package.metadata.jam] has `immediate-abort = false`"
@@ -103,8 +105,12 @@ pub fn diagnose_trap(machine: &OuterMachine, log: &ProgramLog) -> Fault {
     let OuterMachine { instance, blob, map, .. } = machine;
     let last_text = log.entries.back().map(|(_, message)| String::from_utf8_lossy(message));
     let last_text = last_text.as_deref().unwrap_or_default();
+    // Without the messages of panics, only the refusal tells a failed allocation from a trap.
+    let heap_fault = machine.refused_heap_len.map(|heap_len| Fault::HeapExhausted { heap_len });
     if let Some(message) = last_text.strip_prefix(PANIC_PREFIX) {
-        return Fault::RustPanic { message: message.replacen(":\n", ": ", 1) };
+        let message = message.trim_start_matches("panicked at ");
+        let panic = Fault::RustPanic { message: message.replacen(":\n", ": ", 1) };
+        return heap_fault.filter(|_| message.contains("memory allocation of")).unwrap_or(panic);
     } else if last_text == PANIC_START {
         let message = "the stack overflowed while the message was formatted".into();
         return Fault::RustPanic { message };
@@ -114,7 +120,7 @@ pub fn diagnose_trap(machine: &OuterMachine, log: &ProgramLog) -> Fault {
     let Some((address, is_write)) =
         instruction.and_then(|instruction| decode_access(instance, instruction.kind))
     else {
-        return Fault::Trap;
+        return heap_fault.unwrap_or(Fault::Trap);
     };
     // One frame can be larger than the guard.
     let lowest_address =

@@ -204,7 +204,11 @@ impl Host<'_> {
     fn call_grow_heap(&mut self, [end_page, ..]: Arguments) -> CallResult {
         let old_end_page = self.outer.get_heap_end_page();
         let added_count = end_page.saturating_sub(old_end_page);
-        if added_count == 0 || added_count > MAX_PAGE_COUNT - self.count_pages() {
+        let is_refused = added_count > MAX_PAGE_COUNT - self.count_pages();
+        let heap_start = u64::from(self.outer.map.heap_base());
+        self.outer.refused_heap_len =
+            is_refused.then(|| end_page.saturating_mul(PAGE_LEN) - heap_start);
+        if added_count == 0 || is_refused {
             return self.charge_gas(cost::GROW_HEAP_BASE).map(|()| old_end_page);
         }
         // Unlike the other calls, this one leaves the gas unchanged if there is too little.

@@ -19,6 +19,8 @@ pub struct OuterMachine {
     pub instance: RawInstance,
     pub blob: ProgramBlob,
     pub map: MemoryMap,
+    /// The length that the heap would have, if the last request to grow it was refused.
+    pub refused_heap_len: Option<u64>,
     is_paged: bool,
     heap_end: u32,
 }
@@ -74,7 +76,7 @@ impl OuterMachine {
             &[argument_address.into(), argument_len.into()],
         );
         instance.set_reg(Reg::SP, map.stack_address_high().into());
-        Ok(Some(Self { instance, blob, map, is_paged, heap_end }))
+        Ok(Some(Self { instance, blob, map, refused_heap_len: None, is_paged, heap_end }))
     }
 
     /// Returns the number of pages of data, heap and stack.
