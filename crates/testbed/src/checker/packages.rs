@@ -15,7 +15,10 @@ use crate::{
     cluster::Layout,
     stand_ins::{SYNTHETIC_CODE_HASH, derive_synthetic_exports},
     summary::LocalTallies,
-    workload::{Content, PackageRecord, ReadDigests, ReadRecord, Rejection},
+    workload::{
+        Content, PackageRecord, ReadDigests, ReadRecord, Rejection, derive_pvm_exports,
+        get_blob_hash,
+    },
 };
 
 /// Checks one package against every guarantee of it that was seen anywhere on this host, and
@@ -129,6 +132,11 @@ fn recompute_report(
         to_hex(&guarantee.report_hash()),
         to_hex(&computed.report.hash())
     );
+    ensure!(
+        guarantee.is_successful(),
+        "its work item failed with {:?}",
+        guarantee.format_results()
+    );
     Ok((bundle.encoded().clone(), computed.exports))
 }
 
@@ -143,6 +151,7 @@ fn append_imports(content: &Content, bundle: &mut Vec<u8>) -> anyhow::Result<Map
             output.map_err(|error| anyhow!("an imported package failed with {error:?}"))?;
         let derive_exports = match source.report().results[0].code_hash {
             SYNTHETIC_CODE_HASH => derive_synthetic_exports,
+            hash if hash == get_blob_hash() => derive_pvm_exports,
             _ => Program::derive_exports,
         };
         let exports = Exports::new(derive_exports(output, source.export_count()).into())?;

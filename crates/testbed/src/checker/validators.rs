@@ -79,10 +79,15 @@ impl ValidatorHistory {
                 } if seen_jobs.insert((package_hash, admission_time)) => {
                     let mut timeline =
                         Timeline { validator, is_lead, package_hash, stages, computation: None };
-                    if timeline.get_elapsed_ms("refined").is_some()
-                        && let Some((refined_slot, refine_usage)) =
-                            refines.get_mut(&package_hash).and_then(VecDeque::pop_front)
-                    {
+                    if let Some(refined_ms) = timeline.get_elapsed_ms("refined") {
+                        // A PVM program does not pass the `Refiner` that records `Refined`.
+                        let refined_time = admission_time + (refined_ms * 1e3) as u64;
+                        let (refined_slot, refine_usage) = refines
+                            .get_mut(&package_hash)
+                            .and_then(VecDeque::pop_front)
+                            .unwrap_or_else(|| {
+                                (layout.timebase.get_run_slot(refined_time), Default::default())
+                            });
                         timeline.computation = Some(Computation {
                             refined_slot,
                             refine_cpu_us,

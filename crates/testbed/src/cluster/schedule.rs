@@ -10,7 +10,7 @@ use coreguard_protocol::{
     development::{build_roster, get_authority_seed},
     messages::{MAX_LISTED_RECORDS, MAX_SMALL_MESSAGE_LEN, kind},
 };
-use coreguard_refine::Program;
+use coreguard_refine::{Program, get_pvm_code_hash};
 
 use super::NodeSpec;
 use crate::{
@@ -45,7 +45,8 @@ pub(super) fn build_base_schedule(
         authorizers[usize::from(authorizer.core)].push(authorizer.hash());
     }
     let addresses = nodes.iter().map(|node| node.address);
-    let roster = build_roster(addresses, authorizers, Program::ALL.map(Program::code_hash).into());
+    let code_hashes = Program::ALL.map(Program::code_hash).into_iter().chain([get_pvm_code_hash()]);
+    let roster = build_roster(addresses, authorizers, code_hashes.collect());
     let last_slot = timebase.get_network_slot(timebase.get_time(scenario.slots));
     let record = Record {
         first_epoch: 0,

@@ -14,7 +14,7 @@ pub use dist::{Dist, SlotRange};
 pub use faults::{Fault, FaultKind, Pick, Trigger};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-pub use rollups::{Defect, ImportPick, ImportRef, Load, Resend, RollupClass};
+pub use rollups::{Defect, ImportPick, ImportRef, Load, ProgramKind, Resend, RollupClass};
 use serde::{Deserialize, Serialize};
 
 /// Why a scenario file is invalid.

@@ -84,6 +84,7 @@ pub struct Load {
     pub bytes: Dist,
     pub imports: Dist,
     pub exports: Dist,
+    pub program: ProgramKind,
     pub refine_ms: Dist,
     pub offset_ms: Dist,
     pub per_slot: f64,
@@ -108,6 +109,7 @@ impl Default for Load {
             bytes: Dist::default(),
             imports: Dist::default(),
             exports: Dist::default(),
+            program: ProgramKind::Native,
             refine_ms: Dist::default(),
             offset_ms: Dist::default(),
             per_slot: 1.0,
@@ -123,6 +125,16 @@ impl Default for Load {
             resend: Default::default(),
         }
     }
+}
+
+/// Which form of the stand-in program a rollup runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProgramKind {
+    /// The built-in `compute`.
+    Native,
+    /// `programs/compute`.
+    Pvm,
 }
 
 /// How segments are chosen within the source packages.

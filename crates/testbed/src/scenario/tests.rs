@@ -47,6 +47,8 @@ fn errors_name_the_key_or_value() {
     let fault = |keys: &str| format!("[[faults]]\nslots = [1, 2]\n{keys}");
     let cases = [
         ("colour = 1".into(), "colour"),
+        (class("program = 'wasm'"), "wasm"),
+        (class("program = 'pvm'\n") + &fault("kind = 'wrong_report'\npick = 'all'"), "pvm"),
         ("rtt_ms = [[1]]".into(), "rtt_ms"),
         ("jitter_ms = -1".into(), "jitter_ms is -1"),
         ("bottleneck = { validators = 0, mbit = 1 }".into(), "bottleneck.validators is 0"),

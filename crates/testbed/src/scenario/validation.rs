@@ -1,6 +1,8 @@
 //! Checks on values and on references between a scenario's tables.
 
-use super::{BottleneckSpec, ClusterSpec, Fault, FaultKind, Hardware, Load, Pick, Scenario};
+use super::{
+    BottleneckSpec, ClusterSpec, Fault, FaultKind, Hardware, Load, Pick, ProgramKind, Scenario,
+};
 
 /// Returns an error with the formatted message unless the condition holds.
 macro_rules! require {
@@ -78,6 +80,13 @@ impl Scenario {
             "count is required unless pick = \"all\", which takes none"
         );
         check_range("count", fault.count.unwrap_or(0) as f64, 0.0, self.cluster.validators.into())?;
+        let mut loads = self.rollups.iter().flat_map(|class| class.iterate_loads());
+        require!(
+            !matches!(fault.kind, FaultKind::SlowRefine | FaultKind::WrongReport)
+                || loads.all(|load| load.program == ProgramKind::Native),
+            "{:?} cannot be applied to program = \"pvm\"",
+            fault.kind
+        );
         match &fault.pick {
             Pick::Systematic(class) | Pick::Guarantors(class) => self.check_classes([class])?,
             Pick::Proxies if self.tickets.is_none() => {

@@ -105,7 +105,7 @@ impl SamplePlan {
 
 impl SamplePackage {
     pub fn get_bundle_len(&self) -> usize {
-        clip_input_len(self.planned.input_len, self.import_count)
+        clip_input_len(self.planned.program, self.planned.input_len, self.import_count)
             + self.import_count * max_import_footprint_in_bundle() as usize
     }
 }

@@ -64,6 +64,9 @@ impl Meter {
                 sample.context_switch_count.saturating_sub(previous.context_switch_count);
             samples.insert(directory, sample);
         }
+        if let Some(cpu_us) = measure_child_cpu_us().filter(|&cpu_us| cpu_us > 0) {
+            total.cpu_us.insert("pvm workers".into(), cpu_us);
+        }
         Usage {
             elapsed_us: self.start.elapsed().as_micros() as u64,
             flush_count: self.flush_count.load(Relaxed),
@@ -71,6 +74,15 @@ impl Meter {
             ..total.clone()
         }
     }
+}
+
+/// Returns the CPU time of the child processes that have exited.
+fn measure_child_cpu_us() -> Option<u64> {
+    let stat = fs::read_to_string("/proc/self/stat").ok()?;
+    // `cutime` and `cstime` are the 14th and 15th fields after the command's name.
+    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(13).take(2);
+    let tick_count: Option<u64> = fields.map(|field| field.parse::<u64>().ok()).sum();
+    Some(tick_count? * 1_000_000 / rustix::param::clock_ticks_per_second())
 }
 
 /// Returns `None` if the thread has ended, or the kernel lacks `CONFIG_SCHED_INFO`.

@@ -57,7 +57,7 @@ impl Builder {
     pub async fn offer_package(self: Arc<Self>, planned: PlannedPackage) -> Arc<Trace> {
         let timebase = self.context.layout.timebase;
         let due_time = timebase.get_time(planned.due_slot);
-        let input_len = clip_input_len(planned.input_len, 0);
+        let input_len = clip_input_len(planned.program, planned.input_len, 0);
         let preparation_time = PREPARATION_TIME + PREPARATION_TIME_PER_BYTE * input_len as u32;
         tokio::time::sleep(get_time_until(due_time).saturating_sub(preparation_time)).await;
         let (builder, to_prepare) = (self.clone(), planned.clone());
@@ -113,10 +113,13 @@ impl Builder {
         let mut content = Content {
             seed: rng.random(),
             imports: context.catalog.lock().pick_imports(&request, &mut rng),
-            ..Content::new(planned, context.calibration)
+            ..Content::new(planned, &context.calibration)
         };
-        content.input_len =
-            clip_input_len(planned.input_len, content.count_imports() + added_count);
+        content.input_len = clip_input_len(
+            planned.program,
+            planned.input_len,
+            content.count_imports() + added_count,
+        );
 
         let (work, core) = (content.build_work(), context.layout.rollups[self.rollup].core);
         let defect = planned.defect.filter(|_| alteration.is_some());

@@ -1,21 +1,23 @@
 //! The bytes of a package, which the builder and the checker both derive from the seed.
 
-use std::{
-    hint::black_box,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use bytes::Bytes;
-use coreguard_client::{PackageBuilder, SignedPackage, Work};
+use coreguard_client::{SignedPackage, Work};
 use coreguard_protocol::{
     ImportSpec, SigningKey, WorkPackage,
     codec::{self, Decode, Encode},
 };
-use coreguard_refine::{BuilderAuthorizer, Program};
+use coreguard_refine::BuilderAuthorizer;
 use jam_std_common::{hash_raw, max_import_footprint_in_bundle};
 use jam_types::ExtrinsicSpec;
 
-use super::{imports::Import, plan::PlannedPackage};
+use super::{
+    imports::Import,
+    plan::PlannedPackage,
+    program::{Calibration, get_blob_len, start_package},
+};
+use crate::scenario::ProgramKind;
 
 /// The round count, the refine time in microseconds and the package ID.
 const PAYLOAD_LEN: usize = 16;
@@ -24,37 +26,6 @@ const AUTHORIZATION_LEN: usize = 34 + 64;
 /// Large inputs are split as `PackageBuilder::publish` splits a file.
 const MAX_EXTRINSIC_COUNT: usize = 16;
 const MIN_EXTRINSIC_LEN: usize = 16 << 10;
-/// Gas for reading the largest input and writing the most exports.
-const MAX_DATA_GAS: u64 = 4_000_000;
-
-/// Converts refine time to rounds of [`Program::Compute`] on this CPU.
-#[derive(Clone, Copy, Debug)]
-pub struct Calibration {
-    rounds_per_ms: f64,
-}
-
-impl Calibration {
-    /// Times the program. The fastest sample counts, because interference only slows a sample.
-    pub fn measure() -> Self {
-        const ROUND_COUNT: u64 = 2_000_000;
-        let rates = (0..200).map(|_| {
-            let start = Instant::now();
-            black_box(Program::run_rounds(black_box(1), black_box(ROUND_COUNT)));
-            ROUND_COUNT as f64 / (start.elapsed().as_secs_f64() * 1e3)
-        });
-        Self { rounds_per_ms: rates.fold(0.0, f64::max) }
-    }
-
-    /// Returns the rounds that take `refine_ms`.
-    pub fn count_rounds(self, refine_ms: f64) -> u64 {
-        (refine_ms * self.rounds_per_ms) as u64
-    }
-
-    /// Returns the longest refine time that fits the gas limit.
-    pub fn get_max_refine_ms(self) -> f64 {
-        (jam_types::max_refine_gas() - MAX_DATA_GAS) as f64 / self.rounds_per_ms
-    }
-}
 
 /// Everything that determines a valid package, apart from its core and anchor slot.
 #[derive(Clone, Debug)]
@@ -63,6 +34,7 @@ pub struct Content {
     pub id: u32,
     /// Derives the extrinsics.
     pub seed: [u8; 32],
+    pub program: ProgramKind,
     pub round_count: u64,
     /// The CPU time that `round_count` stands for. The program only absorbs it.
     pub refine_us: u32,
@@ -73,20 +45,22 @@ pub struct Content {
 }
 
 /// Returns the length nearest to `input_len` that fits a package with `import_count` imports and
-/// has at least one extrinsic.
-pub fn clip_input_len(input_len: usize, import_count: usize) -> usize {
+/// has at least one extrinsic beside that of `program`.
+pub fn clip_input_len(program: ProgramKind, input_len: usize, import_count: usize) -> usize {
     let imports_len = import_count * max_import_footprint_in_bundle() as usize;
-    let max_len = jam_types::max_input() as usize - AUTHORIZATION_LEN - imports_len;
+    let max_len =
+        jam_types::max_input() as usize - AUTHORIZATION_LEN - imports_len - get_blob_len(program);
     input_len.clamp(PAYLOAD_LEN + 1, max_len)
 }
 
 impl Content {
     /// Returns the content of `planned` with its final payload, before its input is chosen.
-    pub(super) fn new(planned: &PlannedPackage, calibration: Calibration) -> Self {
+    pub(super) fn new(planned: &PlannedPackage, calibration: &Calibration) -> Self {
         Self {
             id: planned.id,
             seed: [0; 32],
-            round_count: calibration.count_rounds(planned.refine_ms),
+            program: planned.program,
+            round_count: calibration.count_rounds(planned.program, planned.refine_ms),
             refine_us: (planned.refine_ms * 1e3).ceil() as u32,
             input_len: 0,
             imports: Vec::new(),
@@ -112,7 +86,7 @@ impl Content {
 
     /// Generates and hashes the extrinsics, which takes about 2 ms per MB.
     pub fn build_work(&self) -> Work {
-        let mut builder = PackageBuilder::new(Program::Compute.code_hash())
+        let mut builder = start_package(self.program)
             .payload(&self.get_payload())
             .export_count(self.export_count);
         let mut data = generate_bytes(&self.seed, self.input_len - PAYLOAD_LEN);
@@ -148,12 +122,14 @@ impl Alteration {
         let item = &mut contents.items[0];
         match self {
             Self::ExceedInputLimit => {
-                let len =
-                    clip_input_len(usize::MAX, content.count_imports()) - content.input_len + 1;
+                let len = clip_input_len(content.program, usize::MAX, content.count_imports())
+                    - content.input_len
+                    + 1;
                 let data = generate_bytes(&hash_raw(&content.seed), len);
                 let spec = ExtrinsicSpec { hash: hash_raw(&data).into(), len: len as u32 };
-                item.extrinsics.try_push(spec).expect("there are at most 17 extrinsics");
-                package.extrinsics.push(data);
+                // A PVM program must stay the last extrinsic.
+                item.extrinsics.try_insert(0, spec).expect("there are at most 18 extrinsics");
+                package.extrinsics.insert(0, data);
             }
             Self::CorruptExtrinsic => {
                 let extrinsic = package.extrinsics.last_mut().expect("there is an extrinsic");

@@ -8,6 +8,7 @@ mod builder;
 mod content;
 mod imports;
 mod plan;
+mod program;
 mod reader;
 mod remote;
 mod resend;
@@ -39,13 +40,15 @@ use self::{
     remote::{Follower, list_remote_exporters},
 };
 pub use self::{
-    content::{Calibration, Content},
+    content::Content,
+    program::Calibration,
     reader::{ReadDigests, ReadRecord},
     trace::{PackageRecord, Rejection},
 };
 pub(crate) use self::{
     content::{clip_input_len, generate_bytes},
     plan::PlannedPackage,
+    program::{derive_pvm_exports, get_blob_hash},
 };
 use crate::{
     NotRunnable,
@@ -94,15 +97,9 @@ struct Context {
 impl Workload {
     /// Plans the load and calibrates refine, so call it while the CPU is idle.
     pub fn new(scenario: &Scenario) -> Result<Self, NotRunnable> {
-        let (rollups, calibration) = (scenario.list_rollups(), Calibration::measure());
+        let rollups = scenario.list_rollups();
         let (packages, reads) = (plan_packages(scenario, &rollups), plan_reads(scenario, &rollups));
-        let max_ms = calibration.get_max_refine_ms();
-        if let Some(package) = packages.iter().find(|package| package.refine_ms > max_ms) {
-            return Err(NotRunnable(format!(
-                "refine_ms is {:.0}, but the gas limit allows {max_ms:.0} ms on this CPU",
-                package.refine_ms
-            )));
-        }
+        let calibration = Calibration::measure(&packages)?;
         Ok(Self { scenario: scenario.clone(), calibration, packages, reads })
     }
 
@@ -113,7 +110,7 @@ impl Workload {
 
     /// Returns the payload that a builder gives `planned`.
     pub(crate) fn get_payload(&self, planned: &PlannedPackage) -> Vec<u8> {
-        Content::new(planned, self.calibration).get_payload()
+        Content::new(planned, &self.calibration).get_payload()
     }
 
     /// Offers this host's share to `cluster`, and returns once the last slot and every submission

@@ -2,7 +2,7 @@
 
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::scenario::{Defect, Load, Reads, Resend, Rollup, Scenario};
+use crate::scenario::{Defect, Load, ProgramKind, Reads, Resend, Rollup, Scenario};
 
 /// The draws for one package. Its imports are chosen later, among the packages that exist then.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,6 +20,7 @@ pub struct PlannedPackage {
     pub import_age: usize,
     pub source_count: usize,
     pub export_count: usize,
+    pub program: ProgramKind,
     pub refine_ms: f64,
     pub defect: Option<Defect>,
     pub resends: Vec<Resend>,
@@ -87,6 +88,7 @@ fn draw_package(
         import_age: load.import_age.draw_count(rng),
         source_count: load.import_sources.draw_count(rng),
         export_count: load.exports.draw_count(rng).min(jam_types::max_exports() as usize),
+        program: load.program,
         refine_ms: load.refine_ms.draw(rng),
         defect,
         resends,

@@ -16,7 +16,8 @@ use super::{
     plan::{plan_packages, plan_reads},
 };
 use crate::scenario::{
-    Defect, ImportPick, ImportRef, Load, Scenario, tests::parse_with_header as parse_scenario,
+    Defect, ImportPick, ImportRef, Load, ProgramKind, Scenario,
+    tests::parse_with_header as parse_scenario,
 };
 
 fn create_network() -> Network {
@@ -33,6 +34,7 @@ fn create_content(id: u32, input_len: usize, export_count: usize) -> Content {
     Content {
         id,
         seed: [7; 32],
+        program: ProgramKind::Native,
         round_count: 1,
         refine_us: 1_500,
         input_len,
@@ -178,7 +180,7 @@ fn zipf_importers_share_one_ranking() {
 #[test]
 fn clipped_input_is_exactly_at_the_limit() {
     let (network, key) = (create_network(), SigningKey::new([1; 32]));
-    let mut content = create_content(0, clip_input_len(usize::MAX, 3), 0);
+    let mut content = create_content(0, clip_input_len(ProgramKind::Native, usize::MAX, 3), 0);
     let source = create_source(1, 0, 3);
     content.imports.push(Import {
         root: source.segments_root().into(),
@@ -193,7 +195,8 @@ fn clipped_input_is_exactly_at_the_limit() {
 
 #[test]
 fn corrupt_extrinsic_fails_its_hash() {
-    let (content, key) = (create_content(0, clip_input_len(0, 0), 0), SigningKey::new([1; 32]));
+    let (content, key) =
+        (create_content(0, clip_input_len(ProgramKind::Native, 0, 0), 0), SigningKey::new([1; 32]));
     let mut signed = content.build_work().sign(&create_network(), 0, 0, &key);
     Alteration::CorruptExtrinsic.apply(&content, &mut signed, &key);
     let encoded = [signed.encoded.clone(), signed.extrinsics[0].clone()].concat().into();
