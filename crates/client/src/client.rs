@@ -11,11 +11,12 @@ use coreguard_network::{
     Endpoint, EndpointConfig, Role, TrafficClass, bind_socket, quinn::AsyncUdpSocket,
 };
 use coreguard_protocol::{
-    ChainView, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot, ValIndex,
+    ChainView, MAX_CLOCK_SKEW, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot,
+    ValIndex,
 };
 use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
 use coreguard_request::{Method, ReplyOf, RequestOf, call};
-use coreguard_runtime::{Clock, SystemClock};
+use coreguard_runtime::{Clock, FlooredClock, SystemClock};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -35,7 +36,7 @@ pub struct ClientConfig {
     pub schedule: Arc<Schedule>,
     /// The socket of all connections.
     pub socket: Arc<dyn AsyncUdpSocket>,
-    /// Decides the current slot. It must be within 500 ms of the validators' clocks.
+    /// Decides the current slot. It must not be more than 500 ms ahead of the validators' clocks.
     pub clock: Arc<dyn Clock>,
     /// Derives the connection key and every random choice. It is unrelated to the builder key.
     pub seed: Seed,
@@ -84,7 +85,7 @@ pub struct Client {
     pub(crate) endpoint: Endpoint,
     pub(crate) recovery: Recovery,
     pub(crate) schedule_fetcher: ScheduleFetcher,
-    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) clock: Arc<FlooredClock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
@@ -111,6 +112,7 @@ impl Client {
             link_mbit,
             bootstrap_peers,
         } = config;
+        let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
         let mut rng = ChaCha8Rng::from_seed(seed.derive_random_seed(b"client"));
         let secret_key = connection_key.map_or_else(
             || seed.derive_random_seed(b"client connection key"),

@@ -39,6 +39,7 @@ mod holders;
 mod listing;
 mod local_report;
 mod local_run;
+mod network_time;
 mod read;
 mod status;
 mod submit;

@@ -125,6 +125,7 @@ impl Client {
         core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        self.sync_clock().await;
         let listing =
             Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
         listing.run(anchor_slots).await

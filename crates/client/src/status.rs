@@ -3,13 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    AuthorizerHash, CoreIndex, Epoch, EpochIndex, Group, Slot, Tenure, ValIndex, Validator,
-    list_tenures,
+    AuthorizerHash, CoreIndex, Epoch, EpochIndex, Group, MAX_CLOCK_SKEW, Slot, Tenure, ValIndex,
+    Validator, list_tenures,
     messages::{CustodyStatus, LotteryStatus, NodeStatus},
 };
 use coreguard_request::methods::{
     GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
 };
+use coreguard_runtime::Clock;
 use tokio::time::Instant;
 
 use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
@@ -117,6 +118,12 @@ impl Client {
                 Err(error) => (Err(error), None),
             })
             .unzip();
+        let is_ahead =
+            |status: &&ValidatorStatus| status.clock_offset_ms > MAX_CLOCK_SKEW.as_millis() as i64;
+        let ahead_count = validators.iter().flatten().filter(is_ahead).count();
+        if ahead_count >= self.parameters().confirmation_threshold() && self.sync_clock().await {
+            return Box::pin(self.fetch_network_status()).await;
+        }
         let replaced_validators = ((0..).zip(&validators))
             .flat_map(|(index, status)| {
                 let custody = status.as_ref().ok().and_then(|status| status.custody);

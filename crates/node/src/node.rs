@@ -4,18 +4,19 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
-    EpochIndex, Network, PeerId, Refusal, Schedule, Seed, Slot, ValIndex, development,
+    EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Refusal, Schedule, Seed, Slot, ValIndex,
+    development,
     messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
 use coreguard_recovery::{Recovery, RecoveryConfig};
-use coreguard_runtime::{Pool, get_cpu_count, run_blocking, start_validator_pools};
+use coreguard_runtime::{FlooredClock, Pool, get_cpu_count, run_blocking, start_validator_pools};
 use coreguard_store::{Identity, StoreConfig};
 use rand::Rng;
 use tokio::{sync::broadcast, time::sleep};
 
 use crate::{
     Environment, Event, Settings, Timeline,
-    chain::{Chain, ClockChecker, Peers, ScheduleFollower, ScheduleLog},
+    chain::{Chain, ClockChecker, FloorKeeper, Peers, ScheduleFollower, ScheduleLog, load_floor},
     custody::{Custody, DataDirectory, DirectoryWatcher, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
@@ -103,12 +104,15 @@ impl Node {
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (directory, schedule_log) = run_blocking(Pool::Short, move || {
+        let (directory, floor, schedule_log) = run_blocking(Pool::Short, move || {
             let directory = DataDirectory::open(file_system, store_config)?;
+            let floor = load_floor(&directory.files, &directory.signing_log, network.parameters());
             let schedule_log = ScheduleLog::load(directory.files.clone(), network);
-            Ok::<_, StartError>((directory, schedule_log))
+            Ok::<_, StartError>((directory, floor, schedule_log))
         })
         .await?;
+        let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
+        clock.set_floor(floor);
 
         let (schedule, chain_seed) =
             (schedule_log.schedule.clone(), seed.derive_random_seed(b"node"));
@@ -139,6 +143,7 @@ impl Node {
         let schedule =
             ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);
         ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
+        FloorKeeper::start(peers.clone(), files.clone(), &supervisor);
 
         let cache_bytes = (settings.cache_mib as usize) << 20;
         let custody = Custody::start(

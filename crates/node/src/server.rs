@@ -82,6 +82,15 @@ impl Server {
         call.reply(&self.get_node_status()).await
     }
 
+    /// Serves CE 234.
+    async fn serve_time(
+        &self,
+        mut call: Call<'_, methods::GetNetworkTime>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        call.reply(&self.chain.get_network_time()).await
+    }
+
     /// Serves CE 249.
     async fn serve_process_info(
         &self,
@@ -181,6 +190,7 @@ impl Server {
             GetSegments: Anyone => reads.serve_segments,
 
             GetNodeStatus: Anyone => self.serve_status,
+            GetNetworkTime: Anyone => self.serve_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             GetProcessInfo: Anyone => self.serve_process_info,
             GetGuarantorLoad: Anyone => guarantor.serve_load,

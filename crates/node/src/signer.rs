@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use coreguard_protocol::{
     Assurance, ChainView, Package, Reason, Refusal, Seed, Signature, SigningKey, Slot,
-    WorkPackageHash, WorkReportHash, get_guarantee_message,
-    messages::{GuaranteeKey, ReportSignature, TicketBody, TicketEnvelope, TicketId},
+    WorkReportHash, get_guarantee_message,
+    messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::{SigningError, SigningLog};
@@ -17,13 +17,12 @@ use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
-    custody::{AssurableShard, Catalog, Custody, SyncProgress},
+    custody::{AssurableShard, Custody, SyncProgress},
     request::RequestError,
     timing::SYNCING_RETRY_DELAY,
 };
 
-/// Over two days at the admission limit of 6 s slots. Slots that were signed by a clock that was
-/// ahead occur again, and can be signed then only if the log still has them.
+/// Over two days at the admission limit of 6 s slots, and so more than any signing window.
 const MAX_LOGGED_REPORTS: usize = 65_536;
 
 pub struct Signer {
@@ -31,15 +30,13 @@ pub struct Signer {
     ticket_key: Secret,
     log: Arc<SigningLog>,
     chain: Arc<Chain>,
-    catalog: Catalog,
     progress: Arc<SyncProgress>,
 }
 
 impl Signer {
     pub fn new(seed: Seed, log: Arc<SigningLog>, chain: Arc<Chain>, custody: &Custody) -> Self {
         let (key, ticket_key) = (seed.derive_signing_key(), seed.derive_keyset().bandersnatch);
-        let (catalog, progress) = (custody.catalog.clone(), custody.progress.clone());
-        Self { key, ticket_key, log, chain, catalog, progress }
+        Self { key, ticket_key, log, chain, progress: custody.progress.clone() }
     }
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
@@ -78,13 +75,7 @@ impl Signer {
             (self.log.clone(), package.hash(), package.anchor_slot());
         let record =
             move || log.record(package_hash.0, report_hash.0, anchor_slot, first_signable_anchor);
-        let (recorded, checked) = tokio::join!(
-            biased;
-            run_blocking(Pool::Short, record),
-            self.check_stored_guarantees(package_hash, report_hash),
-        );
-        checked?;
-        recorded.map_err(|error| match error {
+        run_blocking(Pool::Short, record).await.map_err(|error| match error {
             SigningError::Conflict { .. } => {
                 tracing::error!(%error, "refused to sign a second report for one package");
                 Reason::ConflictingReport.into()
@@ -96,34 +87,15 @@ impl Signer {
         Ok(ReportSignature { report_hash, signature })
     }
 
-    /// Refuses if a group with this validator has guaranteed another report. That is the only record
-    /// of a signature if the network's time went back and the log was lost.
-    async fn check_stored_guarantees(
-        &self,
-        package_hash: WorkPackageHash,
-        report_hash: WorkReportHash,
-    ) -> Result<(), RequestError> {
-        let (catalog, key) = (self.catalog.clone(), GuaranteeKey::Package(package_hash));
-        for guarantee in run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await? {
-            if guarantee.report_hash() != report_hash
-                && let Some(epoch) = self.chain.get_epoch_at(guarantee.slot())
-                && let Some(own_index) = epoch.find_validator(&self.chain.own_key)
-                && let Some(group) = epoch.get_guarantors(guarantee.core(), guarantee.slot())
-                && group.contains(&own_index)
-            {
-                tracing::error!(
-                    ?package_hash,
-                    "refused to sign a report that contradicts a guarantee"
-                );
-                return Err(Reason::ConflictingReport.into());
-            }
-        }
-        Ok(())
+    /// Refuses until R peers agree with the clock and the newest guarantees are fetched.
+    fn check_synced(&self) -> Result<(), Refusal> {
+        let synced = self.chain.agreement.get_agreed_time().and(self.progress.get_caught_up_from());
+        synced.map(drop).ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 
     pub fn sign_assurance(&self, shard: &AssurableShard) -> Result<Assurance, Refusal> {
         let (chain, guarantee) = (&self.chain, shard.guarantee());
-        self.get_first_signable_anchor()?;
+        self.check_synced()?;
         let slot = chain.get_current_slot();
         chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
         if guarantee.is_expired(chain.parameters(), slot) {
@@ -139,7 +111,7 @@ impl Signer {
         lottery: &Lottery,
         id: TicketId,
     ) -> Result<Signature, Refusal> {
-        self.get_first_signable_anchor()?;
+        self.check_synced()?;
         Ok(lottery.sign_acknowledgement(id, &self.key))
     }
 

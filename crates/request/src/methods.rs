@@ -85,6 +85,7 @@ define_methods! {
     ResumeShare = RESUME_SHARE: Small<(WorkPackageHash, u32)> => Data;
 
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
+    GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
     GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
     GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;

@@ -1,7 +1,11 @@
 //! Wall-clock time, behind a trait so that tests can skew or simulate it, and CPU time.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
+use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
@@ -38,6 +42,49 @@ impl TokioClock {
 impl Clock for TokioClock {
     fn now(&self) -> Duration {
         self.start_time + self.start_instant.elapsed()
+    }
+}
+
+/// A wall clock with a lower bound, its *floor*, which advances with the monotonic clock.
+pub struct FlooredClock {
+    wall_clock: Arc<dyn Clock>,
+    /// The wall clock is used while it is at most this far below the floor, so that errors of
+    /// measurement do not accumulate in the floor.
+    tolerance: Duration,
+    floor: RwLock<Option<TokioClock>>,
+}
+
+impl FlooredClock {
+    /// Creates a clock without a floor.
+    pub fn new(wall_clock: Arc<dyn Clock>, tolerance: Duration) -> Self {
+        Self { wall_clock, tolerance, floor: RwLock::default() }
+    }
+
+    /// Returns the floor's present value.
+    pub fn get_floor(&self) -> Option<Duration> {
+        self.floor.read().as_ref().map(TokioClock::now)
+    }
+
+    /// Replaces the floor's present value.
+    pub fn set_floor(&self, floor: Option<Duration>) {
+        *self.floor.write() = floor.map(TokioClock::new);
+    }
+
+    /// Returns how far this clock is ahead of the wall clock.
+    pub fn get_offset(&self) -> Duration {
+        self.get_offset_from(self.wall_clock.now())
+    }
+
+    fn get_offset_from(&self, wall_time: Duration) -> Duration {
+        let offset = self.get_floor().unwrap_or_default().saturating_sub(wall_time);
+        if offset > self.tolerance { offset } else { Duration::ZERO }
+    }
+}
+
+impl Clock for FlooredClock {
+    fn now(&self) -> Duration {
+        let wall_time = self.wall_clock.now();
+        wall_time + self.get_offset_from(wall_time)
     }
 }
 

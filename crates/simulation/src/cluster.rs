@@ -23,7 +23,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep};
 
-use crate::{Host, HostIndex, Observer, TestPackage, disks::DATA_DIRECTORY, observer::Probe};
+use crate::{
+    Host, HostIndex, Observer, TestPackage, disks::DATA_DIRECTORY, host::SkewedClock,
+    observer::Probe,
+};
 
 const GENESIS_TIME: Duration = Duration::from_secs(1_800_000_000);
 const BUILDER_KEY_ID: u32 = 1_000_000;
@@ -90,6 +93,8 @@ pub struct Cluster {
     /// The link of a new process or client.
     pub link: Link,
     clock: TokioClock,
+    /// Ahead of `clock` by the largest error that all hosts have shared.
+    network_clock: Arc<SkewedClock>,
     next_client_index: HostIndex,
 }
 
@@ -117,6 +122,7 @@ impl Cluster {
             rng,
             link,
             clock,
+            network_clock: Arc::new(SkewedClock::new(clock)),
         };
         cluster.restart(0..validator_count).await;
         assert!(cluster.wait_until_signing(100).await, "a new network does not start signing");
@@ -151,9 +157,24 @@ impl Cluster {
             .expect("every validator has a host")
     }
 
-    /// Returns the true slot.
+    /// Returns the slot that the network must be in.
     pub fn get_slot(&self) -> Slot {
-        self.parameters().get_slot(self.clock.now())
+        self.parameters().get_slot(self.network_clock.now())
+    }
+
+    /// Sets the clocks of all hosts `slot_count` slots ahead of the true time. The network's slots
+    /// then follow, and do not go back with a later call.
+    pub fn set_clocks_ahead(&self, slot_count: Slot) {
+        let offset = self.parameters().slot_duration() * slot_count;
+        let network_offset = self.network_clock.now().saturating_sub(self.clock.now()).max(offset);
+        self.network_clock.set_offset(network_offset.as_millis() as i64);
+        self.hosts.iter().for_each(|host| host.set_clock_offset(offset.as_millis() as i64));
+    }
+
+    /// Takes the network's slot from host `index`. Floors do not advance while all hosts are down.
+    pub fn follow_host_time(&self, index: HostIndex) {
+        let time_ms = self.get_host(index).get_status().expect("the host runs").sync.time_ms;
+        self.network_clock.set_offset(time_ms as i64 - self.clock.now().as_millis() as i64);
     }
 
     /// Returns the current guarantors of `core`.
@@ -209,6 +230,7 @@ impl Cluster {
             process_number: host.start_count,
             is_killed: host.is_killed.clone(),
             clock: host.clock.clone(),
+            network_clock: self.network_clock.clone(),
             behavior: host.behavior.clone(),
         });
         let environment = Environment {
@@ -309,7 +331,8 @@ impl Cluster {
 
     /// Waits until `slot` starts.
     pub async fn wait_for_slot(&self, slot: Slot) {
-        sleep(self.parameters().get_slot_start(slot).saturating_sub(self.clock.now())).await;
+        sleep(self.parameters().get_slot_start(slot).saturating_sub(self.network_clock.now()))
+            .await;
     }
 
     /// Waits until the next rotation starts.

@@ -10,8 +10,8 @@ use coreguard_protocol::{
     codec,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListPosition, ListRequest, ListResponse, ListSpan,
-        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, NodeStatus, ShardParts, ShardRequest, SurveyRequest,
-        kind,
+        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, NetworkTime, NodeStatus, ShardParts, ShardRequest,
+        SurveyRequest, kind,
     },
 };
 use coreguard_runtime::Clock;
@@ -213,6 +213,10 @@ impl Responder {
                 first_signable_anchor: Some(0),
                 first_synced_anchor: 0,
             })],
+            kind::GET_NETWORK_TIME => {
+                let time_ms = self.clock.now().as_millis() as u64;
+                vec![codec::encode(&NetworkTime { time_ms, floor_ms: time_ms })]
+            }
             kind::LIST_GUARANTEES => {
                 let ListRequest { first_slot, end_slot, core, after } =
                     codec::decode(request).ok()?;

@@ -39,6 +39,16 @@ pub(crate) struct SkewedClock {
     offset_ms: AtomicI64,
 }
 
+impl SkewedClock {
+    pub fn new(true_clock: TokioClock) -> Self {
+        Self { true_clock, offset_ms: AtomicI64::new(0) }
+    }
+
+    pub fn set_offset(&self, offset_ms: i64) {
+        self.offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+}
+
 impl Clock for SkewedClock {
     fn now(&self) -> Duration {
         let time_ms = self.true_clock.now().as_millis() as u64;
@@ -84,7 +94,7 @@ impl Host {
             disk: MemoryFileSystem::new(disk_seed),
             behavior: Arc::default(),
             node: None,
-            clock: Arc::new(SkewedClock { true_clock, offset_ms: AtomicI64::new(0) }),
+            clock: Arc::new(SkewedClock::new(true_clock)),
             start_count: 0,
             is_killed: Arc::default(),
         }
@@ -97,7 +107,7 @@ impl Host {
 
     /// Sets how far its clock is ahead of the true time.
     pub fn set_clock_offset(&self, offset_ms: i64) {
-        self.clock.offset_ms.store(offset_ms, Ordering::Relaxed);
+        self.clock.set_offset(offset_ms);
     }
 
     /// Returns the state of its process, if one runs.

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use coreguard_client::SignedPackage;
 use coreguard_network::{Interceptor, MessageContext};
 use coreguard_protocol::{
-    Assurance, ChainView, CodeHash, Hash, Public, ReportGuarantee, Schedule, ValIndex,
-    WorkPackageHash, WorkReportHash,
+    Assurance, ChainView, CodeHash, Hash, MAX_CLOCK_SKEW, Public, ReportGuarantee, Schedule,
+    ValIndex, WorkPackageHash, WorkReportHash,
     codec::{self, Encode},
     messages::{GroupUpdate, ReportSignature, Status, kind},
 };
@@ -130,6 +130,7 @@ pub(crate) struct Probe {
     pub process_number: u32,
     pub is_killed: Arc<AtomicBool>,
     pub clock: Arc<dyn Clock>,
+    pub network_clock: Arc<dyn Clock>,
     pub behavior: Arc<Mutex<Behavior>>,
 }
 
@@ -237,8 +238,14 @@ impl Probe {
             });
             window.contains(&slot) && index.is_some()
         };
-        let slot = schedule.parameters().get_slot(self.clock.now());
-        if !is_current(slot) && !is_current(slot.saturating_sub(1)) {
+        // A validator whose wall clock is behind follows its floor, which is within the skew.
+        let (wall_time, network_time) = (self.clock.now(), self.network_clock.now());
+        let [first_slot, slot] = match wall_time < network_time {
+            true => [wall_time.max(network_time - MAX_CLOCK_SKEW), network_time + MAX_CLOCK_SKEW],
+            false => [wall_time; 2],
+        }
+        .map(|time| schedule.parameters().get_slot(time));
+        if !(first_slot.saturating_sub(1)..=slot).any(is_current) {
             let package = package.hash();
             self.observer.report(Violation::NotCurrent { host: self.host, package, slot });
         }

@@ -114,10 +114,13 @@ impl SigningLog {
         self.history.read().reports.contains_key(package_hash)
     }
 
+    /// Returns the anchor slot below which every unrecorded package is refused.
+    pub fn get_pruned_slot_end(&self) -> u32 {
+        self.history.read().pruned_slot_end
+    }
+
     /// Forgets the lowest anchors if there are more than `max_report_count` reports, and from then on
     /// refuses every anchor up to the highest one forgotten. It also does any due compaction.
-    ///
-    /// No clock is involved, because pruning by one that is ahead would block the true slots.
     pub fn prune(&self, max_report_count: usize) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         let pruned_slot_end = self.history.read().select_pruned_slot_end(max_report_count);

@@ -8,6 +8,7 @@ from typing import Self
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .check import ReportCheck, ReportChecker
+from .clock import sync_clock
 from .cursor import Cursor
 from .description import Description, describe_package
 from .errors import ExpiredError, RejectedError, UnavailableError
@@ -169,6 +170,7 @@ class Client:
         Raises `UnavailableError` if too few synced validators answer for a complete list.
         """
         self.network.parameters.check_core(core)
+        await self.sync_clock()
         max_end_slot = self.network.parameters.get_anchor_end_slot()
         end_slot = max_end_slot if end_slot is None else min(end_slot, max_end_slot)
         return await list_packages(self._peers, core, range(from_slot, end_slot))
@@ -188,6 +190,11 @@ class Client:
         size, indices = guarantee.report.get_file_size(), range(guarantee.report.export_count)
         segments = await self.fetch_segments(guarantee, indices, from_shards=from_shards)
         return b"".join(segment.data for segment in segments)[:size]
+
+    async def sync_clock(self) -> bool:
+        """Follows the network's time if that is ahead of the local clock, and returns whether the
+        current slot moved. Call it before `build_package`; the other methods call it themselves."""
+        return await sync_clock(self._peers)
 
     async def fetch_schedule(self) -> None:
         """Adds the records of all epochs up to the current one to `network`."""

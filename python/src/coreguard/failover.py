@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
 
+from .clock import sync_clock
 from .codec import Reader, decode_exact
 from .errors import (
     ClockError,
@@ -159,7 +160,8 @@ class Failover:
         if not self._is_clock_checked:
             statuses = await _poll_statuses(self._peers, validators[:3], lambda _: True)
             self._is_clock_checked = len(statuses) >= 2
-            if error := _find_clock_error(statuses):
+            error = _find_clock_error(statuses)
+            if error and not await _catch_up_clock(self._peers, statuses):
                 self.record_error(error)
 
 
@@ -178,11 +180,19 @@ async def wait_for_signable_slot(peers: Peers, core: int, deadline: float) -> in
                 statuses = await _poll_statuses(
                     peers, await peers.fetch_guarantors(core), is_signing
                 )
+                if await _catch_up_clock(peers, statuses):
+                    continue
                 if sum(map(is_signing, statuses)) >= 2:
                     return get_current_slot()
                 await asyncio.sleep(_MIN_RETRY_SECS)
     cause = _find_clock_error(statuses) or f"fewer than two guarantors of core {core} are signing"
     raise UnavailableError(f"no new package was sent: {cause}")
+
+
+async def _catch_up_clock(peers: Peers, statuses: Sequence[NodeStatus]) -> bool:
+    """Returns whether the network's time was advanced because one of `statuses` is ahead of it."""
+    latest_ms = peers.network.parameters.get_network_time_ms() + MAX_CLOCK_SKEW_MS
+    return any(status.time_ms > latest_ms for status in statuses) and await sync_clock(peers)
 
 
 async def _poll_statuses(

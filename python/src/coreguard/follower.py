@@ -8,6 +8,7 @@ from contextlib import aclosing, suppress
 from itertools import groupby
 from typing import Self
 
+from .clock import sync_clock
 from .cursor import Cursor
 from .errors import CoreguardError, ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
@@ -109,6 +110,8 @@ class Follower:
                 times_ms.append(status.time_ms)
                 if len(times_ms) == parameters.quorum:
                     time_ms = sorted(times_ms, reverse=True)[parameters.max_faulty_count]
+                    if parameters.get_slot(time_ms) > parameters.get_current_slot():
+                        await sync_clock(self._peers)
                     return min(parameters.get_slot(time_ms), parameters.get_current_slot())
         raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
 

@@ -10,6 +10,7 @@ from functools import lru_cache
 from ipaddress import IPv6Address
 from os import PathLike
 from pathlib import Path
+from time import monotonic_ns
 from typing import Any, Self, TypeVar
 
 from .codec import Reader, encode_int, encode_list, encode_option
@@ -20,10 +21,17 @@ T = TypeVar("T")
 
 MAX_CLOCK_SKEW_MS = 500
 
+# For each network, a time that it has reached, less the monotonic clock's reading at that time.
+_floor_offsets_ms: dict["Parameters", int] = {}
+
 
 def get_time_ms() -> int:
     """Returns the local clock's time since the Unix epoch."""
     return time.time_ns() // 1_000_000
+
+
+def get_monotonic_ms() -> int:
+    return monotonic_ns() // 1_000_000
 
 
 @dataclass(frozen=True)
@@ -70,12 +78,22 @@ class Parameters:
     def get_slot(self, time_ms: int) -> int:
         return max(0, time_ms - self.genesis_time_ms) // self.slot_ms
 
+    def get_network_time_ms(self) -> int:
+        """Returns the local clock's time, unless `sync_clock` has found the network to be ahead."""
+        time_ms, offset_ms = get_time_ms(), _floor_offsets_ms.get(self)
+        floor_ms = 0 if offset_ms is None else get_monotonic_ms() + offset_ms
+        return floor_ms if floor_ms > time_ms + MAX_CLOCK_SKEW_MS else time_ms
+
+    def set_floor_offset(self, offset_ms: int) -> None:
+        """Records that the network's time is at least `get_monotonic_ms() + offset_ms`."""
+        _floor_offsets_ms[self] = offset_ms
+
     def get_current_slot(self) -> int:
-        return self.get_slot(get_time_ms())
+        return self.get_slot(self.get_network_time_ms())
 
     def get_anchor_end_slot(self) -> int:
         """Returns the first slot at which no package can have been anchored yet."""
-        return self.get_slot(get_time_ms() + 2 * MAX_CLOCK_SKEW_MS) + 1
+        return self.get_slot(self.get_network_time_ms() + 2 * MAX_CLOCK_SKEW_MS) + 1
 
     def get_epoch(self, slot: int) -> int:
         return slot // self.epoch_slots

@@ -22,6 +22,7 @@ use coreguard_protocol::{
     EpochIndex, Public, Record, RecordList, RosterError, Schedule, ScheduleError, SigningKey,
     codec::DecodeError, hex::to_hex,
 };
+use coreguard_runtime::Clock;
 use coreguard_runtime::{Pool, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
@@ -147,6 +148,8 @@ impl Authority {
                 Ok(_) => {}
                 Err(error) => errors.push(format_error(&error)),
             }
+            // By a clock that is behind, no record would be due.
+            self.client.sync_clock().await;
             match self.advance(&target).await {
                 Ok(()) if check_key(&self.client.schedule, self.key.public()).is_err() => {
                     return Ok(());
@@ -173,6 +176,7 @@ impl Authority {
         }
         self.is_published = false;
         let mut answers = self.client.exchange_with_all(&target.roster).await;
+        self.client.sync_clock().await;
         let current_epoch = check_answers(&self.client, self.key.public(), target, &answers)?;
         let old_end_epoch = self.client.schedule.end_epoch();
         self.sign_due_records(current_epoch, target, &answers).await?;

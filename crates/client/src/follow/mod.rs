@@ -143,7 +143,11 @@ impl Follower {
     async fn run_complete_round(&mut self) -> Result<(), Error> {
         let (client, first_slot) = (self.client.clone(), self.listed_end);
         let parameters = client.parameters();
-        let slot = client.fetch_confirmed_slot().await?.min(client.get_current_slot());
+        let confirmed_slot = client.fetch_confirmed_slot().await?;
+        if confirmed_slot > client.get_current_slot() {
+            client.sync_clock().await;
+        }
+        let slot = confirmed_slot.min(client.get_current_slot());
         let oldest_retained = parameters.get_oldest_retained_anchor(client.get_current_slot());
         if self.cursor.has_advanced && first_slot < oldest_retained {
             return Err(Error::ExpiredCursor { first_slot, oldest_retained });

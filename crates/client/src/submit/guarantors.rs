@@ -69,7 +69,7 @@ impl Client {
     ///
     /// A builder that commits to its bytes before it sends them should anchor at this slot: a
     /// package that is anchored before its guarantors started occupies a whole signing window.
-    /// It fails if the local clock is wrong by more than a signing window, or if the schedule has
+    /// It fails if the local clock is ahead by more than a signing window, or if the schedule has
     /// ended that long ago.
     pub async fn wait_for_signable_slot(&self, core: CoreIndex) -> Result<Slot, Error> {
         self.check_core(core)?;
@@ -81,6 +81,9 @@ impl Client {
                 Some(statuses) => find_clock_offset(statuses),
                 None => self.measure_clock_offset(core).await,
             };
+            if self.catch_up_clock(offset).await {
+                continue;
+            }
             if let Some(offset) =
                 offset.filter(|offset| offset.validators_ahead_ms.unsigned_abs() > window_ms)
             {
@@ -117,7 +120,15 @@ impl Client {
     }
 
     pub(super) async fn measure_clock_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
-        find_clock_offset(self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?)
+        let statuses = self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?;
+        let offset = find_clock_offset(statuses);
+        if self.catch_up_clock(offset).await { None } else { offset }
+    }
+
+    /// Returns whether the clock was advanced because the guarantors are ahead by `offset`.
+    async fn catch_up_clock(&self, offset: Option<ClockOffset>) -> bool {
+        offset.is_some_and(|offset| offset.validators_ahead_ms > 0)
+            && Box::pin(self.sync_clock()).await
     }
 
     /// Returns the guarantors of `core` in `slot`: in random order, but the reachable ones first,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, future::pending};
 
-use coreguard_protocol::{CoreIndex, Reason, SigningKey, VerifiedReceipt};
+use coreguard_protocol::{CoreIndex, MAX_CLOCK_SKEW, Reason, SigningKey, VerifiedReceipt};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
@@ -71,6 +71,7 @@ impl Issuer<'_> {
         let may_abandon = self.journal.is_none();
         loop {
             let package = self.issue_package(core).await?;
+            let clock_offset = self.client.clock.get_offset();
             let submission = Submission::new(self.client, &package, self.observer);
             let submission = submission.run_unless_abandoned(may_abandon);
             // The next `issue_package` then knows whether a guarantor is down.
@@ -85,6 +86,9 @@ impl Issuer<'_> {
                 Ok(None) => self.client.wait_for_slot(package.anchor_slot.saturating_add(1)).await,
                 Err(SubmitError::Expired(Cause::Refused(refusal)))
                     if refusal.reason == Reason::AnchoredBeforeStart => {}
+                // The package was anchored before the client knew the network's time.
+                Err(SubmitError::Expired(_))
+                    if self.client.clock.get_offset() > clock_offset + MAX_CLOCK_SKEW => {}
                 Err(error) => return Err(error),
             }
         }

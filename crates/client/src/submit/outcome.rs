@@ -11,6 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_request::{Fanout, methods::FindGuarantees};
+use coreguard_runtime::Clock;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 

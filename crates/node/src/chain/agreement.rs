@@ -3,51 +3,69 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{MAX_CLOCK_SKEW, Slot};
-use coreguard_runtime::Clock;
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout},
-};
+use coreguard_runtime::{Clock, FlooredClock, TokioClock};
+use tokio::{sync::watch, time::timeout};
 
 use crate::timing::CLOCK_CHECK_INTERVAL;
 
 pub struct ClockAgreement {
-    clock: Arc<dyn Clock>,
+    clock: Arc<FlooredClock>,
     progress: watch::Sender<Progress>,
 }
 
 #[derive(Default)]
 struct Progress {
-    /// A reading of the clock that R peers agreed with, and when it was taken.
-    agreement: Option<(Duration, Instant)>,
+    /// A reading of the clock that R peers agreed with, advanced by the monotonic clock.
+    agreement: Option<TokioClock>,
     /// The same for two thirds of the validators, this one included.
-    expiry_agreement: Option<(Duration, Instant)>,
-    /// Set at the start, and again if the clock was far ahead then. The disk may lack signatures of
-    /// packages anchored earlier.
+    expiry_agreement: Option<TokioClock>,
+    /// The same for a quorum that has this time as its floor, so that its slots never occur again.
+    floor_agreement: Option<TokioClock>,
+    /// Set once. The disk may lack signatures of packages anchored earlier.
     first_signable_anchor: Option<Slot>,
 }
 
+/// Returns whether `clock` has been set since `reading` was taken from it.
+pub(super) fn has_jumped(clock: &FlooredClock, reading: TokioClock) -> bool {
+    clock.now().abs_diff(reading.now()) > MAX_CLOCK_SKEW
+}
+
 impl ClockAgreement {
-    pub fn new(clock: Arc<dyn Clock>) -> Self {
+    pub fn new(clock: Arc<FlooredClock>) -> Self {
         Self { clock, progress: watch::Sender::default() }
     }
 
     /// Returns the time, unless the clock is unconfirmed or has jumped since peers confirmed it.
     pub fn get_agreed_time(&self) -> Option<Duration> {
-        let (agreed_time, instant) = self.progress.borrow().agreement?;
-        let (expected_time, time) = (agreed_time + instant.elapsed(), self.clock.now());
-        (time.abs_diff(expected_time) <= MAX_CLOCK_SKEW).then_some(time.min(expected_time))
+        self.check_reading(self.progress.borrow().agreement)
+    }
+
+    /// Returns whether two thirds of the validators have confirmed the clock since it last jumped.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.check_reading(self.progress.borrow().expiry_agreement).is_some()
+    }
+
+    /// Returns whether a quorum has the present time as its floor.
+    pub(super) fn is_irreversible(&self) -> bool {
+        self.check_reading(self.progress.borrow().floor_agreement).is_some()
+    }
+
+    /// Returns the time, unless the clock has jumped since `reading`.
+    fn check_reading(&self, reading: Option<TokioClock>) -> Option<Duration> {
+        let reading = reading.filter(|&reading| !has_jumped(&self.clock, reading))?;
+        Some(self.clock.now().min(reading.now()))
     }
 
     /// Returns the agreed time, but no later one than two thirds of the validators have confirmed.
     pub fn get_expiry_time(&self) -> Option<Duration> {
-        let (confirmed_time, instant) = self.progress.borrow().expiry_agreement?;
-        Some(self.get_agreed_time()?.min(confirmed_time + instant.elapsed()))
+        let confirmed = self.progress.borrow().expiry_agreement?;
+        Some(self.get_agreed_time()?.min(confirmed.now()))
     }
 
-    /// Returns the oldest anchor that may be signed without a log entry, while the clock is agreed.
+    /// Returns the oldest anchor that may be signed without a log entry, while the time is agreed
+    /// and irreversible.
     pub fn get_first_signable_anchor(&self) -> Option<Slot> {
-        self.get_agreed_time()?;
+        self.get_agreed_time().filter(|_| self.is_irreversible())?;
         self.progress.borrow().first_signable_anchor
     }
 
@@ -62,29 +80,26 @@ impl ClockAgreement {
         }
     }
 
-    /// Notes that R peers agree with the clock reading `time`, which was taken at `instant`.
-    /// An earlier `first_signable_anchor` stays unless it is more than `max_wait_slots` above this one.
-    pub(super) fn confirm_clock(
-        &self,
-        time: Duration,
-        instant: Instant,
-        first_signable_anchor: Slot,
-        max_wait_slots: Slot,
-    ) {
+    /// Notes that R peers agree with `reading`.
+    pub(super) fn confirm_clock(&self, reading: TokioClock) {
+        self.progress.send_modify(|progress| progress.agreement = Some(reading));
+    }
+
+    /// Notes that the floors of a quorum agree with the clock's present reading.
+    pub(super) fn confirm_floor(&self, first_signable_anchor: Slot) {
         self.progress.send_modify(|progress| {
-            progress.agreement = Some((time, instant));
-            (progress.first_signable_anchor)
-                .take_if(|anchor| anchor.saturating_sub(first_signable_anchor) > max_wait_slots);
+            progress.floor_agreement = Some(TokioClock::new(self.clock.now()));
             progress.first_signable_anchor.get_or_insert(first_signable_anchor);
         });
     }
 
-    /// Notes that two thirds agree with the clock reading `time`, which was taken at `instant`.
-    pub(super) fn confirm_expiry_time(&self, time: Duration, instant: Instant) {
-        self.progress.send_modify(|progress| progress.expiry_agreement = Some((time, instant)));
+    /// Notes that two thirds agree with `reading`.
+    pub(super) fn confirm_expiry_time(&self, reading: TokioClock) {
+        self.progress.send_modify(|progress| progress.expiry_agreement = Some(reading));
     }
 
     pub(super) fn distrust_clock(&self) {
-        self.progress.send_modify(|progress| progress.agreement = None);
+        self.progress
+            .send_modify(|progress| (progress.agreement, progress.floor_agreement) = (None, None));
     }
 }

@@ -4,20 +4,20 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{ChainView, MAX_CLOCK_SKEW, PeerDetails, Public};
 use coreguard_request::{Fanout, methods::GetNodeStatus};
-use coreguard_runtime::Backoff;
+use coreguard_runtime::{Backoff, TokioClock};
 use futures::StreamExt;
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Chain, Peers, ScheduleFollower};
+use super::{Chain, Peers, ScheduleFollower, agreement::has_jumped};
 use crate::{
     supervisor::Supervisor,
     timing::{MAX_CLOCK_RETRY_DELAY, MIN_CLOCK_POLL_DURATION},
 };
 
-/// A restarted validator signs nothing until R peers have answered: six round trips at most.
-const CONCURRENT_QUERY_COUNT: usize = 64;
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_CLOCK_RETRY_DELAY);
+/// A restarted validator signs nothing until a quorum has answered: eleven round trips at most.
+pub(super) const CONCURRENT_QUERY_COUNT: usize = 64;
+pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_CLOCK_RETRY_DELAY);
 /// This many disagreeing peers in a row suggest that the local clock has drifted.
 const MAX_CONSECUTIVE_DISAGREEMENTS: usize = 3;
 
@@ -30,8 +30,7 @@ pub struct ClockChecker {
 impl ClockChecker {
     pub fn start(peers: Peers, schedule: Arc<ScheduleFollower>, supervisor: &Supervisor) {
         let this = Arc::new(Self { chain: peers.chain.clone(), peers, schedule });
-        supervisor.spawn_service("clock agreement", this.clone().follow_peers());
-        supervisor.spawn_service("expiry time", this.follow_expiry_time());
+        supervisor.spawn_service("clock agreement", this.follow_peers());
     }
 
     async fn follow_peers(self: Arc<Self>) {
@@ -60,49 +59,12 @@ impl ClockChecker {
         }
     }
 
-    /// Keeps the time by which data expires confirmed by two thirds of the validators. The R peers
-    /// that suffice for signing may be cut off together and share a wrong time source.
-    async fn follow_expiry_time(self: Arc<Self>) {
-        let parameters = self.chain.parameters();
-        let (mut rng, required_count) = (self.chain.create_rng("expiry"), parameters.quorum() - 2);
-        loop {
-            sleep(parameters.slot_duration()).await;
-            let (Some(time), instant) = (self.chain.agreement.get_agreed_time(), Instant::now())
-            else {
-                continue;
-            };
-            let is_confirmed = (self.chain.agreement.get_expiry_time())
-                .is_some_and(|confirmed| time <= confirmed + MAX_CLOCK_SKEW);
-            let can_expire = parameters.get_oldest_retained_anchor(parameters.get_slot(time)) > 0;
-            if is_confirmed || !can_expire || !self.peers.is_connected_to_two_thirds() {
-                continue;
-            }
-            let this = &self;
-            let comparisons = self
-                .peers
-                .sample(&mut rng)
-                .map(|peer| async move { this.compare_with(&peer).await?.then_some(()) });
-            let agreeing_count = Fanout::new(comparisons, CONCURRENT_QUERY_COUNT)
-                .collect_answers(required_count)
-                .await
-                .len();
-            if agreeing_count == required_count && !self.has_clock_jumped(time, instant) {
-                self.chain.agreement.confirm_expiry_time(time, instant);
-            }
-        }
-    }
-
-    /// Returns whether the clock has been set since it read `time` at `instant`.
-    fn has_clock_jumped(&self, time: Duration, instant: Instant) -> bool {
-        self.chain.now().abs_diff(time + instant.elapsed()) > MAX_CLOCK_SKEW
-    }
-
     /// Returns once R peers agree with the clock and no more disagree. Meanwhile it is distrusted
     /// if R peers disagree.
     async fn confirm_clock(&self, rng: &mut impl Rng) {
         let parameters = self.chain.parameters();
         let required_count = parameters.recovery_threshold();
-        let (mut time, mut instant) = (self.chain.now(), Instant::now());
+        let mut reading = TokioClock::new(self.chain.now());
         let mut agreeing: BTreeSet<Public> = BTreeSet::new();
         for retry_index in 0.. {
             let mut retry_delay = BACKOFF.get_delay(retry_index, self.chain.own_key);
@@ -128,23 +90,12 @@ impl ClockChecker {
             }
             drop(comparisons);
 
-            if self.has_clock_jumped(time, instant) {
+            if has_jumped(&self.chain.clock, reading) {
                 // The clock jumped, so the peers so far agreed with another one.
-                (time, instant) = (self.chain.now(), Instant::now());
+                reading = TokioClock::new(self.chain.now());
                 agreeing.clear();
             } else if agreeing.len() >= required_count.max(disagreeing_count) {
-                // No earlier run can have signed a later anchor: `time` is after the start, and that
-                // run's clock was at most one skew ahead of the peers' as this one is behind.
-                let first_signable_anchor =
-                    parameters.get_slot(time + 2 * MAX_CLOCK_SKEW).saturating_add(1);
-                // After a correction, the other half of a signing window is left for syncing.
-                let max_wait_slots = parameters.window_slots() / 2;
-                self.chain.agreement.confirm_clock(
-                    time,
-                    instant,
-                    first_signable_anchor,
-                    max_wait_slots,
-                );
+                self.chain.agreement.confirm_clock(reading);
                 return;
             } else if disagreeing_count >= required_count {
                 tracing::warn!(

@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `agreement` | Records which readings of the clock peers have confirmed |
 //! | `clock` | Compares the clock with those of peers |
+//! | `floor` | Keeps the time from going back |
 //! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
 //! | `schedule_log` | Keeps the records on disk |
 //! | `peers` | Samples and queries connected validators |
 
 mod agreement;
 mod clock;
+mod floor;
 mod peers;
 mod schedule;
 mod schedule_log;
@@ -18,15 +20,19 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
-    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
+    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode, messages::NetworkTime,
 };
-use coreguard_runtime::Clock;
+use coreguard_runtime::{Clock, FlooredClock};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
 pub use self::{
-    agreement::ClockAgreement, clock::ClockChecker, peers::Peers, schedule::ScheduleFollower,
+    agreement::ClockAgreement,
+    clock::ClockChecker,
+    floor::{FloorKeeper, load_floor},
+    peers::Peers,
+    schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
 use crate::timing::{PEER_REQUEST_TIMEOUT, Timing};
@@ -37,14 +43,14 @@ pub struct Chain {
     pub agreement: ClockAgreement,
     pub own_key: Public,
     pub timing: Timing,
-    clock: Arc<dyn Clock>,
+    clock: Arc<FlooredClock>,
     random_seed: Hash,
 }
 
 impl Chain {
     pub fn new(
         schedule: Arc<Schedule>,
-        clock: Arc<dyn Clock>,
+        clock: Arc<FlooredClock>,
         own_key: Public,
         random_seed: Hash,
     ) -> Self {
@@ -62,9 +68,14 @@ impl Chain {
         self.schedule.parameters()
     }
 
-    /// Returns the time since the Unix epoch by the local clock, which peers may not have confirmed.
+    /// Returns the later of the wall clock and the floor. Peers may not have confirmed it.
     pub fn now(&self) -> Duration {
         self.clock.now()
+    }
+
+    pub fn get_network_time(&self) -> NetworkTime {
+        let floor = self.clock.get_floor().unwrap_or_default();
+        NetworkTime { time_ms: self.now().as_millis() as u64, floor_ms: floor.as_millis() as u64 }
     }
 
     pub fn get_current_slot(&self) -> Slot {

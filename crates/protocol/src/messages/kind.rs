@@ -93,6 +93,8 @@ pub const COPY_SHARDS: u8 = 231;
 pub const CHECK_SHARDS: u8 = 232;
 /// `-> ScheduleRequest`, `<- [RecordDelta]`, of which the first is based on `network.json`.
 pub const GET_SCHEDULE_RANGE: u8 = 233;
+/// `-> FIN`, `<- NetworkTime`.
+pub const GET_NETWORK_TIME: u8 = 234;
 
 /// As [`GET_SEGMENTS`], between validators, but refused while the acceptor forwards a long share.
 pub const GET_SEGMENTS_IF_IDLE: u8 = 240;

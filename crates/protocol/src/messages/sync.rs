@@ -47,6 +47,15 @@ pub struct NodeStatus {
     pub first_synced_anchor: Slot,
 }
 
+/// A validator's view of the time from which slots are counted, in milliseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct NetworkTime {
+    /// As in [`NodeStatus`]: the later of its wall clock and `floor_ms`.
+    pub time_ms: u64,
+    /// A time that two thirds of the validators confirmed, plus the time that has passed since, or 0.
+    pub floor_ms: u64,
+}
+
 /// What a validator says about its process.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ProcessInfo {

@@ -105,7 +105,8 @@ async fn collude(
     cluster.get_host(second).behavior.lock().rewrite =
         Some(Box::new(move |context, message| match context.kind {
             kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
-            _ => Some(message),
+            // It does not help the third guarantor to certify the correct report.
+            _ => None,
         }));
     peer
 }

@@ -4,47 +4,55 @@
 
 use std::sync::Arc;
 
+use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
 use coreguard_protocol::{
     ChainView, Group, Reason, Slot, codec,
-    messages::{ListRequest, ListResponse, kind},
+    messages::{ListRequest, ListResponse, NetworkTime, ReportSignature, kind},
 };
-use coreguard_simulation::{Cluster, Host, TestPackage, get_builder_key};
+use coreguard_simulation::{Cluster, Host, HostIndex, TestPackage, get_builder_key};
+use tokio::time::timeout;
 
 use crate::support::*;
 
 /// Four hours, and a whole number of epochs.
 const ERROR_SLOTS: Slot = 2_400;
+/// Exceeds the 16 slots from a package's anchor to its settled slot.
+const CLOCK_ERROR_SLOTS: Slot = 24;
 
 /// Sets the clocks of all hosts `slot_count` ahead, and waits for the next comparison with peers.
-async fn set_clocks_ahead(cluster: &Cluster, slot_count: Slot) {
-    let offset = cluster.parameters().slot_duration() * slot_count;
-    cluster.hosts.iter().for_each(|host| host.set_clock_offset(offset.as_millis() as i64));
+async fn step_clocks(cluster: &Cluster, slot_count: Slot) {
+    cluster.set_clocks_ahead(slot_count);
     cluster.wait_slots(2).await;
 }
 
-/// Certifies a package while the clocks are `slot_count` ahead, and returns it with its group.
-async fn certify_ahead(cluster: &mut Cluster, slot_count: Slot) -> (Arc<TestPackage>, Group) {
+/// Certifies a package in the network's slot, and returns it with its group.
+async fn certify_after_step(cluster: &mut Cluster) -> (Arc<TestPackage>, Group) {
     let is_signing = |cluster: &Cluster| {
         (cluster.hosts.iter().filter_map(Host::get_status))
             .all(|status| status.sync.first_signable_anchor.is_some_and(|slot| slot <= status.slot))
     };
-    // With the two slots of `set_clocks_ahead` and the next one, this is one signing window.
+    // With the two slots of `step_clocks` and the next one, this is one signing window.
     assert!(cluster.wait_until(cluster.parameters().window_slots() - 3, is_signing).await);
     cluster.wait_for_slot(cluster.get_slot() + 1).await;
-    let (slot, work) = (cluster.get_slot() + slot_count, build_work(cluster, 100).build().unwrap());
-    let signed = work.sign(cluster.schedule.network(), 0, slot, &get_builder_key());
-    let package = cluster.observer.register(signed);
-    let group = cluster.schedule.get_epoch_at(slot).unwrap().get_guarantors(0, slot).unwrap();
+    let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
     submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap();
     (package, group)
 }
 
 /// Certifies a package by the wrong clocks, and lets its signing window pass.
 async fn sign_during_error(cluster: &mut Cluster) -> (Arc<TestPackage>, Group) {
-    set_clocks_ahead(cluster, ERROR_SLOTS).await;
-    let signed = certify_ahead(cluster, ERROR_SLOTS).await;
+    step_clocks(cluster, ERROR_SLOTS).await;
+    let signed = certify_after_step(cluster).await;
     cluster.wait_slots(40).await;
     signed
+}
+
+#[track_caller]
+fn assert_network_slot(cluster: &Cluster, hosts: impl IntoIterator<Item = HostIndex>) {
+    for host in hosts {
+        let slot = cluster.get_host(host).get_status().unwrap().slot;
+        assert!(slot.abs_diff(cluster.get_slot()) <= 1, "host {host} is in slot {slot}");
+    }
 }
 
 #[test]
@@ -53,42 +61,111 @@ fn failure_mode_17_signing_resumes_within_a_signing_window() {
         run(async |cluster| {
             sign_during_error(cluster).await;
             cluster.restart(0..restarted_during_error).await;
-            certify_ahead(cluster, ERROR_SLOTS).await;
-            set_clocks_ahead(cluster, 0).await;
+            certify_after_step(cluster).await;
+            step_clocks(cluster, 0).await;
             cluster.restart(0..restarted_afterwards).await;
-            certify_ahead(cluster, 0).await;
+            cluster.follow_host_time(0);
+            certify_after_step(cluster).await;
         });
     }
 }
 
 #[test]
-fn failure_mode_17_repeated_slots_accept_new_packages_and_no_second_report() {
-    for (is_wiped_during_error, is_wiped_afterwards) in
-        [(false, false), (true, false), (false, true)]
-    {
+fn failure_mode_17_new_clients_submit_list_and_follow_after_the_correction() {
+    run(async |cluster| {
+        let (old_package, _) = sign_during_error(cluster).await;
+        step_clocks(cluster, 0).await;
+        let (client, builder) = (cluster.create_client(), build_work(cluster, 100));
+        let anchor_slot = client.wait_for_signable_slot(0).await.unwrap();
+        assert_eq!(anchor_slot, cluster.get_slot());
+        let package = cluster.prepare(0, builder);
+        client.submit(&package.signed, SubmitOptions::default()).await.unwrap();
+
+        // These clients learn the time only from a refusal.
+        let second = certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        let (builder, key) = (build_work(cluster, 100), get_builder_key());
+        let (third, work) = (cluster.prepare(0, builder.clone()), builder.build().unwrap());
+        cluster.create_client().submit_work(&work, &key, 0, &[], Default::default()).await.unwrap();
+
+        cluster.wait_slots(1).await;
+        let mut expected = [&old_package, &package, &second, &third].map(|package| package.hash());
+        expected.sort();
+        let listed = cluster.create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        let mut hashes = Vec::from_iter(listed.iter().map(|guarantee| guarantee.package_hash()));
+        hashes.sort();
+        assert_eq!(hashes, expected);
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = cluster.create_client().follow(cursor).unwrap();
+        for hash in &mut hashes {
+            let next = timeout(cluster.parameters().slot_duration() * 4, follower.next_package());
+            *hash = next.await.unwrap().unwrap().package_hash();
+        }
+        hashes.sort();
+        assert_eq!(hashes, expected);
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        assert_eq!((status.slot, status.get_cores_without_pair()), (cluster.get_slot(), vec![]));
+    });
+}
+
+/// When the signer loses its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wipe {
+    Never,
+    DuringError,
+    AfterCorrection,
+    /// All validators lose power, and their clocks are corrected before they return.
+    DuringOutage,
+}
+
+#[test]
+fn failure_mode_17_no_slot_repeats_and_no_second_report_is_signed() {
+    for wipe in [Wipe::Never, Wipe::DuringError, Wipe::AfterCorrection, Wipe::DuringOutage] {
         run(async |cluster| {
-            let (package, [signer, sharer, _]) = sign_during_error(cluster).await;
-            if is_wiped_during_error {
+            step_clocks(cluster, CLOCK_ERROR_SLOTS).await;
+            cluster.wait_for_rotation().await;
+            let (package, [signer, sharer, _]) =
+                (prepare_small(cluster, 0), cluster.get_guarantors(0));
+            let endpoint = cluster.impersonate(sharer);
+            share(&endpoint, signer, &package, |_| ()).await.unwrap();
+            endpoint.close().await;
+            cluster.get_host(signer).behavior.lock().alters_repeated_refines = true;
+
+            if wipe == Wipe::DuringOutage {
+                cluster.list_hosts().for_each(|host| cluster.cut_power(host));
+            }
+            if matches!(wipe, Wipe::DuringError | Wipe::DuringOutage) {
                 cluster.wipe_disk(signer);
             }
-            cluster.restart([signer]).await;
-            cluster.wait_slots(1).await;
-            set_clocks_ahead(cluster, 0).await;
-            if is_wiped_afterwards {
+            if wipe != Wipe::DuringOutage {
+                cluster.restart([signer]).await;
+                cluster.wait_slots(1).await;
+            }
+            cluster.set_clocks_ahead(0);
+            if wipe == Wipe::AfterCorrection {
                 cluster.wipe_disk(signer);
                 cluster.restart([signer]).await;
             }
-            certify_ahead(cluster, 0).await;
+            if wipe == Wipe::DuringOutage {
+                // Each validator resumes from its floor at another instant.
+                for host in cluster.list_hosts() {
+                    cluster.restart([host]).await;
+                    cluster.wait_slots(1).await;
+                }
+                cluster.follow_host_time(0);
+            }
 
-            // This skips the four hours until the package's anchor.
-            let slot_count = package.signed.anchor_slot - cluster.get_slot() - 2;
-            set_clocks_ahead(cluster, slot_count).await;
-            cluster.get_host(signer).behavior.lock().alters_repeated_refines = true;
+            // This covers the package's signing window by the floors and by the corrected clocks.
             let endpoint = cluster.impersonate(sharer);
-            expect_refusal(Reason::ConflictingReport, share(&endpoint, signer, &package, |_| ()))
-                .await;
+            for _ in 0..CLOCK_ERROR_SLOTS + cluster.parameters().window_slots() {
+                let reason = share(&endpoint, signer, &package, |_| ()).await.unwrap_err().reason;
+                assert_ne!(reason, Reason::FutureAnchor, "{wipe:?}");
+                cluster.wait_slots(1).await;
+            }
             cluster.restart([sharer]).await;
-            certify_ahead(cluster, slot_count).await;
+            certify_after_step(cluster).await;
+            assert_network_slot(cluster, cluster.list_hosts());
         });
     }
 }
@@ -97,7 +174,7 @@ fn failure_mode_17_repeated_slots_accept_new_packages_and_no_second_report() {
 fn failure_mode_17_lost_shards_of_future_anchors_are_repaired() {
     run(async |cluster| {
         let (package, _) = sign_during_error(cluster).await;
-        set_clocks_ahead(cluster, 0).await;
+        step_clocks(cluster, 0).await;
         cluster.wipe_disk(0);
         cluster.restart([0]).await;
         wait_for_shards(cluster, 0, &[package], 20).await;
@@ -109,7 +186,7 @@ fn failure_mode_17_saved_sync_progress_does_not_hide_missed_packages() {
     run(async |cluster| {
         sign_during_error(cluster).await;
         cluster.kill([0]);
-        set_clocks_ahead(cluster, 0).await;
+        step_clocks(cluster, 0).await;
         let package = certify_small(cluster, 0).await;
         cluster.wait_slots(40).await;
         cluster.isolate(&[0]);
@@ -122,5 +199,98 @@ fn failure_mode_17_saved_sync_progress_does_not_hide_missed_packages() {
         assert!(!codec::decode::<ListResponse>(&reply.unwrap()[0]).unwrap().is_synced);
         cluster.isolate(&[]);
         wait_for_shards(cluster, 0, &[package], 4).await;
+    });
+}
+
+#[test]
+fn faulty_third_and_a_wrong_clock_together_do_not_advance_the_slot() {
+    const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+    run(async |cluster| {
+        for host in 0..3 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                if (context.kind, context.is_initiator) != (kind::GET_NETWORK_TIME, false) {
+                    return Some(message);
+                }
+                let time_ms = codec::decode::<NetworkTime>(&message).unwrap().time_ms + YEAR_MS;
+                Some(codec::encode(&NetworkTime { time_ms, floor_ms: time_ms }))
+            }));
+        }
+        cluster.get_host(3).set_clock_offset(YEAR_MS as i64);
+        for _ in 0..3 {
+            cluster.wipe_disk(4);
+            cluster.restart(3..9).await;
+            cluster.wait_slots(2).await;
+            assert_network_slot(cluster, 4..9);
+            assert!(!cluster.create_client().sync_clock().await);
+        }
+        cluster.get_host(3).set_clock_offset(0);
+        (0..3).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        certify_after_step(cluster).await;
+        assert_network_slot(cluster, cluster.list_hosts());
+    });
+}
+
+#[test]
+fn clocks_of_fewer_than_two_thirds_leave_no_offset() {
+    run(async |cluster| {
+        (0..5).for_each(|host| cluster.get_host(host).set_clock_offset(3_600_000));
+        cluster.wait_slots(8).await;
+        (0..5).for_each(|host| cluster.get_host(host).set_clock_offset(0));
+        certify_after_step(cluster).await;
+        assert_network_slot(cluster, cluster.list_hosts());
+    });
+}
+
+#[test]
+fn floor_that_only_a_third_has_kept_is_given_up() {
+    run(async |cluster| {
+        let old_disks = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.snapshot()));
+        cluster.hosts.iter().for_each(|host| host.set_clock_offset(3_600_000));
+        cluster.wait_slots(2).await;
+        (3..9).for_each(|host| cluster.replace_disk(host, old_disks[usize::from(host)].clone()));
+        cluster.hosts.iter().for_each(|host| host.set_clock_offset(0));
+        cluster.restart(3..9).await;
+        assert!(cluster.wait_until_signing(ERROR_SLOTS / 100).await);
+        cluster.wait_slots(cluster.parameters().window_slots()).await;
+        certify_after_step(cluster).await;
+        assert_network_slot(cluster, cluster.list_hosts());
+    });
+}
+
+/// Sets the clocks of all hosts `slot_count` slots ahead of the true time.
+fn set_clocks_ahead(cluster: &Cluster, slot_count: Slot) {
+    let offset = cluster.parameters().slot_duration() * slot_count;
+    cluster.hosts.iter().for_each(|host| host.set_clock_offset(offset.as_millis() as i64));
+}
+
+/// The first signature reaches only the sharer, so no validator stores a guarantee with it.
+#[test]
+fn guarantor_signs_no_second_report_after_a_disk_wipe_and_a_clock_correction() {
+    run(async |cluster| {
+        set_clocks_ahead(cluster, CLOCK_ERROR_SLOTS);
+        cluster.wait_for_rotation().await;
+        let slot = cluster.get_slot() + CLOCK_ERROR_SLOTS;
+        let work = PackageBuilder::compute(1).build().unwrap();
+        let signed = work.sign(cluster.schedule.network(), 0, slot, &get_builder_key());
+        let package = cluster.observer.register(signed);
+        let [signer, sharer, _] =
+            cluster.schedule.get_epoch_at(slot).unwrap().get_guarantors(0, slot).unwrap();
+        let request_signature = async |cluster: &mut Cluster| {
+            let endpoint = cluster.impersonate(sharer);
+            let reply = share(&endpoint, signer, &package, |_| ()).await;
+            endpoint.close().await;
+            reply.map(|reply| codec::decode::<ReportSignature>(&reply[0]).unwrap().report_hash)
+        };
+        let first_hash = request_signature(cluster).await.unwrap();
+
+        cluster.wipe_disk(signer);
+        cluster.restart([signer, sharer]).await;
+        cluster.wait_slots(2).await;
+        set_clocks_ahead(cluster, 0);
+        cluster.wait_for_slot(slot).await;
+        cluster.get_host(signer).behavior.lock().alters_repeated_refines = true;
+        if let Ok(second_hash) = request_signature(cluster).await {
+            assert_eq!(second_hash, first_hash, "host {signer} signed two reports for one package");
+        }
     });
 }

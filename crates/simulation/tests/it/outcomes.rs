@@ -229,10 +229,10 @@ fn unavailable_import_is_named_as_the_cause() {
 }
 
 #[test]
-fn clock_of_the_builder_is_named_as_the_cause() {
+fn clock_of_the_builder_is_advanced_or_named_as_the_cause() {
     run(async |cluster| {
         cluster.wait_slots(20).await;
-        for (host, slot_offset, cause) in [(1_000, -20, "s behind"), (1_001, 600, "s ahead")] {
+        for (host, slot_offset) in [(1_000, -20), (1_001, 600)] {
             let slot = cluster.get_slot().checked_add_signed(slot_offset).unwrap();
             let socket = cluster.network.bind(host, cluster.link);
             let config = ClientConfig {
@@ -242,8 +242,12 @@ fn clock_of_the_builder_is_named_as_the_cause() {
             };
             let (client, key) = (Client::new(config).unwrap(), get_builder_key());
             let work = PackageBuilder::compute(1).build().unwrap();
+            let expected = cluster.prepare(0, PackageBuilder::compute(1));
             let result = client.submit_work(&work, &key, 0, &[], SubmitOptions::default()).await;
-            assert_failure(result, "local clock", cause);
+            match slot_offset {
+                ..0 => assert_eq!(*result.unwrap().guarantee().report(), expected.report),
+                _ => assert_failure(result, "local clock", "s ahead"),
+            }
         }
     });
 }

@@ -108,8 +108,7 @@ fn failure_mode_2_ended_signing_window_is_not_permission_when_all_clocks_go_back
         cluster.restart(cluster.list_hosts()).await;
         cluster.wait_slots(2).await;
         let client = cluster.create_client();
-        expect_refusal(Reason::ConflictingReport, submit_to(&client, signer, &package.signed))
-            .await;
+        expect_refusal(Reason::StaleAnchor, submit_to(&client, signer, &package.signed)).await;
     });
 }
 

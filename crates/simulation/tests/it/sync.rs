@@ -253,8 +253,8 @@ fn small_side_of_a_new_partition_cannot_give_a_client_an_incomplete_listing() {
 #[test]
 fn sync_continues_after_all_clocks_jump_forward_and_back() {
     run(async |cluster| {
-        for offset_ms in [3_600_000, 0] {
-            cluster.hosts.iter().for_each(|host| host.set_clock_offset(offset_ms));
+        for slot_count in [600, 0] {
+            cluster.set_clocks_ahead(slot_count);
             cluster.wait_slots(6).await;
         }
         let assurer = list_non_guarantors(cluster, 0)[0];

@@ -11,9 +11,9 @@ use coreguard_protocol::{
     Assurance, ChainView, Hash, Reason, Refusal, ValIndex, VerifiedGuarantee, WorkReportHash,
     codec::{decode, decode_sequence, encode},
     messages::{
-        CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NodeStatus,
-        PackageRequest, ProcessInfo, SegmentShardsRequest, SegmentsRequest, ShardRequest,
-        hash_positions, kind,
+        CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
+        NodeStatus, PackageRequest, ProcessInfo, SegmentShardsRequest, SegmentsRequest,
+        ShardRequest, hash_positions, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -151,6 +151,10 @@ impl StandIns {
                 first_signable_anchor: Some(0),
                 first_synced_anchor: 0,
             })],
+            kind::GET_NETWORK_TIME => {
+                let time_ms = get_timestamp() / 1_000;
+                vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
+            }
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }

@@ -1,0 +1,42 @@
+"""Follows the network's time where that is ahead of the local clock.
+
+Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
+"""
+
+from contextlib import aclosing
+
+from .codec import decode_exact
+from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms
+from .peers import Peers
+from .transport import Connection
+
+# The poll ends once the floors that are not ahead outnumber the others by this many.
+_DECISIVE_MARGIN = 3
+_NETWORK_TIME_SIZE = 16
+
+
+async def sync_clock(peers: Peers) -> bool:
+    """Advances the network's time to a floor (CE 234) that more than a third of the validators
+    have reached, and returns whether it moved."""
+    parameters, later_offsets_ms, other_count = peers.network.parameters, [], 0
+    validators = await peers.fetch_current_validators()
+    replies = peers.poll_pooled(validators, _request_floor_offset, _DECISIVE_MARGIN)
+    async with aclosing(replies):
+        async for offset_ms in replies:
+            lead_ms = get_monotonic_ms() + offset_ms - parameters.get_network_time_ms()
+            if lead_ms > MAX_CLOCK_SKEW_MS:
+                later_offsets_ms.append(offset_ms)
+            else:
+                other_count += 1
+            if len(later_offsets_ms) > parameters.max_faulty_count:
+                parameters.set_floor_offset(min(later_offsets_ms))
+                return True
+            if other_count >= len(later_offsets_ms) + _DECISIVE_MARGIN:
+                break
+    return False
+
+
+async def _request_floor_offset(connection: Connection, _: Validator) -> int:
+    [reply] = await connection.send_request(234, [], 1, _NETWORK_TIME_SIZE)
+    _time_ms, floor_ms = decode_exact(reply, lambda each: (each.read_int(8), each.read_int(8)))
+    return floor_ms - get_monotonic_ms()
