@@ -11,6 +11,7 @@ from coreguard import (
     Client,
     Import,
     InvalidDataError,
+    OutcomeUnknownError,
     ReportMismatchError,
     UnavailableError,
     verify_receipt,
@@ -79,6 +80,19 @@ async def test_report_with_imports_is_computed(
         with pytest.raises(ReportMismatchError) as raised:
             await other_client.submit_package(package)
     assert raised.value.expected_report == importer.report
+
+
+async def test_mapping_of_an_unknown_parent_gives_no_receipt(devnet, client, receipt):
+    parent_hash = receipt.report.package_hash
+    package = devnet.build_package(0, b"", imports=[Import(parent_hash, 0, is_by_package=True)])
+    importer = await client.submit_package(package)
+    replies = {200: [b"\1" + importer.guarantee.encode(), b"\2" + importer.certificate.encode()]}
+    # Every validator denies the parent.
+    replies[205] = [b"\1"]
+    indices = range(devnet.network.parameters.validator_count)
+    async with devnet.mock_validators(indices, replies) as (network, _), Client(network) as other:
+        with pytest.raises(OutcomeUnknownError, match=r"not checked.* is unknown"):
+            await other.submit_package(package, timeout_secs=10)
 
 
 async def test_corrupt_local_data_is_not_blamed_on_guarantors(client, published_package, receipt):
