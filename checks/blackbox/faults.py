@@ -16,6 +16,9 @@ from .history import Fault
 TRANSIENT_FAULTS = ("kill", "pause", "terminate", "delete_index", "kill_repeatedly")
 DISK_FAULTS = ("wipe", "rollback", "flip_bits", "truncate", "wipe_then_kill_repeatedly")
 
+# How long after the last fault a replaced validator may still be needed.
+MAX_HANDOVER_SLOTS = 40
+
 
 class FaultInjector:
     """Plans one task per fault. A lock per validator keeps two faults off one process."""
@@ -149,7 +152,8 @@ class FaultInjector:
         cluster.binary = cluster.new_binary
 
     def replace_validators(self) -> None:
-        """Predecessors leave at different times after the handover, the first one at once."""
+        """Predecessors leave at different times after the handover, the first one at once. The
+        last one follows the operator guide."""
         cluster = self.cluster
         cluster.sleep_until(cluster.handover_slot - 6)
         for node in cluster.successors:
@@ -157,9 +161,21 @@ class FaultInjector:
                 node.start()
         for position, node in enumerate(cluster.predecessors):
             cluster.sleep_until(cluster.handover_slot + 12 * position)
+            if node is cluster.predecessors[-1]:
+                self.wait_until_may_stop(node)
             with self.locks[node]:
                 node.stop()
                 self.record_fault("replace", node.name)
+
+    def wait_until_may_stop(self, node: Node) -> None:
+        cluster = self.cluster
+        while cluster.get_time() < self.profile.fault_slots.stop + MAX_HANDOVER_SLOTS:
+            call = cluster.run_client_command("status", "--samples", "0")
+            peers = call.result["replaced_may_stop"] if call.is_success else []
+            if any(peer.endswith(node.address) for peer in peers):
+                return
+            cluster.sleep_slots(2)
+        cluster.history.crashes.append(f"status never listed {node.name} in replaced_may_stop")
 
     def disrupt_authority(self) -> None:
         cluster, epoch_slots = self.cluster, self.profile.epoch_slots

@@ -2,19 +2,17 @@
 //!
 //! Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
-use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW};
-use coreguard_request::{Fanout, methods::GetNetworkTime};
+use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW, Validator};
+use coreguard_request::methods::GetNetworkTime;
 use coreguard_runtime::{Clock, TokioClock};
-use futures::StreamExt;
 
 use crate::{Client, RequestError};
 
-/// The poll ends once the floors that are not ahead outnumber the others by this many. A faulty
-/// third can end it early, but the next call asks other validators.
-const DECISIVE_MARGIN: usize = 3;
-const WIDENING_INTERVAL: Duration = Duration::from_millis(250);
+/// All validators are asked only if one of this many is ahead. If those are all faulty, the next
+/// call asks others.
+const SAMPLE_SIZE: usize = 3;
 
 impl Client {
     /// Advances the client's clock to a time that more than a third of the validators have reached,
@@ -24,34 +22,27 @@ impl Client {
     pub async fn sync_clock(&self) -> bool {
         let epoch = self.fetch_latest_epoch().await;
         let epoch = epoch.unwrap_or_else(|_| self.schedule.get_latest_epoch(EpochIndex::MAX));
-        let fetch_floor = |index| {
-            let peer = epoch.get_validator(index).to_peer();
-            async move {
-                let reply = self.call::<GetNetworkTime>(peer, &()).await;
-                match reply {
-                    Ok(reply) => Some(TokioClock::new(Duration::from_millis(reply.floor_ms))),
-                    // A validator that refuses keeps no floor.
-                    Err(RequestError::Refused(_)) => Some(TokioClock::new(Duration::ZERO)),
-                    Err(_) => None,
-                }
-            }
+        let peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+        let fetch_floor = |peer| async move {
+            let floor_ms = match self.call::<GetNetworkTime>(peer, &()).await {
+                Ok(time) => time.floor_ms,
+                // An earlier release keeps no floor.
+                Err(RequestError::Refused(_)) => 0,
+                Err(_) => return None,
+            };
+            Some(TokioClock::new(Duration::from_millis(floor_ms)))
         };
-        let requests = self.shuffle_validators().into_iter().map(fetch_floor);
-        let mut floors = Fanout::new(requests, 2 * DECISIVE_MARGIN).widen_every(WIDENING_INTERVAL);
-        let (mut later_floors, mut other_count) = (Vec::new(), 0);
-        while later_floors.len() < self.parameters().confirmation_threshold() {
-            let Some(floor) = floors.next().await else { return false };
-            match floor {
-                Some(floor) if floor.now() > self.clock.now() + MAX_CLOCK_SKEW => {
-                    later_floors.push(floor)
-                }
-                floor => other_count += usize::from(floor.is_some()),
-            }
-            if other_count >= later_floors.len() + DECISIVE_MARGIN {
-                return false;
-            }
+        let is_ahead = |floor: &TokioClock| floor.now() > self.clock.now() + MAX_CLOCK_SKEW;
+        let sample = self.recovery.ask_sample(peers.clone(), SAMPLE_SIZE, fetch_floor).await;
+        if !sample.iter().any(is_ahead) {
+            return false;
         }
-        self.clock.set_floor(later_floors.iter().map(TokioClock::now).min());
+        let parameters = self.parameters();
+        let mut floors = self.recovery.ask_sample(peers, parameters.quorum(), fetch_floor).await;
+        floors.sort_by_cached_key(|floor| Reverse(floor.now()));
+        let floor = floors.get(parameters.confirmation_threshold() - 1).copied();
+        let Some(floor) = floor.filter(is_ahead) else { return false };
+        self.clock.set_floor(Some(floor.now()));
         let offset = self.clock.get_offset();
         tracing::warn!(?offset, "following the network's time, which is ahead of the local clock");
         true

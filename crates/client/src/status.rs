@@ -1,4 +1,4 @@
-//! One view of the whole network, from what each validator says about itself (CE 209, 230).
+//! One view of the whole network, from what each validator says about itself (CE 209, 230, 236).
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -8,10 +8,11 @@ use coreguard_protocol::{
     messages::{CustodyStatus, LotteryStatus, NodeStatus},
 };
 use coreguard_request::methods::{
-    GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
+    CheckMayStop, GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
 };
 use coreguard_runtime::Clock;
-use tokio::time::Instant;
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
 
 use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
@@ -39,7 +40,9 @@ pub struct ReplacedValidator {
     pub index: ValIndex,
     /// Its key and address, and when it was replaced.
     pub tenure: Tenure,
-    /// Whether the current holder of `index` says that it has all of those shards.
+    /// Whether it answered. One that does not may have stopped too early.
+    pub is_reachable: bool,
+    /// Whether it says that the current holder of `index` has signed for every one of its shards.
     pub may_stop: bool,
 }
 
@@ -111,7 +114,9 @@ impl Client {
         let slot = self.get_current_slot();
         let fetch = |index, _| self.fetch_full_status(epoch.get_validator(index));
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch).await;
+        let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch);
+        let (answers, replaced_validators) =
+            tokio::join!(biased; answers, self.fetch_replaced_validators(slot));
         let (validators, versions): (Vec<_>, _) = (answers.into_iter())
             .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
                 Ok((status, version)) => (Ok(status), version),
@@ -124,17 +129,26 @@ impl Client {
         if ahead_count >= self.parameters().confirmation_threshold() && self.sync_clock().await {
             return Box::pin(self.fetch_network_status()).await;
         }
-        let replaced_validators = ((0..).zip(&validators))
-            .flat_map(|(index, status)| {
-                let custody = status.as_ref().ok().and_then(|status| status.custody);
-                list_tenures(&*self.schedule, index, slot).into_iter().skip(1).map(move |tenure| {
-                    let may_stop =
-                        custody.is_some_and(|custody| custody.is_complete_before(tenure.end_slot));
-                    ReplacedValidator { index, tenure, may_stop }
-                })
-            })
-            .collect();
         Ok(NetworkStatus { slot, epoch, validators, versions, replaced_validators })
+    }
+
+    /// Asks each earlier holder of each index in `slot` whether it may stop.
+    async fn fetch_replaced_validators(&self, slot: Slot) -> Vec<ReplacedValidator> {
+        let fetch_answer = |index, tenure: Tenure| async move {
+            let peer = tenure.holder.to_peer();
+            // Most have stopped, and must not delay every status until the end of retention.
+            let answer = match timeout(2 * MIN_STRAGGLER_WAIT, self.endpoint.connect(&peer)).await {
+                Ok(Ok(_)) => self.call::<CheckMayStop>(peer, &()).await,
+                _ => Err(RequestError::Timeout),
+            };
+            let is_reachable = matches!(answer, Ok(_) | Err(RequestError::Refused(_)));
+            ReplacedValidator { index, tenure, is_reachable, may_stop: answer.unwrap_or(false) }
+        };
+        let requests = (0..self.parameters().validator_count).flat_map(|index| {
+            let tenures = list_tenures(&*self.schedule, index, slot).into_iter().skip(1);
+            tenures.map(move |tenure| fetch_answer(index, tenure))
+        });
+        join_all(requests).await
     }
 
     /// Returns the rollups that are in force, and then those that signed records add later.

@@ -17,7 +17,7 @@ use tokio::{sync::broadcast, time::sleep};
 use crate::{
     Environment, Event, Settings, Timeline,
     chain::{Chain, ClockChecker, FloorKeeper, Peers, ScheduleFollower, ScheduleLog, load_floor},
-    custody::{Custody, DataDirectory, DirectoryWatcher, Synchronizer},
+    custody::{Custody, DataDirectory, DirectoryWatcher, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
     guarantor::{Guarantor, GuarantorState},
@@ -168,6 +168,7 @@ impl Node {
             Some(custody.clone()),
             recovery_config,
         );
+        let retirement = Retirement::start(peers.clone(), custody.catalog.clone(), &supervisor);
         let synchronizer = Synchronizer {
             custody: custody.clone(),
             chain: chain.clone(),
@@ -234,6 +235,7 @@ impl Node {
             signer,
             assurer,
             schedule,
+            retirement,
             tickets,
         });
         supervisor

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::{
     chain::{Chain, ScheduleFollower},
-    custody::{Custody, Synchronizer},
+    custody::{Custody, Retirement, Synchronizer},
     distribution::Assurer,
     guarantor::Guarantor,
     reads::Reads,
@@ -44,6 +44,7 @@ pub struct Server {
     pub reads: Reads,
     pub schedule: Arc<ScheduleFollower>,
     pub synchronizer: Arc<Synchronizer>,
+    pub retirement: Arc<Retirement>,
     pub tickets: Arc<Tickets>,
     pub start_instant: Instant,
 }
@@ -152,7 +153,7 @@ impl Server {
     }
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
-        let Self { guarantor, reads, schedule, synchronizer, tickets, .. } = self;
+        let Self { guarantor, reads, retirement, schedule, synchronizer, tickets, .. } = self;
         macro_rules! route {
             ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
                 match request.kind {
@@ -181,6 +182,7 @@ impl Server {
             CopyShards: Validators => reads.serve_shard_copies,
             CheckShards: Anyone => reads.serve_shard_check,
             ConfirmHoldings: Anyone => reads.serve_holdings_check,
+            ConfirmHandover: Anyone => reads.serve_handover_check,
             GetBundleShard: Anyone => reads.serve_bundle_shard,
             GetSegmentShards: Anyone => reads.serve_segment_shards,
             GetJustifiedSegmentShards: Anyone => reads.serve_segment_shards,
@@ -192,6 +194,7 @@ impl Server {
             GetNodeStatus: Anyone => self.serve_status,
             GetNetworkTime: Anyone => self.serve_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
+            CheckMayStop: Anyone => retirement.serve_may_stop,
             GetProcessInfo: Anyone => self.serve_process_info,
             GetGuarantorLoad: Anyone => guarantor.serve_load,
             GetSchedule: Anyone => schedule.serve_schedule,

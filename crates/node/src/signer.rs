@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
-    custody::{AssurableShard, Custody, SyncProgress},
+    custody::{AssurableShard, Custody, SyncProgress, VerifiedHandover},
     request::RequestError,
     timing::SYNCING_RETRY_DELAY,
 };
@@ -103,6 +103,18 @@ impl Signer {
         }
         let validator = chain.parameters().get_shard_holder(guarantee.core(), shard.index());
         Ok(Assurance::sign(chain.network(), guarantee, validator, &self.key))
+    }
+
+    /// Signs that the shards of an earlier holder of this validator's index are durable here.
+    pub fn sign_handover(&self, handover: &VerifiedHandover) -> Result<Signature, Refusal> {
+        self.check_synced()?;
+        let (chain, statement) = (&self.chain, handover.statement());
+        let epoch =
+            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        if epoch.find_validator(&chain.own_key) != Some(statement.validator) {
+            return Err(Reason::NotAssigned.into());
+        }
+        Ok(statement.sign(chain.network(), &self.key))
     }
 
     /// Signs that ticket `id` is durable in the pool of `lottery`.

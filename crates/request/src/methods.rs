@@ -87,6 +87,9 @@ define_methods! {
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
     GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
+    ConfirmHandover = CONFIRM_HANDOVER:
+        Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<Option<Signature>>;
+    CheckMayStop = CHECK_MAY_STOP: () => Small<bool>;
     GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
     GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;

@@ -81,8 +81,9 @@ pub async fn run(args: Args) -> Result<Report> {
                     select_by_custody(|custody| custody.is_disk_failing),
                 )
                 .with("incomplete_validators", select_by_custody(is_incomplete))
-                .with("replaced_still_needed", select_replaced(&status, false))
-                .with("replaced_may_stop", select_replaced(&status, true))
+                .with("replaced_still_needed", select_replaced(&status, Some(false)))
+                .with("replaced_may_stop", select_replaced(&status, Some(true)))
+                .with("replaced_unreachable", select_replaced(&status, None))
                 .with("versions", group_by_version(&status))
                 .with("rollups", describe_rollups(parameters, &rollups, false))
                 .with("pending_rollups", describe_rollups(parameters, &rollups, true))
@@ -158,10 +159,10 @@ fn select_validators(
         .collect()
 }
 
-/// Returns peers in the form that `network peers` prints.
-fn select_replaced(status: &NetworkStatus, may_stop: bool) -> Vec<String> {
+/// Returns the replaced validators that answered `may_stop`, as `network peers` prints them.
+fn select_replaced(status: &NetworkStatus, may_stop: Option<bool>) -> Vec<String> {
     (status.replaced_validators.iter())
-        .filter(|replaced| replaced.may_stop == may_stop)
+        .filter(|replaced| replaced.is_reachable.then_some(replaced.may_stop) == may_stop)
         .map(|replaced| replaced.tenure.holder.to_peer().to_string())
         .collect()
 }

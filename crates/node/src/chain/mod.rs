@@ -89,6 +89,12 @@ impl Chain {
         self.parameters().get_slot(confirmed_time.saturating_sub(margin))
     }
 
+    /// Returns the anchor slot before which retention has ended by a time that two thirds confirm.
+    pub fn get_expired_anchor_end(&self) -> Slot {
+        let slot = self.agreement.get_expiry_time().map(|time| self.get_earliest_slot(time));
+        slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
+    }
+
     /// Returns the time until `slot` starts, or zero if it has.
     pub fn get_time_until(&self, slot: Slot) -> Duration {
         self.parameters().get_slot_start(slot).saturating_sub(self.now())

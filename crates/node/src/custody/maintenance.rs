@@ -23,7 +23,7 @@ impl Synchronizer {
         for round in 1u64.. {
             sleep(slot_duration).await;
             self.custody.cache.release_encoding();
-            let anchor_end = self.get_expired_anchor_end();
+            let anchor_end = self.chain.get_expired_anchor_end();
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
             let job = move || maintain(&store, chain.parameters(), anchor_end, is_save_due);
@@ -31,12 +31,6 @@ impl Synchronizer {
             // This starts the repair of any damage. An error is logged, and the next round retries.
             let _ = self.refresh_inventory().await;
         }
-    }
-
-    fn get_expired_anchor_end(&self) -> Slot {
-        let slot =
-            self.chain.agreement.get_expiry_time().map(|time| self.chain.get_earliest_slot(time));
-        slot.map_or(0, |slot| self.chain.parameters().get_oldest_retained_anchor(slot))
     }
 }
 

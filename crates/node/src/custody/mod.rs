@@ -7,6 +7,7 @@
 //! | `catalog` | Looks records up, and `record` defines what they hold |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
+//! | `retirement` | Decides whether this validator may stop after its replacement |
 //! | `progress` | Records how far those tasks have come |
 
 mod adoption;
@@ -24,6 +25,7 @@ mod quota;
 mod record;
 mod recoverability;
 mod repair;
+mod retirement;
 mod synchronizer;
 mod transfers;
 mod verifier;
@@ -43,6 +45,7 @@ pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
     record::AssurableShard,
+    retirement::{Retirement, VerifiedHandover},
     synchronizer::Synchronizer,
     verifier::{Arrival, Origin},
 };

@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{ListPosition, ShardParts},
 };
-use coreguard_request::methods::{CheckShards, CopyShards};
+use coreguard_request::methods::{CheckShards, ConfirmHandover, CopyShards};
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
@@ -46,6 +46,24 @@ impl Reads {
         let summaries = read.run_job(move |catalog| catalog.summarize_all(&positions)).await?;
         let is_held = summaries.iter().map(|summary| summary.is_some_and(|found| found.has_shard));
         read.reply(&Vec::from_iter(is_held)).await
+    }
+
+    /// Serves CE 235, from the index alone.
+    pub async fn serve_handover_check(
+        &self,
+        mut call: Call<'_, ConfirmHandover>,
+    ) -> Result<(), RequestError> {
+        let statement = call.receive().await?;
+        let (read, chain) = (self.start_read(call), self.chain.clone());
+        if statement.validator >= chain.parameters().validator_count {
+            return Err(Reason::IndexOutOfRange.into());
+        }
+        let verify = move |catalog: &Catalog| {
+            catalog.verify_handover(chain.parameters(), statement, chain.get_expired_anchor_end())
+        };
+        let handover = read.run_job(verify).await?;
+        read.reply(&handover.map(|handover| self.signer.sign_handover(&handover)).transpose()?)
+            .await
     }
 }
 

@@ -95,6 +95,10 @@ pub const CHECK_SHARDS: u8 = 232;
 pub const GET_SCHEDULE_RANGE: u8 = 233;
 /// `-> FIN`, `<- NetworkTime`.
 pub const GET_NETWORK_TIME: u8 = 234;
+/// `-> HandoverStatement`, `<- Option<Ed25519 Signature>`: the acceptor's, if the statement is true.
+pub const CONFIRM_HANDOVER: u8 = 235;
+/// `-> FIN`, `<- Bool`: whether the acceptor is a replaced validator that may stop.
+pub const CHECK_MAY_STOP: u8 = 236;
 
 /// As [`GET_SEGMENTS`], between validators, but refused while the acceptor forwards a long share.
 pub const GET_SEGMENTS_IF_IDLE: u8 = 240;

@@ -1,6 +1,7 @@
 //! Stream kinds and message types. `docs/protocol.md` has the byte layouts.
 
 mod custody;
+mod handover;
 pub mod kind;
 mod package;
 mod read;
@@ -8,6 +9,7 @@ mod sync;
 mod ticket;
 
 pub use custody::*;
+pub use handover::*;
 pub use package::*;
 pub use read::*;
 pub use sync::*;

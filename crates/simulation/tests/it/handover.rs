@@ -215,6 +215,9 @@ fn guarantees_without_shards_neither_starve_repair_nor_keep_a_successor_incomple
         let CustodyStatus { missing_shard_count, unrecoverable_shard_count, .. } =
             get_custody(cluster, successor);
         assert_eq!((missing_shard_count, unrecoverable_shard_count), (0, 6));
+        // A validator that is down has not said that it may stop.
+        assert!(!may_stop(cluster, 2).await);
+        cluster.restart([2]).await;
         assert!(may_stop(cluster, 2).await);
     });
 }

@@ -23,6 +23,7 @@ mod peer_budgets;
 mod random;
 mod rebinding;
 mod repeated_keys;
+mod replaced_validators;
 mod retention;
 mod schedule;
 mod shard_relays;

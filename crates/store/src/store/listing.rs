@@ -51,6 +51,28 @@ impl Store {
         Ok(positions)
     }
 
+    /// Returns the first `limit` reports in `anchor_slots` that follow `after` and that
+    /// [`Self::list_missing`] omits, oldest first.
+    pub fn list_held(
+        &self,
+        anchor_slots: Range<u32>,
+        after: Option<Position>,
+        limit: usize,
+        is_expected: impl Fn(u16, u16) -> bool,
+    ) -> Result<Vec<Position>, Error> {
+        let mut positions = Vec::new();
+        self.visit_slots(anchor_slots, after, |rows| {
+            if positions.len() == limit {
+                return ControlFlow::Break(());
+            }
+            if self.has_shard(rows, |shard_index| is_expected(rows[0].core, shard_index)) {
+                positions.push(rows[0].get_position());
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(positions)
+    }
+
     /// Returns a range that contains the anchor slot of every record.
     pub fn get_anchor_slots(&self) -> Range<u32> {
         self.index.get_anchor_slots()

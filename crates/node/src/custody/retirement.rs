@@ -1,0 +1,185 @@
+//! Decides whether this validator, once it is replaced, may stop. See `journal/may-stop.md`.
+//!
+//! Only it knows which shards it holds, so it names each of them to the current holder of its index,
+//! and needs that validator's signature that it stores them too (CE 235).
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures,
+    messages::{HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS},
+};
+use coreguard_request::methods::{CheckMayStop, ConfirmHandover};
+use coreguard_runtime::{Backoff, Pool, run_blocking};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Catalog, catalog::to_list_position};
+use crate::{
+    chain::{Chain, Peers},
+    request::{Call, RequestError},
+    supervisor::Supervisor,
+};
+
+/// CE 236 waits this long for the result of a new pass, and then answers with the last one.
+const PASS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A long pass survives this many unanswered requests in a row.
+const MAX_RETRY_COUNT: u32 = 4;
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
+
+/// A [`HandoverStatement`] that the store's index has shown to be true.
+pub struct VerifiedHandover(HandoverStatement);
+
+impl VerifiedHandover {
+    pub fn statement(&self) -> &HandoverStatement {
+        &self.0
+    }
+}
+
+impl Catalog {
+    /// Returns `None` if a shard of `statement` that is anchored from `first_anchor` on is missing.
+    pub fn verify_handover(
+        &self,
+        parameters: &Parameters,
+        statement: HandoverStatement,
+        first_anchor: Slot,
+    ) -> Result<Option<VerifiedHandover>, RequestError> {
+        for group in
+            statement.positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot)
+        {
+            let slot = group[0].anchor_slot;
+            let anchors = slot..slot.saturating_add(1);
+            let held =
+                self.list_held(parameters, statement.validator, anchors, None, usize::MAX)?;
+            if slot >= first_anchor
+                && group.iter().any(|position| held.binary_search(position).is_err())
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(VerifiedHandover(statement)))
+    }
+
+    /// Returns the first `limit` reports after `after` whose shard of index `validator` is stored.
+    fn list_held(
+        &self,
+        parameters: &Parameters,
+        validator: ValIndex,
+        anchors: Range<Slot>,
+        after: Option<ListPosition>,
+        limit: usize,
+    ) -> Result<Vec<ListPosition>, RequestError> {
+        let after = after.map(|position| (position.anchor_slot, position.report_hash.0));
+        let is_expected = |core, index| index == parameters.get_shard_index(core, validator);
+        let held = self.store.list_held(anchors, after, limit, is_expected)?;
+        Ok(held.into_iter().map(to_list_position).collect())
+    }
+}
+
+pub struct Retirement {
+    chain: Arc<Chain>,
+    peers: Peers,
+    catalog: Catalog,
+    pass_requested: Notify,
+    /// When the last finished pass started, and whether every shard was confirmed in it.
+    last_pass: watch::Sender<(Instant, bool)>,
+}
+
+impl Retirement {
+    pub fn start(peers: Peers, catalog: Catalog, supervisor: &Supervisor) -> Arc<Self> {
+        let this = Arc::new(Self {
+            chain: peers.chain.clone(),
+            peers,
+            catalog,
+            pass_requested: Notify::new(),
+            last_pass: watch::Sender::new((Instant::now(), false)),
+        });
+        supervisor.spawn_service("retirement", this.clone().run_passes());
+        this
+    }
+
+    /// Serves CE 236. Each request starts a pass unless one is running, so that the answer also
+    /// follows a successor that loses its disk.
+    pub async fn serve_may_stop(
+        &self,
+        mut call: Call<'_, CheckMayStop>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        let (request_time, mut last_pass) = (Instant::now(), self.last_pass.subscribe());
+        self.pass_requested.notify_one();
+        let new_pass = last_pass.wait_for(|&(start_time, _)| start_time >= request_time);
+        drop(timeout(PASS_TIMEOUT, new_pass).await);
+        let (_, may_stop) = *last_pass.borrow();
+        call.reply(&may_stop).await
+    }
+
+    async fn run_passes(self: Arc<Self>) {
+        loop {
+            self.pass_requested.notified().await;
+            let (start_time, result) = (Instant::now(), self.confirm_all_shards().await);
+            if let Err(error) = &result {
+                tracing::debug!(%error, "this validator may not stop");
+            }
+            self.last_pass.send_replace((start_time, result.is_ok()));
+        }
+    }
+
+    async fn confirm_all_shards(&self) -> Result<(), RequestError> {
+        for (validator, successor) in self.list_successors().ok_or(Reason::Forbidden)? {
+            // A successor copies the oldest shards last, so an early pass ends at its first page.
+            let mut after = None;
+            loop {
+                let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
+                let list = move || {
+                    let limit = MAX_REQUESTED_POSITIONS;
+                    catalog.list_held(chain.parameters(), validator, 0..Slot::MAX, after, limit)
+                };
+                let positions = run_blocking(Pool::Background, list).await?;
+                let is_last = positions.len() < MAX_REQUESTED_POSITIONS;
+                after = positions.last().copied();
+                self.confirm_page(&successor, &HandoverStatement { validator, positions }).await?;
+                if is_last {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the current holder of each index that this validator has held during retention, or
+    /// `None` unless it can gain no further shard: a certificate accepts it for one more epoch.
+    fn list_successors(&self) -> Option<Vec<(ValIndex, Validator)>> {
+        let (chain, slot) = (&*self.chain, self.chain.get_current_slot());
+        let successors =
+            Vec::from_iter((0..chain.parameters().validator_count).filter_map(|index| {
+                let tenures = list_tenures(chain, index, slot);
+                let was_held = tenures.iter().any(|tenure| tenure.holder.ed25519 == chain.own_key);
+                was_held.then(|| (index, tenures[0].holder.clone()))
+            }));
+        let is_retired = chain.get_own_index().is_none()
+            && successors.iter().all(|(_, holder)| holder.ed25519 != chain.own_key);
+        (is_retired && !successors.is_empty()).then_some(successors)
+    }
+
+    async fn confirm_page(
+        &self,
+        successor: &Validator,
+        statement: &HandoverStatement,
+    ) -> Result<(), RequestError> {
+        let (peer, network) = (successor.to_peer(), self.chain.network());
+        for retry_index in 0..=MAX_RETRY_COUNT {
+            match self.peers.call::<ConfirmHandover>(&peer, statement).await {
+                Ok(Some(signature))
+                    if statement.is_signed_by(network, successor.ed25519, signature) =>
+                {
+                    return Ok(());
+                }
+                Ok(_) => return Err(Reason::NotFound.into()),
+                Err(_) => sleep(BACKOFF.get_delay(retry_index, self.chain.own_key)).await,
+            }
+        }
+        Err(Reason::Timeout.into())
+    }
+}

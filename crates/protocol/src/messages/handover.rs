@@ -1,0 +1,34 @@
+//! The statement with which a validator releases an earlier holder of its index.
+
+use super::ListPosition;
+use crate::{
+    Network, Public, Signature, SigningKey, ValIndex,
+    codec::{Decode, Encode},
+    crypto::SignedMessage,
+};
+
+/// Says that its signer durably stores the shard of index `validator` for each of `positions`,
+/// unless that package's retention has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct HandoverStatement {
+    pub validator: ValIndex,
+    /// At most [`MAX_REQUESTED_POSITIONS`](super::MAX_REQUESTED_POSITIONS).
+    pub positions: Vec<ListPosition>,
+}
+
+impl HandoverStatement {
+    /// Signs the statement. The shards must already be durable.
+    pub fn sign(&self, network: &Network, key: &SigningKey) -> Signature {
+        key.sign(&self.get_message(network))
+    }
+
+    /// Returns whether `signature` is that of `signer`.
+    pub fn is_signed_by(&self, network: &Network, signer: Public, signature: Signature) -> bool {
+        SignedMessage { signer, message: self.get_message(network), signature }.is_valid()
+    }
+
+    fn get_message(&self, network: &Network) -> Vec<u8> {
+        (b"coreguard_handover", network.id(), self).encode()
+    }
+}

@@ -1,0 +1,136 @@
+//! A replaced validator is told to stop only when that loses nothing.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::slice::from_ref;
+
+use coreguard_client::Source;
+use coreguard_protocol::{Signature, Slot, codec, messages::kind};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+
+use crate::support::*;
+
+/// Makes `host` never reply on streams of `stream_kind`.
+fn stall_replies(cluster: &Cluster, host: HostIndex, stream_kind: u8) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+        (context.kind != stream_kind || context.is_initiator).then_some(message)
+    }));
+}
+
+const PREDECESSOR: HostIndex = 2;
+
+/// Runs `scenario` on six validators, of which hosts 0 to 4 hold a settled package and host 5 is
+/// down. It receives the successor of `PREDECESSOR`, whose epoch has begun and which has not started.
+fn run_replacement(scenario: impl AsyncFnOnce(&mut Cluster, &TestPackage, HostIndex)) {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        cluster.kill([5]);
+        let package = certify_small(cluster, 0).await;
+        let successor = cluster.replace_validator(PREDECESSOR, 100);
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        // This empties the signers' caches.
+        cluster.restart(0..5).await;
+        scenario(cluster, &package, successor).await;
+
+        // The operator guide's procedure.
+        let client = cluster.create_client();
+        let mut may_stop = false;
+        for _ in 0..60 {
+            may_stop = client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+            if may_stop {
+                break;
+            }
+            cluster.wait_slots(1).await;
+        }
+        assert!(may_stop, "the handover did not finish in 60 slots");
+        assert!(cluster.has_shards(PREDECESSOR, from_ref(&package)));
+        let has_shard = cluster.has_shards(successor, from_ref(&package));
+        cluster.kill([PREDECESSOR]);
+        cluster.wait_slots(100).await;
+        let read = package.read_back(&cluster.create_client(), Source::Shards).await;
+        assert!(
+            has_shard && matches!(read, Ok(true)),
+            "may_stop was true with has_shard = {has_shard}; 100 slots later, read = {read:?}"
+        );
+    });
+}
+
+/// Two assurers lose their shards, which is P2's bound. The predecessor is one of the R other
+/// holders, and is down for the successor's first `outage_slots`.
+fn check_handover_with_predecessor_outage(outage_slots: Slot) {
+    run_replacement(async |cluster, package, successor| {
+        cluster.kill([PREDECESSOR]);
+        for host in [0, 1] {
+            cluster.damage_shard(host, package);
+        }
+        cluster.restart([5, successor]).await;
+        cluster.wait_slots(outage_slots).await;
+        cluster.restart([PREDECESSOR]).await;
+    });
+}
+
+#[test]
+fn control_replaced_validator_may_stop_after_an_immediate_restart() {
+    check_handover_with_predecessor_outage(0);
+}
+
+#[test]
+fn replaced_validator_may_not_stop_because_it_was_temporarily_down() {
+    check_handover_with_predecessor_outage(10);
+}
+
+/// Two assurers lose their disks, which is P2's bound. The predecessor is always up, and one of the
+/// two other holders does not answer CE 226 for the successor's first `stall_slots`.
+fn check_handover_with_slow_confirmation(stall_slots: Slot) {
+    run_replacement(async |cluster, _, successor| {
+        stall_replies(cluster, 4, kind::CONFIRM_SPANS);
+        for host in [0, 1] {
+            cluster.wipe_disk(host);
+        }
+        cluster.restart([0, 1, 5, successor]).await;
+        cluster.wait_slots(stall_slots).await;
+        cluster.get_host(4).behavior.lock().rewrite = None;
+    });
+}
+
+#[test]
+fn control_replaced_validator_may_stop_after_a_timely_confirmation() {
+    check_handover_with_slow_confirmation(0);
+}
+
+#[test]
+fn replaced_validator_may_not_stop_because_one_confirmation_timed_out() {
+    check_handover_with_slow_confirmation(3);
+}
+
+#[test]
+fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards_now() {
+    run_replacement(async |cluster, package, successor| {
+        let client = cluster.create_client();
+        let may_stop =
+            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+        cluster.restart([5, successor]).await;
+        cluster.wait_slots(4).await;
+        assert!(may_stop().await);
+
+        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let forged = codec::encode(&Some(Signature([1; 64].into())));
+            Some(if context.kind == kind::CONFIRM_HANDOVER { forged } else { message })
+        }));
+        assert!(!may_stop().await);
+
+        // Without its requests, the empty disk stays empty.
+        cluster.wipe_disk(successor);
+        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
+            (!is_shard_request).then_some(message)
+        }));
+        cluster.restart([successor]).await;
+        cluster.wait_slots(4).await;
+        assert!(
+            !cluster.has_shards(successor, &[cluster.observer.register(package.signed.clone())])
+        );
+        assert!(!may_stop().await);
+        cluster.get_host(successor).behavior.lock().rewrite = None;
+    });
+}
