@@ -103,7 +103,7 @@ async fn collude(
     let statuses =
         [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
     cluster.get_host(second).behavior.lock().rewrite =
-        Some(Box::new(move |context, message| match context.kind {
+        Some(Box::new(move |context, _| match context.kind {
             kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
             // It does not help the third guarantor to certify the correct report.
             _ => None,
