@@ -20,7 +20,7 @@ async def sync_clock(peers: Peers) -> bool:
     have reached, and returns whether it moved."""
     parameters, later_offsets_ms, other_count = peers.network.parameters, [], 0
     validators = await peers.fetch_current_validators()
-    replies = peers.poll_pooled(validators, _request_floor_offset, _DECISIVE_MARGIN)
+    replies = peers.poll_validators(peers.sort_validators(validators), _request_floor_offset)
     async with aclosing(replies):
         async for offset_ms in replies:
             lead_ms = get_monotonic_ms() + offset_ms - parameters.get_network_time_ms()
