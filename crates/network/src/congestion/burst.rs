@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A remembered rate doubles in this much idle time.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(180);
-/// The lost share of a window from which the measured rate replaces the remembered one entirely.
+/// The lost fraction of a window from which the measured rate replaces the remembered one entirely.
 const CONCLUSIVE_LOSS: f64 = 0.5;
 
 pub(super) struct Burst {

@@ -30,9 +30,10 @@ const MAX_STEP_DELAY: Duration = Duration::from_millis(12);
 const HIGH_DELAY: Duration = Duration::from_millis(10);
 /// Leaves the queue a share of the link in which to drain.
 const DRAIN_FACTOR: f64 = 0.95;
-/// The rounds of a few slots, so that some are free of other nodes' traffic.
+/// 2.5 s of sending in rounds of `ROUND_SPAN`. That spans several slots, so some rounds are free of
+/// other nodes' traffic.
 const DELIVERY_RATE_COUNT: usize = 128;
-/// The share of the true rate that a measured delivery rate may be, for headers and noise.
+/// The fraction of the true rate that a measured delivery rate may be, for headers and noise.
 const DELIVERY_MARGIN: f64 = 0.9;
 /// 1 Mbit/s.
 pub(super) const MIN_RATE: f64 = 125_000.0;

@@ -6,7 +6,10 @@
 use std::{
     any::Any,
     num::NonZero,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -52,7 +55,14 @@ const MIN_FAN_IN_PACKETS: u64 = 8;
 
 /// A connection's congestion state, shared between quinn and the engine.
 #[derive(Clone)]
-pub(crate) struct Path(Arc<Mutex<PathState>>);
+pub(crate) struct Path(Arc<SharedPath>);
+
+struct SharedPath {
+    state: Mutex<PathState>,
+    /// Whether quinn's next transmission waits for the pacing or for the window. quinn asks twice
+    /// per packet, and a lock would wait for the previous packet's stores.
+    is_blocked: AtomicBool,
+}
 
 struct PathState {
     /// The window's rate in bytes per second, once it differs from `link_rate`.
@@ -69,8 +79,6 @@ struct PathState {
     in_flight_bytes: u64,
     /// Whether quinn's next transmission waits for `bucket`.
     is_paced: bool,
-    /// Whether it waits for `bucket` or for the window.
-    is_blocked: bool,
     /// Whether the next transmission is a liveness probe, which passes every limit.
     has_probe: bool,
     /// A further limit on the window of one of many replies. It doubles every round trip.
@@ -85,28 +93,29 @@ struct PathState {
 
 impl Path {
     pub fn new(link_rate: f64, now: Instant) -> Self {
-        Self(Arc::new(Mutex::new(PathState::new(link_rate, now))))
+        let state = Mutex::new(PathState::new(link_rate, now));
+        Self(Arc::new(SharedPath { state, is_blocked: AtomicBool::new(false) }))
     }
 
     /// Returns what was acknowledged or lost since the last call, and adjusts the window to it.
     pub fn take_feedback(&self, now: Instant) -> Option<Feedback> {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         let feedback = state.feedback.take()?;
         state.record_feedback(&feedback, now);
         Some(feedback)
     }
 
     pub fn get_latest_rtt(&self) -> Duration {
-        self.0.lock().latest_rtt
+        self.0.state.lock().latest_rtt
     }
 
     pub fn get_min_rtt(&self) -> Duration {
-        self.0.lock().min_rtt.get_value()
+        self.0.state.lock().min_rtt.get_value()
     }
 
     /// Returns the bytes in flight that may be waiting in a queue. If `is_network_congested`, all may.
     pub fn estimate_queued_bytes(&self, is_network_congested: bool) -> u64 {
-        let state = self.0.lock();
+        let state = self.0.state.lock();
         if is_network_congested {
             return state.in_flight_bytes;
         }
@@ -117,7 +126,7 @@ impl Path {
 
     /// Returns the most packets that the next batch may have, given the node's `link_rate`.
     pub fn prepare_batch(&self, link_rate: f64, now: Instant) -> usize {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         state.link_rate = link_rate;
         if state.in_flight_bytes < state.mtu && state.burst.has_ended(now) {
             state.start_burst(now);
@@ -132,50 +141,51 @@ impl Path {
 
     /// Returns when sending may resume, or `None` if that needs an acknowledgement.
     pub fn get_resume_time(&self) -> Option<Instant> {
-        let state = self.0.lock();
+        let state = self.0.state.lock();
         (!state.is_window_full()).then(|| state.bucket.get_resume_time())
     }
 
     /// Returns the most packets that quinn may transmit at once. Call it before each transmission.
     pub fn prepare_transmission(&self, now: Instant) -> usize {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         state.is_paced = state.bucket.is_empty(now + MAX_BATCH_DURATION);
         let max_packets = state.get_batch_packets() + MARGIN_PACKETS;
         // The last batch may exceed the window, and must leave room for small writes.
         let max_in_flight_bytes = state.get_window() + max_packets * state.mtu;
         let free_packets = max_in_flight_bytes.saturating_sub(state.in_flight_bytes) / state.mtu;
-        state.is_blocked = state.is_paced || free_packets == 0;
-        state.window.is_limiting |= state.is_blocked;
+        let is_blocked = state.is_paced || free_packets == 0;
+        state.window.is_limiting |= is_blocked;
+        self.0.is_blocked.store(is_blocked && !state.has_probe, Relaxed);
         free_packets.clamp(1, max_packets) as usize
     }
 
     /// Returns when quinn may transmit again, if pacing has blocked it.
     pub fn get_pacing_deadline(&self) -> Option<Instant> {
-        let state = self.0.lock();
+        let state = self.0.state.lock();
         state.is_paced.then(|| state.bucket.get_resume_time())
     }
 
     /// Starts from one of `sender_count` equal shares of the receiver's queue.
     pub fn enter_slow_start(&self, sender_count: NonZero<usize>) {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         let share = state.link_rate * FAN_IN_QUEUE.as_secs_f64() / sender_count.get() as f64;
         state.fan_in_window = Some((share as u64).max(MIN_FAN_IN_PACKETS * state.mtu));
     }
 
     pub fn leave_slow_start(&self) {
-        self.0.lock().fan_in_window = None;
+        self.0.state.lock().fan_in_window = None;
     }
 
     /// Notes that the peer has stopped acknowledging. If data then proves lost, that is persistent
     /// congestion (RFC 9002, section 7.6). quinn's own detection misses it, because the first late
     /// acknowledgement inflates its threshold.
     pub fn record_outage(&self, now: Instant) {
-        self.0.lock().outage_at = Some(now);
+        self.0.state.lock().outage_at = Some(now);
     }
 
     /// Makes room for one probe, even if the window is full.
     pub fn allow_probe(&self) {
-        self.0.lock().has_probe = true;
+        self.0.state.lock().has_probe = true;
     }
 }
 
@@ -193,7 +203,6 @@ impl PathState {
             latest_rtt: Duration::ZERO,
             in_flight_bytes: 0,
             is_paced: false,
-            is_blocked: false,
             has_probe: false,
             fan_in_window: None,
             restart_window: None,
@@ -297,9 +306,9 @@ impl PathState {
             Some(Adjustment::Decrease(max_rate))
                 if self.window.get_peak_delivery_rate().is_none() =>
             {
-                let lost_share = round.lost_bytes as f64 / self.get_rate_window() as f64;
-                self.window.raise_step(lost_share / 2.0);
-                Some(max_rate.min(rate * MIN_DECREASE_FACTOR.max(1.0 - lost_share)))
+                let lost_fraction = round.lost_bytes as f64 / self.get_rate_window() as f64;
+                self.window.raise_step(lost_fraction / 2.0);
+                Some(max_rate.min(rate * MIN_DECREASE_FACTOR.max(1.0 - lost_fraction)))
             }
             Some(Adjustment::Decrease(rate)) => {
                 self.burst.has_congestion = true;
@@ -316,7 +325,7 @@ impl PathState {
 impl ControllerFactory for Path {
     /// quinn calls this for the first path, and whenever the peer moves to another IP address.
     fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         *state = PathState { mtu: current_mtu.into(), ..PathState::new(state.link_rate, now) };
         self.clone_box()
     }
@@ -324,24 +333,24 @@ impl ControllerFactory for Path {
 
 impl Controller for Path {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         state.has_probe = false;
         if bytes < MIN_DATA_BYTES {
             return;
         }
         state.in_flight_bytes += bytes;
         // A window is spread over the round trip.
-        let window_share = bytes as f64 / state.get_rate_window() as f64;
-        let duration = state.get_base_rtt().mul_f64(window_share);
+        let window_fraction = bytes as f64 / state.get_rate_window() as f64;
+        let duration = state.get_base_rtt().mul_f64(window_fraction);
         state.bucket.consume_time(duration, now);
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.0.lock().record_ack(sent, bytes, now);
+        self.0.state.lock().record_ack(sent, bytes, now);
     }
 
     fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.0.state.lock();
         state.in_flight_bytes = in_flight;
         if let Some(feedback) = &mut state.feedback {
             feedback.in_flight_bytes = in_flight;
@@ -349,7 +358,7 @@ impl Controller for Path {
     }
 
     fn on_congestion_event(&mut self, _now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         state.in_flight_bytes = state.in_flight_bytes.saturating_sub(lost_bytes);
         let feedback = state.get_feedback(sent);
         feedback.lost_bytes += lost_bytes;
@@ -357,14 +366,13 @@ impl Controller for Path {
     }
 
     fn on_mtu_update(&mut self, new_mtu: u16) {
-        self.0.lock().mtu = new_mtu.into();
+        self.0.state.lock().mtu = new_mtu.into();
     }
 
     /// Limits only what bypasses [`Path::prepare_batch`]: retransmissions and small writes.
     fn window(&self) -> u64 {
-        let state = self.0.lock();
         // quinn does not pace a window above `u32::MAX`.
-        if state.is_blocked && !state.has_probe { 0 } else { 1 << 32 }
+        if self.0.is_blocked.load(Relaxed) { 0 } else { 1 << 32 }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -389,7 +397,7 @@ mod tests {
     /// Returns the queueing delay that a packet of `len` bytes reports after `rtt_ms`.
     fn acknowledge_packet(path: &Path, len: u64, sent_at: Instant, rtt_ms: u64) -> u128 {
         let now = sent_at + Duration::from_millis(rtt_ms);
-        path.0.lock().record_ack(sent_at, len, now);
+        path.0.state.lock().record_ack(sent_at, len, now);
         path.take_feedback(now).unwrap().queue_delay.as_millis()
     }
 
@@ -422,7 +430,7 @@ mod tests {
         let start = Instant::now();
         let path = create_path(start);
         acknowledge_packet(&path, 1_452, start, 20);
-        path.0.lock().rate = Some(LINK_RATE / 100.0);
+        path.0.state.lock().rate = Some(LINK_RATE / 100.0);
         let migrated_at = start + Duration::from_secs(1);
         assert!(path.prepare_batch(LINK_RATE, start) < 10);
 

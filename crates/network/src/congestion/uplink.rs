@@ -25,9 +25,9 @@ const MAX_OVERTAKING: Duration = Duration::from_millis(30);
 /// How long a batch stays charged after its acknowledgement is due, plus twice `mean_delay`.
 const MIN_CHARGE_TIMEOUT: Duration = Duration::from_millis(30);
 /// The speed at which `safe_rate` grows, relative to `rate`.
-const SAFE_GROWTH_SHARE: f64 = 0.2;
-/// The share of the link's proven rate that may be in transit whatever the window.
-const MIN_TRANSIT_SHARE: f64 = 0.75;
+const SAFE_GROWTH_FRACTION: f64 = 0.2;
+/// The fraction of the link's proven rate that may be in transit whatever the window.
+const MIN_TRANSIT_FRACTION: f64 = 0.75;
 /// The weight of a new sample in `mean_delay`.
 const DELAY_GAIN: f64 = 0.125;
 /// Limits the effect of one paused peer on `mean_delay`.
@@ -48,7 +48,7 @@ pub(crate) struct Uplink {
     /// The queueing delay of the previous round.
     previous_delay: Duration,
     window: Window,
-    /// The share of `rate` that each unacknowledged batch uses, and when its acknowledgement is due.
+    /// The fraction of `rate` that each unacknowledged batch uses, and when its acknowledgement is due.
     charges: BTreeMap<(ConnectionKey, Instant), (f64, Instant)>,
     /// The keys of `charges`, by the time at which they are due.
     due_times: BTreeSet<(Instant, (ConnectionKey, Instant))>,
@@ -124,7 +124,8 @@ impl Uplink {
         now: Instant,
     ) {
         // A small window shortens the queue, but still fills most of a long path.
-        let transit_factor = (MIN_TRANSIT_SHARE * self.pacer.get_min_rate() / self.rate).max(1.0);
+        let transit_factor =
+            (MIN_TRANSIT_FRACTION * self.pacer.get_min_rate() / self.rate).max(1.0);
         let charge = byte_count as f64 / get_window_seconds(min_rtt.mul_f64(transit_factor));
         // A window is spread over the round trip.
         let window_duration = min_rtt.mul_f64(charge / self.rate);
@@ -216,7 +217,7 @@ impl Uplink {
             }
             Some(Adjustment::Probe(probe_rate)) => {
                 self.rate = probe_rate.max(MIN_RATE);
-                let growth = (probe_rate / rate).powf(SAFE_GROWTH_SHARE);
+                let growth = (probe_rate / rate).powf(SAFE_GROWTH_FRACTION);
                 self.safe_rate = self.rate.min(self.safe_rate * growth.max(1.0));
             }
             None => {}

@@ -10,11 +10,11 @@ use super::round::Round;
 
 /// The queueing delay at which a window that equals the delivery rate is full.
 const SLACK: Duration = Duration::from_millis(25);
-/// The share of lost bytes that counts as random loss while there is a queue.
+/// The fraction of lost bytes that counts as random loss while there is a queue.
 const TOLERATED_LOSS: f64 = 0.02;
 /// The same without a queue. A policer exceeds it.
 const TOLERATED_LOSS_WITHOUT_QUEUE: f64 = 0.05;
-/// The packets that must be lost beyond the tolerated share.
+/// The packets that must be lost beyond the tolerated fraction.
 const MIN_EXCESS_LOSS_PACKETS: u64 = 4;
 pub(super) const DECREASE_FACTOR: f64 = 0.8;
 /// The relative increase per round trip. It doubles with each round whose delay has not changed.

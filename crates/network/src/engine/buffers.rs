@@ -39,7 +39,7 @@ impl Account {
 }
 
 impl Engine {
-    /// Charges a received datagram of `len` bytes if it carried stream data or parity.
+    /// Charges received datagrams of `len` bytes if they carried stream data or parity.
     pub(super) fn charge_unread(&mut self, key: ConnectionKey, len: usize, now: Instant) {
         let connection = &mut self.connections[key];
         let frames = connection.quic.stats().frame_rx;

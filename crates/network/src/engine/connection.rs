@@ -115,9 +115,14 @@ impl Engine {
             is_dirty: false,
             deadline: None,
         }));
-        self.connection_keys.insert(handle, key);
+        self.connection_keys.resize(self.connection_keys.len().max(handle.0 + 1), None);
+        self.connection_keys[handle.0] = Some(key);
         self.mark_dirty(key);
         key
+    }
+
+    pub(super) fn find_connection(&self, handle: ConnectionHandle) -> Option<ConnectionKey> {
+        *self.connection_keys.get(handle.0)?
     }
 
     pub(super) fn close_connection(&mut self, key: ConnectionKey, why: CloseReason, now: Instant) {

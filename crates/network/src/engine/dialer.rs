@@ -1,7 +1,7 @@
 //! Paced dialing.
 //!
 //! Few handshakes run at once, so that a whole network can start together. A dial gives up its
-//! slot after a short time whether or not it was answered, so dead peers delay no other dial.
+//! permit after a short time whether or not it was answered, so dead peers delay no other dial.
 
 use std::{
     collections::VecDeque,
@@ -14,10 +14,10 @@ use rand_chacha::ChaCha8Rng;
 use super::{ConnectionKey, Engine};
 use crate::{PeerId, congestion::Path, reordering::PacketFilter};
 
-const MESH_SLOT_COUNT: usize = 4;
-/// Dials that a caller waits for may use more slots.
-const DEMAND_SLOT_COUNT: usize = 64;
-const SLOT_TIMEOUT: Duration = Duration::from_millis(25);
+const MESH_PERMIT_COUNT: usize = 4;
+/// Dials that a caller waits for may use more permits.
+const DEMAND_PERMIT_COUNT: usize = 64;
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(25);
 /// How long a validator leaves the dial to the preferred initiator. It is short because the peers
 /// of a restarted validator do not know that their connections are stale.
 const FALLBACK_DELAY: Duration = Duration::from_millis(300);
@@ -26,16 +26,16 @@ pub(super) struct Dialer {
     demand_queue: VecDeque<PeerId>,
     preferred_queue: VecDeque<PeerId>,
     fallback_queue: VecDeque<(Instant, PeerId)>,
-    /// Recent dials and when each gives up its slot, in that order.
-    slots: VecDeque<(Instant, ConnectionKey)>,
+    /// Recent dials and when each gives up its permit, in that order.
+    permits: VecDeque<(Instant, ConnectionKey)>,
     rng: ChaCha8Rng,
 }
 
 impl Dialer {
     pub fn new(seed: [u8; 32]) -> Self {
-        let (demand_queue, preferred_queue, fallback_queue, slots) = Default::default();
+        let (demand_queue, preferred_queue, fallback_queue, permits) = Default::default();
         let rng = ChaCha8Rng::from_seed(seed);
-        Self { demand_queue, preferred_queue, fallback_queue, slots, rng }
+        Self { demand_queue, preferred_queue, fallback_queue, permits, rng }
     }
 
     pub fn queue_demand(&mut self, id: PeerId) {
@@ -43,11 +43,11 @@ impl Dialer {
     }
 
     fn pop_due(&mut self, now: Instant) -> Option<PeerId> {
-        while self.slots.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
-        if self.slots.len() < DEMAND_SLOT_COUNT && !self.demand_queue.is_empty() {
+        while self.permits.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        if self.permits.len() < DEMAND_PERMIT_COUNT && !self.demand_queue.is_empty() {
             return self.demand_queue.pop_front();
         }
-        if self.slots.len() >= MESH_SLOT_COUNT {
+        if self.permits.len() >= MESH_PERMIT_COUNT {
             return None;
         }
         let preferred = self.preferred_queue.pop_front();
@@ -56,12 +56,12 @@ impl Dialer {
 
     /// Returns when `pop_due` may next return a peer, given that it has just returned none.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let slot_expiry = self.slots.front().map(|(expiry, _)| *expiry);
+        let permit_expiry = self.permits.front().map(|(expiry, _)| *expiry);
         if !self.demand_queue.is_empty() || !self.preferred_queue.is_empty() {
-            return slot_expiry;
+            return permit_expiry;
         }
         let (due, _) = self.fallback_queue.front()?;
-        Some(*due).max(slot_expiry)
+        Some(*due).max(permit_expiry)
     }
 }
 
@@ -101,7 +101,7 @@ impl Engine {
                 let key = self.insert_connection(connecting, path, filter, Some(id), now);
                 self.connections[key].liveness.expect_acknowledgement(0, now);
                 self.peers.entry(id.0).and_modify(|peer| peer.connection = Some(key));
-                self.dialer.slots.push_back((now + SLOT_TIMEOUT, key));
+                self.dialer.permits.push_back((now + PERMIT_TIMEOUT, key));
                 self.stats.dial_count += 1;
             }
             Err(error) => {
@@ -113,7 +113,7 @@ impl Engine {
     }
 
     pub(super) fn handle_dial_complete(&mut self, key: ConnectionKey, now: Instant) {
-        self.dialer.slots.retain(|(_, slot_key)| *slot_key != key);
+        self.dialer.permits.retain(|(_, permit_key)| *permit_key != key);
         self.handle_peer_answered(key, now);
         self.wake_peer_waiters(key);
     }

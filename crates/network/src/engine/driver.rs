@@ -19,7 +19,7 @@ use quinn_proto::Transmit;
 use tokio::time::{Sleep, sleep_until};
 use tokio_util::sync::DropGuard;
 
-use super::{ConnectionKey, Engine, EngineHandle, get_now};
+use super::{ConnectionKey, Engine, EngineHandle, events::Datagram, get_now};
 
 /// The most that one system call carries with segmentation offload, less IP and UDP headers.
 const MAX_BATCH_BYTES: usize = 65_000;
@@ -112,7 +112,7 @@ impl Driver {
             }
         };
         if !engine.is_closed {
-            // Handshakes that just completed have freed their slots.
+            // Handshakes that just completed have freed their permits.
             engine.start_due_dials(now);
         }
         let has_work = self.unsent.is_none() && !engine.dirty_connections.is_empty();
@@ -176,16 +176,16 @@ impl Driver {
                 engine.stats.received_bytes += meta.len as u64;
                 let mut batch = BytesMut::from(&buffer[..meta.len]);
                 for original in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                    let datagram = batch.split_to(original.len());
+                    let datagram =
+                        Datagram { meta, original, copy: batch.split_to(original.len()) };
                     let mut reply = Vec::new();
-                    if let Some(transmit) =
-                        engine.handle_datagram(meta, datagram, original, &mut reply, now)
-                    {
+                    if let Some(transmit) = engine.handle_datagram(datagram, &mut reply, now) {
                         // The peer repeats its datagram if this stateless reply is dropped.
                         let _ = self.socket.try_send(&describe_transmit(&transmit, &reply));
                     }
                 }
             }
+            engine.finish_reception(now);
         }
         Ok(false)
     }

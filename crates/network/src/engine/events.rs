@@ -1,6 +1,6 @@
 //! Incoming datagrams and timeouts, and the events that they cause.
 
-use std::time::Instant;
+use std::{net::SocketAddr, time::Instant};
 
 use bytes::BytesMut;
 use quinn::udp::RecvMeta;
@@ -16,23 +16,36 @@ const RETRY_THRESHOLD: usize = 256;
 /// Past this many, Initial packets are ignored and their senders retransmit later.
 const MAX_INCOMING_HANDSHAKES: usize = 1_024;
 
+/// A received UDP payload. quinn decrypts `copy` in place, so a second attempt needs `original`.
+pub(super) struct Datagram<'a> {
+    pub meta: &'a RecvMeta,
+    pub original: &'a [u8],
+    pub copy: BytesMut,
+}
+
+/// Consecutive datagrams that one connection has processed. Their bookkeeping is done once.
+pub(super) struct Reception {
+    key: ConnectionKey,
+    previous_address: SocketAddr,
+    byte_count: usize,
+}
+
 impl Engine {
     /// Processes one datagram. Returns a reply that belongs to no connection, written to `buffer`.
     ///
-    /// `original` has the same bytes as `datagram`, which quinn consumes.
+    /// [`Self::finish_reception`] must follow before the engine is used otherwise.
     pub(super) fn handle_datagram(
         &mut self,
-        meta: &RecvMeta,
-        datagram: BytesMut,
-        original: &[u8],
+        datagram: Datagram,
         buffer: &mut Vec<u8>,
         now: Instant,
     ) -> Option<Transmit> {
-        match self.route_datagram(meta, datagram, original, buffer, now)? {
+        let Datagram { meta, original, .. } = datagram;
+        match self.route_datagram(datagram, buffer, now)? {
             DatagramEvent::Response(transmit) => Some(transmit),
             DatagramEvent::NewConnection(incoming) => self.handle_initial(incoming, buffer, now),
             DatagramEvent::ConnectionEvent(handle, event) => {
-                let key = *self.connection_keys.get(&handle)?;
+                let key = self.find_connection(handle)?;
                 self.deliver_datagram(key, event, meta, original, now);
                 self.deliver_buffered_datagrams(key, now);
                 None
@@ -42,14 +55,12 @@ impl Engine {
 
     fn route_datagram(
         &mut self,
-        meta: &RecvMeta,
-        datagram: BytesMut,
-        original: &[u8],
+        Datagram { meta, original, copy }: Datagram,
         buffer: &mut Vec<u8>,
         now: Instant,
     ) -> Option<DatagramEvent> {
         let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
-        let event = self.quic.handle(now, meta.addr, meta.dst_ip, ecn, datagram, buffer)?;
+        let event = self.quic.handle(now, meta.addr, meta.dst_ip, ecn, copy, buffer)?;
         match self.find_dialed_address(&event).filter(|&dialed| dialed != meta.addr) {
             Some(dialed) => {
                 self.quic.handle(now, dialed, meta.dst_ip, ecn, original.into(), buffer)
@@ -67,25 +78,37 @@ impl Engine {
         original: &[u8],
         now: Instant,
     ) {
+        if self.reception.as_ref().is_some_and(|reception| reception.key != key) {
+            self.finish_reception(now);
+        }
         self.mark_dirty(key);
         let connection = &mut *self.connections[key];
         let previous_address = connection.quic.remote_address();
         let process_datagram = || connection.quic.handle_event(event);
         let copy_datagram = || (*meta, original.to_vec());
-        if !connection.reorder_buffer.filter_datagram(process_datagram, copy_datagram, now) {
-            return;
+        if connection.reorder_buffer.filter_datagram(process_datagram, copy_datagram, now) {
+            let reception = Reception { key, previous_address, byte_count: 0 };
+            self.reception.get_or_insert(reception).byte_count += original.len();
         }
+    }
+
+    /// Updates congestion, liveness and buffer state for the datagrams since the last call.
+    pub(super) fn finish_reception(&mut self, now: Instant) {
+        let Some(Reception { key, previous_address, byte_count }) = self.reception.take() else {
+            return;
+        };
         let feedback = self.process_feedback(key, now).filter(|feedback| feedback.acked_bytes > 0);
         self.record_reception(key, feedback.as_ref(), now);
         self.check_migration(key, previous_address, now);
-        self.charge_unread(key, original.len(), now);
+        self.charge_unread(key, byte_count, now);
     }
 
     fn deliver_buffered_datagrams(&mut self, key: ConnectionKey, now: Instant) {
         while let Some((meta, original)) = self.connections[key].reorder_buffer.pop_datagram(now) {
+            let datagram = Datagram { meta: &meta, original: &original, copy: original[..].into() };
             // Any other result means that the datagram's connection ID was retired meanwhile.
             if let Some(DatagramEvent::ConnectionEvent(_, event)) =
-                self.route_datagram(&meta, original[..].into(), &original, &mut Vec::new(), now)
+                self.route_datagram(datagram, &mut Vec::new(), now)
             {
                 self.deliver_datagram(key, event, &meta, &original, now);
             }
@@ -129,6 +152,7 @@ impl Engine {
             self.process_feedback(key, now);
             self.check_migration(key, previous_address, now);
             self.deliver_buffered_datagrams(key, now);
+            self.finish_reception(now);
             self.check_liveness(key, now);
             self.mark_dirty(key);
         }
@@ -157,11 +181,11 @@ impl Engine {
         }
         while let Some(event) = connection.quic.poll_endpoint_events() {
             // quinn reuses the handle of a drained connection, so it must be released only once.
-            if self.connection_keys.get(&connection.handle) != Some(&key) {
+            if self.connection_keys[connection.handle.0] != Some(key) {
                 continue;
             }
             if event.is_drained() {
-                self.connection_keys.remove(&connection.handle);
+                self.connection_keys[connection.handle.0] = None;
             }
             if let Some(reply) = self.quic.handle_event(connection.handle, event) {
                 connection.quic.handle_event(reply);

@@ -20,7 +20,7 @@ mod sending;
 mod streams;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     sync::Arc,
     task::Waker,
@@ -30,13 +30,13 @@ use std::{
 use jam_std_common::ed25519;
 use parking_lot::{Mutex, MutexGuard};
 use quinn::AsyncUdpSocket;
-use quinn_proto::ConnectionHandle;
 use slotmap::SlotMap;
 
 use self::{
     connection::{CloseReason, Connection},
     deadlines::Deadlines,
     dialer::Dialer,
+    events::Reception,
     liveness::Prober,
     peers::Peer,
     streams::{Accepted, StreamState},
@@ -54,7 +54,9 @@ pub(crate) struct Engine {
     quic: quinn_proto::Endpoint,
     is_ipv6: bool,
     connections: SlotMap<ConnectionKey, Box<Connection>>,
-    connection_keys: HashMap<ConnectionHandle, ConnectionKey>,
+    /// By quinn's `ConnectionHandle`, which is an index into a slab.
+    connection_keys: Vec<Option<ConnectionKey>>,
+    reception: Option<Reception>,
     /// Accepted connections that are still handshaking.
     incoming_handshake_count: usize,
     /// Connections that may have events, packets or a new deadline.
@@ -90,7 +92,8 @@ impl Engine {
             quic: settings.build_endpoint(!socket.may_fragment()),
             is_ipv6: address.is_ipv6(),
             connections: SlotMap::default(),
-            connection_keys: HashMap::new(),
+            connection_keys: Vec::new(),
+            reception: None,
             incoming_handshake_count: 0,
             dirty_connections: VecDeque::new(),
             deadlines: Deadlines::default(),

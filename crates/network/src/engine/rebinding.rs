@@ -34,7 +34,7 @@ impl Engine {
     /// to this address. It is authenticated either way, and it cannot redirect what is sent.
     pub(super) fn find_dialed_address(&self, event: &DatagramEvent) -> Option<SocketAddr> {
         let DatagramEvent::ConnectionEvent(handle, _) = event else { return None };
-        let connection = &self.connections[*self.connection_keys.get(handle)?];
+        let connection = &self.connections[self.find_connection(*handle)?];
         (connection.is_dialed() && connection.is_established)
             .then(|| connection.quic.remote_address())
     }
