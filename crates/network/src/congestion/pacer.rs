@@ -93,6 +93,8 @@ pub(super) struct Pacer {
     min_rate: f64,
     /// The configured rate.
     initial_rate: f64,
+    /// The part of `rate` that has met no queue. A burst may end before it has tested the rest.
+    proven_rate: f64,
     bucket: TokenBucket,
     /// Whether `rate`, and not a window, has spaced the last transmission.
     pub is_limiting: bool,
@@ -112,6 +114,7 @@ impl Pacer {
             rate,
             min_rate: rate,
             initial_rate: rate,
+            proven_rate: rate,
             bucket: TokenBucket::new(now),
             is_limiting: true,
             limited_period: LimitedPeriod::new(now),
@@ -134,9 +137,23 @@ impl Pacer {
         self.min_rate
     }
 
-    /// Charges `byte_count` bytes, and at least `min_duration`.
-    pub fn record_sent(&mut self, byte_count: usize, min_duration: Duration, now: Instant) {
-        let duration = Duration::from_secs_f64(byte_count as f64 / self.rate);
+    /// Returns the most that may be sent if a queue shows only after `feedback_delay`.
+    fn get_max_rate(&self, feedback_delay: Duration) -> f64 {
+        let max_step = MAX_STEP_DELAY.div_duration_f64(feedback_delay);
+        // A link that has recovered regains `initial_rate` without that limit.
+        self.initial_rate.max(self.proven_rate * (1.0 + max_step))
+    }
+
+    /// Charges `byte_count` bytes on a path with `min_rtt`, and at least `min_duration`.
+    pub fn record_sent(
+        &mut self,
+        byte_count: usize,
+        min_rtt: Duration,
+        min_duration: Duration,
+        now: Instant,
+    ) {
+        let rate = self.rate.min(self.get_max_rate(min_rtt));
+        let duration = Duration::from_secs_f64(byte_count as f64 / rate);
         self.is_limiting = duration >= min_duration;
         self.bucket.consume_time(duration.max(min_duration), now);
     }
@@ -172,6 +189,7 @@ impl Pacer {
         };
         self.min_rate = MIN_RATE.max(DELIVERY_MARGIN * link_rate);
         self.rate = self.rate.min(*link_rate).max(self.min_rate);
+        self.proven_rate = self.proven_rate.min(self.rate);
         (self.rate_changed_at, self.step, self.round) = (now, MIN_STEP, None);
     }
 
@@ -205,15 +223,15 @@ impl Pacer {
             self.min_rate = self.min_rate.max(DELIVERY_MARGIN.powi(2) * proven_rate);
             let step = if round.has_queue() { MIN_STEP } else { step };
             self.step = (2.0 * step).min(MAX_STEP);
-            let max_step = MAX_STEP_DELAY.div_duration_f64(round.get_feedback_delay());
-            // A link that has recovered regains `initial_rate` without that limit.
-            let max_rate = self.initial_rate.max(proven_rate * (1.0 + max_step));
+            self.proven_rate = self.proven_rate.max(proven_rate);
+            let max_rate = self.get_max_rate(round.get_feedback_delay());
             self.rate.max(max_rate.min(proven_rate * (1.0 + step)))
         } else if is_reduced {
             self.rate.max(proven_rate * (1.0 + MIN_STEP))
         } else {
             self.rate
         };
+        self.proven_rate = self.proven_rate.min(rate);
         if std::mem::replace(&mut self.rate, rate) != rate {
             self.rate_changed_at = round.ended_at;
         }

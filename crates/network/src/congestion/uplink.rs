@@ -129,7 +129,7 @@ impl Uplink {
         let charge = byte_count as f64 / get_window_seconds(min_rtt.mul_f64(transit_factor));
         // A window is spread over the round trip.
         let window_duration = min_rtt.mul_f64(charge / self.rate);
-        self.pacer.record_sent(byte_count, window_duration, now);
+        self.pacer.record_sent(byte_count, min_rtt, window_duration, now);
         if byte_count as u64 >= MIN_DATA_BYTES {
             self.window.is_limiting |= !self.pacer.is_limiting;
             self.expire_charges(now);

@@ -213,3 +213,24 @@ async fn upload_survives_the_loss_of_every_other_packet_at_a_distant_receiver() 
     // 400 ms on the link, and a round trip of 200 ms.
     timeout(millis(900), join(send_message, receive_message)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn rate_probed_on_a_short_path_does_not_overflow_the_uplink_on_a_long_one() {
+    for (near_rtt_ms, far_rtt_ms) in [(0, 85), (0, 130), (15, 130)] {
+        let network = Network::new(1);
+        let senders = [start_server(&network, 0)];
+        let peers = [1, 2].map(|index| start_server(&network, index));
+        for (index, delay_ms) in [(0, 0), (1, near_rtt_ms), (2, far_rtt_ms)] {
+            network.set_link(index, Link { delay: millis(delay_ms), ..Link::default() });
+        }
+        measure_slot(&senders, &peers, 0).await;
+        // This transfer ends between a step of the rate and its feedback.
+        measure_slot(&senders, &peers[..1], 4_000_000).await;
+        assert!(senders[0].get_send_rate_mbit() > 600);
+        let (time, lost_share) = measure_slot(&senders, &peers[1..], 12_000_000).await;
+        assert!(
+            time < millis(210 + far_rtt_ms) && lost_share == 0.0,
+            "{time:?}, lost {lost_share}"
+        );
+    }
+}
