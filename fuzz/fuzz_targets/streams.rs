@@ -94,7 +94,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ),
         (
             &[kind::SHARE_PACKAGE],
-            &[&header.encode(), &[0, 0], &package.signed.encoded, b"extrinsic"],
+            &[&(core, [0_u8; 2]).encode(), &package.signed.encoded, b"extrinsic"],
         ),
         (&[kind::FORWARD_SHARE], &[&package_hash, b"extrinsic"]),
         (&[kind::RESUME_SHARE], &[&(package.hash(), 0_u32).encode()]),

@@ -112,6 +112,8 @@ struct State {
     hosts: BTreeMap<SocketAddr, Host>,
     /// Pairs of source and destination between which every datagram is lost.
     cuts: BTreeSet<(SocketAddr, SocketAddr)>,
+    /// Added to the delay of the source's link, by source and destination.
+    path_delays: BTreeMap<(SocketAddr, SocketAddr), Duration>,
     /// The source port of each flow that has carried a datagram, by source and destination host.
     source_ports: BTreeMap<(SocketAddr, SocketAddr), u16>,
     rng: ChaCha8Rng,
@@ -137,6 +139,7 @@ impl Network {
         Self(Arc::new(Mutex::new(State {
             hosts: BTreeMap::new(),
             cuts: BTreeSet::new(),
+            path_delays: BTreeMap::new(),
             source_ports: BTreeMap::new(),
             rng,
             sequence: 0,
@@ -180,6 +183,11 @@ impl Network {
     /// Cuts off the socket of host `index` without notice to its peers.
     pub fn unbind(&self, index: u16) {
         self.0.lock().hosts.remove(&get_address(index));
+    }
+
+    /// Adds `delay` to every datagram from host `from` to host `to`.
+    pub fn set_path_delay(&self, from: u16, to: u16, delay: Duration) {
+        self.0.lock().path_delays.insert((get_address(from), get_address(to)), delay);
     }
 
     /// Drops all datagrams from the first to the second host of each pair, and ends earlier cuts.
@@ -241,7 +249,9 @@ impl Socket {
         if !is_cut && !state.rng.random_bool(link.loss.max(receiver.link.loss)) {
             state.sequence += 1;
             let jitter_share = if link.jitter.is_zero() { 0.0 } else { state.rng.random() };
-            let key = (departure + link.delay + link.jitter.mul_f64(jitter_share), state.sequence);
+            let delay =
+                link.delay + state.path_delays.get(&(from, to)).copied().unwrap_or_default();
+            let key = (departure + delay + link.jitter.mul_f64(jitter_share), state.sequence);
             receiver.in_transit.insert(key, ((from.ip(), source_port).into(), data.to_vec()));
             receiver.waker.take()?.wake();
         }

@@ -104,7 +104,7 @@ impl Server {
 
     /// Serves CE 240. Each byte of a reply would delay a share that fills the uplink.
     async fn serve_segments_if_idle(&self, request: &mut Request) -> Result<(), RequestError> {
-        if self.guarantor.is_sending_long_share() {
+        if self.guarantor.bundles.is_sending_long_share() {
             return Err(Reason::Overloaded.into());
         }
         self.reads.serve_segments(Call::new(request)).await

@@ -29,7 +29,7 @@ mod segment;
 mod tenure;
 
 pub use assignment::{Group, shuffle};
-pub use bundle::{BundlePrefix, ImportBuffer, Mappings, VerifiedBundle};
+pub use bundle::{BundlePrefix, ImportBuffer, ImportRegion, Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};
 pub use crypto::{Seed, SignedMessage, SigningKey, is_weak_key, verify_signatures};

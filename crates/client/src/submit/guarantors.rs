@@ -18,8 +18,10 @@ const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
 /// Time between two probes of a group.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 pub(super) const SIGNER_COUNT: usize = 2;
-/// Leads are ranked by round-trip time in these steps, so that only a delayed one is avoided.
-const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(300);
+/// Leads are ranked by round-trip time in these steps, so that equally near ones share the uploads.
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(10);
+/// A guarantor without a connection ranks as if it had this round-trip time, so before a delayed one.
+const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// A restarted guarantor signs anchors from at most this many slots after its start.
 const RESTART_SLOTS: Slot = 2;
 
@@ -131,8 +133,8 @@ impl Client {
             && Box::pin(self.sync_clock()).await
     }
 
-    /// Returns the guarantors of `core` in `slot`: in random order, but the reachable ones first,
-    /// and among those the recently slow or delayed ones last.
+    /// Returns the guarantors of `core` in `slot`: the reachable ones first, among those the recently
+    /// slow ones last, and otherwise the nearest first. The bundle and the receipt both pass the lead.
     pub(super) async fn fetch_guarantors(
         &self,
         core: CoreIndex,
@@ -145,8 +147,7 @@ impl Client {
             .collect();
         self.shuffle(&mut guarantors);
         guarantors.sort_by_cached_key(|guarantor| {
-            let round_trip_time =
-                self.get_round_trip_time(guarantor).unwrap_or(ROUND_TRIP_RESOLUTION);
+            let round_trip_time = self.get_round_trip_time(guarantor).unwrap_or(UNKNOWN_ROUND_TRIP);
             (
                 self.is_unreachable(guarantor),
                 self.slow_guarantors.get_time(&guarantor.validator.ed25519),

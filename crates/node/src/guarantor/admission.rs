@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, PeerId, Public, Reason, Refusal, Slot,
+    ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Reason, Refusal, Slot,
 };
 use coreguard_refine::{BuilderAuthorizer, can_refine};
 use tokio::time::{Instant, sleep};
 
 use super::{Guarantor, handle::Job, job::JobState, rate_limit::Arrival, term::Term};
-use crate::limits::MemoryPermit;
 
 /// An overloaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
@@ -43,21 +42,6 @@ impl Guarantor {
             return Err(Reason::AnchoredBeforeStart.into());
         }
         self.get_or_create_job(core, package, term, origin)
-    }
-
-    /// Reserves memory for one copy of the job's bundle in parts and one in a single piece.
-    pub(super) async fn reserve_bundle_memory(
-        &self,
-        job: &Job,
-        sender: PeerId,
-    ) -> Result<MemoryPermit, Refusal> {
-        let retry_delay = self.chain.timing.overload_retry_delay;
-        (self
-            .state
-            .package_memory
-            .acquire_unless_full(sender, 2 * job.package.max_bundle_len())
-            .await)
-            .ok_or(Reason::Overloaded.retry_after(retry_delay))
     }
 
     /// Finds the term. A package that is early by less than the allowed skew is held, not refused.

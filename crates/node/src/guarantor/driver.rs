@@ -45,8 +45,8 @@ impl Guarantor {
         let code = self.chain.parameters().code();
         let data_len = bundle.encoded().len() + job.package.export_count() * SEGMENT_LEN;
         let _memory = self
-            .state
-            .package_memory
+            .bundles
+            .memory
             .acquire_local(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
             .await;
         let cpu_turn = timeout_at(job.release_deadline, self.acquire_cpu(job)).await;
@@ -69,7 +69,7 @@ impl Guarantor {
                 guarantee = timeout_at(job.release_deadline, self.form_guarantee(job, report)) => {
                     guarantee.map_err(|_| Reason::NoCosigner)??
                 }
-                never = self.repeat_shares(job, &bundle) => match never {},
+                never = self.bundles.repeat_shares(job, &bundle, &self.load) => match never {},
             };
             if guarantee.report_hash() != report_hash {
                 return Err(RequestError::from_local(

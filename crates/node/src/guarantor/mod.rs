@@ -27,7 +27,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_network::Endpoint;
 use coreguard_protocol::{Parameters, PeerId, Reason, Slot, ValIndex, WorkPackageHash};
-use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
 use parking_lot::Mutex;
 use tokio::{
@@ -35,6 +34,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+pub use self::bundle::BundleTransfer;
 use self::{handle::Job, rate_limit::RateLimiter};
 use crate::{
     Settings, Timeline,
@@ -42,14 +42,11 @@ use crate::{
     custody::Custody,
     distribution::Distributor,
     events::EventSender,
-    limits::{CpuQueue, LoadMonitor, MemoryBudget},
+    limits::{CpuQueue, LoadMonitor},
     signer::Signer,
     supervisor::Supervisor,
     timing::JOB_ARRIVAL_TIMEOUT,
 };
-
-/// A builder and both co-guarantors that all stall their uploads leave one share for the pipeline.
-const MEMORY_SHARE_COUNT: usize = 4;
 
 pub struct Guarantor {
     pub chain: Arc<Chain>,
@@ -57,7 +54,7 @@ pub struct Guarantor {
     pub signer: Arc<Signer>,
     pub distributor: Distributor,
     pub endpoint: Endpoint,
-    pub recovery: Recovery,
+    pub bundles: Arc<BundleTransfer>,
     pub refiner: Arc<dyn Refiner>,
     pub cpu_queue: CpuQueue,
     pub load: Arc<LoadMonitor>,
@@ -73,20 +70,14 @@ pub struct GuarantorState {
     jobs: Mutex<BTreeMap<(WorkPackageHash, Slot), Arc<Job>>>,
     job_created: Notify,
     rate_limiter: Mutex<RateLimiter>,
-    package_memory: MemoryBudget,
-    /// Each stream that sends a long share holds a clone.
-    long_share_token: Arc<()>,
 }
 
 impl GuarantorState {
-    pub fn new(parameters: &Parameters, settings: &Settings) -> Self {
-        let memory_bytes = (settings.package_memory_mib.get() as usize) << 20;
+    pub fn new(parameters: &Parameters) -> Self {
         Self {
             jobs: Mutex::default(),
             job_created: Notify::new(),
-            long_share_token: Arc::default(),
             rate_limiter: Mutex::new(RateLimiter::new(parameters.slot_duration())),
-            package_memory: MemoryBudget::new(memory_bytes, memory_bytes / MEMORY_SHARE_COUNT),
         }
     }
 }

@@ -14,6 +14,7 @@ pub struct ImportBuffer {
     /// In bundle order.
     ids: Vec<SegmentId>,
     entries: BTreeMap<SegmentId, Entry>,
+    missing_count: usize,
     /// Empty once `bundle` has the segments.
     segments: BytesMut,
     bundle: Option<VerifiedBundle>,
@@ -27,23 +28,41 @@ struct Entry {
     proof: Option<Vec<u8>>,
 }
 
-impl ImportBuffer {
-    /// Takes the part of the allocation of `prefix` that follows the extrinsics. The caller vouches
-    /// for the roots in `mappings`.
-    pub fn split_from(prefix: &mut BundlePrefix, mappings: Mappings) -> Result<Self, Reason> {
+/// The part of a bundle's allocation that follows the extrinsics.
+pub struct ImportRegion {
+    package: Package,
+    bytes: BytesMut,
+}
+
+impl ImportRegion {
+    /// Takes that part from `prefix`.
+    pub fn split_from(prefix: &mut BundlePrefix) -> Self {
         let package = prefix.package.clone();
+        Self { bytes: prefix.bytes.split_off(package.imports_offset()), package }
+    }
+}
+
+impl ImportBuffer {
+    /// Creates an empty buffer in `region`. The caller vouches for the roots in `mappings`.
+    pub fn new(region: ImportRegion, mappings: Mappings) -> Result<Self, Reason> {
+        let ImportRegion { package, bytes: segments } = region;
         let ids = list_imports(&package, &mappings)?;
         let mut entries = BTreeMap::<_, Entry>::new();
         for (position, &id) in ids.iter().enumerate() {
             entries.entry(id).or_default().positions.push(position);
         }
-        let segments = prefix.bytes.split_off(package.imports_offset());
-        Ok(Self { package, mappings, ids, entries, segments, bundle: None })
+        let missing_count = entries.len();
+        Ok(Self { package, mappings, ids, entries, missing_count, segments, bundle: None })
     }
 
     /// Returns the distinct imports in ascending order.
     pub fn list_ids(&self) -> Vec<SegmentId> {
         self.entries.keys().copied().collect()
+    }
+
+    /// Returns the number of distinct imports that have not been inserted.
+    pub fn missing_count(&self) -> usize {
+        self.missing_count
     }
 
     /// Returns whether segment `id` has been inserted.
@@ -63,6 +82,7 @@ impl ImportBuffer {
             self.segments[range].copy_from_slice(segment.data());
         }
         *proof = Some(segment.proof().encode());
+        self.missing_count -= 1;
     }
 
     /// Returns the segments `ids` and their proofs as in a CE 148 reply, if it has all of them.
@@ -78,7 +98,7 @@ impl ImportBuffer {
     }
 
     /// Returns the bundle that starts with `prefix`. It hashes no import again, and copies none if
-    /// this buffer was split from `prefix`.
+    /// its region was split from `prefix`.
     pub fn join(&mut self, prefix: BundlePrefix) -> Result<VerifiedBundle, Reason> {
         prefix.check_extrinsics()?;
         let BundlePrefix { package, mut bytes, .. } = prefix;

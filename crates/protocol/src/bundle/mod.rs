@@ -5,7 +5,7 @@ mod prefix;
 
 use bytes::Bytes;
 use coreguard_coding::{SegmentClaim, verify_segments};
-pub use imports::ImportBuffer;
+pub use imports::{ImportBuffer, ImportRegion};
 use jam_types::VecMap;
 pub use prefix::BundlePrefix;
 use prefix::{has_hashes, locate_extrinsics};

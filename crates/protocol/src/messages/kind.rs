@@ -102,7 +102,7 @@ pub const CHECK_MAY_STOP: u8 = 236;
 
 /// As [`GET_SEGMENTS`], between validators, but refused while the acceptor forwards a long share.
 pub const GET_SEGMENTS_IF_IDLE: u8 = 240;
-/// `-> ShareHeader`, `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
+/// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;
 /// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end.
 pub const FORWARD_SHARE: u8 = 245;

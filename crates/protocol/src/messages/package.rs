@@ -75,14 +75,15 @@ pub struct ShareHeader {
     pub mappings: Mappings,
 }
 
-/// The second message of CE 244: how the bundle after the package reaches the acceptor.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+/// The first message of CE 244. It has no mappings, so a lead shares before it has resolved them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct SharePlan {
+    /// The package's core.
+    pub core: CoreIndex,
     /// The way of the bytes that come from the lead.
     pub route: ShareRoute,
-    /// The guarantors that each fetch a stripe of the imports, in ascending order. The lead's bytes
-    /// then end with the extrinsics. Without importers, they are the whole bundle.
-    pub importers: Vec<ValIndex>,
+    /// Whether those bytes are the whole bundle. Otherwise they end with the extrinsics.
+    pub has_imports: bool,
 }
 
 /// What follows the package in CE 244.

@@ -5,8 +5,8 @@ mod control;
 
 use coreguard_coding::{Code, Exports};
 use coreguard_protocol::{
-    BundlePrefix, ImportBuffer, ImportSpec, Mappings, Package, PackageError, ProvenSegment, Reason,
-    Refusal, SEGMENT_LEN, SigningKey, VerifiedBundle, WorkPackage,
+    BundlePrefix, ImportBuffer, ImportRegion, ImportSpec, Mappings, Package, PackageError,
+    ProvenSegment, Reason, Refusal, SEGMENT_LEN, SigningKey, VerifiedBundle, WorkPackage,
 };
 use coreguard_refine::{
     BuilderAuthorizer, BuiltinRefiner, ComputedReport, Program, ReportError, WorkError,
@@ -121,7 +121,8 @@ fn proven_imports_complete_any_valid_prefix_and_are_not_copied_for_the_first() {
     for is_first in [true, false] {
         let mut first = receive(b"extrinsic");
         let address = first.bytes().as_ptr();
-        let mut imports = ImportBuffer::split_from(&mut first, Mappings::new()).unwrap();
+        let mut imports =
+            ImportBuffer::new(ImportRegion::split_from(&mut first), Mappings::new()).unwrap();
         ProvenSegment::select(&exports, &[0, 2]).for_each(|segment| imports.insert(&segment));
         assert_eq!(imports.join(receive(b"extrinsic")).unwrap_err(), Reason::Malformed);
         ProvenSegment::select(&exports, &[1]).for_each(|segment| imports.insert(&segment));

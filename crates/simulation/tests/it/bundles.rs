@@ -139,3 +139,19 @@ fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
         });
     }
 }
+
+#[test]
+fn co_guarantors_do_not_wait_for_the_lookups_of_their_lead() {
+    run(async |cluster| {
+        let exporter = certify_small(cluster, 1).await;
+        let work = build_work(cluster, 1_000_000).import(exporter.hash(), 0);
+        let (package, lead) = (cluster.prepare(0, work), cluster.get_guarantors(0)[0]);
+        cluster.get_host(lead).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            (context.kind != kind::FIND_GUARANTEES).then_some(message)
+        }));
+        let (client, start) = (cluster.create_client(), Instant::now());
+        let receipt = submit_to(&client, lead, &package.signed).await.expect("two guarantors work");
+        assert!(receipt.guarantee().signers().all(|signer| signer != lead));
+        assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
+    });
+}

@@ -3,6 +3,7 @@
 mod audits;
 mod authority;
 mod bad_input;
+mod bundle_regions;
 mod bundles;
 mod clock_errors;
 mod cpu_order;

@@ -46,9 +46,7 @@ pub(crate) fn is_data_request(stream_kind: u8) -> bool {
 }
 
 fn is_share_header(context: &MessageContext) -> bool {
-    matches!(context.kind, kind::SHARE_BUNDLE | kind::SHARE_PACKAGE)
-        && context.is_initiator
-        && context.message_index == 0
+    context.kind == kind::SHARE_BUNDLE && context.is_initiator && context.message_index == 0
 }
 
 impl FaultyInterceptor {

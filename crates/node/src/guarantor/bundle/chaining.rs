@@ -8,10 +8,7 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{CANCELLED, ReceiveHalf, SendHalf, TrafficClass};
-use coreguard_protocol::{
-    Reason, ValIndex, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, kind},
-};
+use coreguard_protocol::{Reason, ValIndex, codec, messages::kind};
 use coreguard_request::{methods::ResumeShare, start_call};
 use futures::FutureExt;
 use tokio::{
@@ -20,12 +17,13 @@ use tokio::{
 };
 
 use super::{
+    BundleTransfer,
     feed::{Feed, FeedWriter, receive_part},
     sharing::{CHAIN_CLASS, is_still_read, wait_until_supplied},
 };
 use crate::{
-    guarantor::{Guarantor, handle::Job},
-    request::{Call, Request, RequestError},
+    guarantor::handle::Job,
+    request::{Request, RequestError},
     timing::{CHAIN_CHECK_INTERVAL, LEN_ANNOUNCEMENT_INTERVAL},
 };
 
@@ -67,19 +65,19 @@ impl<'a> Cursor<'a> {
     }
 }
 
-impl Guarantor {
+impl BundleTransfer {
     /// Sends `feed`, which comes from `lead`, to the end of the chain, in the background.
     pub(super) fn spawn_forwarding(self: &Arc<Self>, job: &Arc<Job>, lead: ValIndex, feed: Feed) {
-        let (guarantor, job) = (self.clone(), job.clone());
+        let (transfer, job) = (self.clone(), job.clone());
         self.supervisor.spawn("share forwarding", async move {
             let receiver = get_third(&job, lead);
             let forward = async {
-                let (endpoint, peer) = (&guarantor.endpoint, job.term.get_peer(receiver));
+                let (endpoint, peer) = (&transfer.endpoint, job.term.get_peer(receiver));
                 let stream =
                     endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
                 let (mut sender, _replies) = stream.split();
                 sender.send(codec::encode(&job.package.hash())).await?;
-                guarantor.send_parts(&mut sender, feed, CHAIN_CLASS).await
+                transfer.send_parts(&mut sender, feed, CHAIN_CLASS).await
             };
             tokio::select! {
                 biased;
@@ -90,10 +88,12 @@ impl Guarantor {
         });
     }
 
-    /// Serves CE 245, by passing its parts to the share that the lead has sent.
-    pub async fn handle_forwarded_share(&self, request: &mut Request) -> Result<(), RequestError> {
-        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let (job, middle) = self.find_shared_job(package_hash, request.peer).await?;
+    /// Passes the parts that `middle` forwards on `request` to the share that the lead has sent.
+    pub(super) async fn receive_forwarded_parts(
+        job: &Job,
+        middle: ValIndex,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
         let (sender, parts) = mpsc::channel(1);
         job.assembly.chained_parts.send_modify(|by_sender| _ = by_sender.insert(middle, parts));
         let pass_parts = async {
@@ -115,21 +115,22 @@ impl Guarantor {
         Ok(())
     }
 
-    /// Serves CE 202.
-    pub async fn handle_share_resumption(
+    /// Sends `receiver`, the end of a chain, the bytes from `offset` on.
+    pub(super) async fn send_remaining_parts(
         &self,
-        mut call: Call<'_, ResumeShare>,
+        job: &Job,
+        receiver: ValIndex,
+        offset: usize,
+        sender: &mut SendHalf,
     ) -> Result<(), RequestError> {
-        let ((package_hash, offset), request) = (call.receive().await?, call.request);
-        let (job, receiver) = self.find_shared_job(package_hash, request.peer).await?;
         let direct =
             job.assembly.direct_feeds.lock().get(&receiver).and_then(|weak| weak.upgrade());
         let direct = direct.ok_or(Reason::NotFound)?;
         let send = async {
             let mut feed = direct.lock().await;
-            feed.offset = offset as usize;
+            feed.offset = offset;
             // It passes the share to the middle, which may read everything and forward nothing.
-            self.send_parts(&mut request.sender, feed.clone(), TrafficClass::Critical).await
+            self.send_parts(sender, feed.clone(), TrafficClass::Critical).await
         };
         timeout_at(job.release_deadline, send).await?
     }

@@ -23,7 +23,7 @@ enum Content {
 pub struct FeedWriter<'a> {
     job: &'a Job,
     content: watch::Sender<Content>,
-    max_len: usize,
+    pub max_len: usize,
 }
 
 /// Reads a range of a bundle at its own pace.

@@ -11,14 +11,17 @@ use coreguard_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{sleep_until, timeout, timeout_at};
 
-use super::feed::{Feed, PART_LEN};
+use super::{
+    BundleTransfer,
+    feed::{Feed, PART_LEN},
+};
 use crate::{
-    guarantor::{Guarantor, handle::Job},
+    guarantor::handle::Job,
     request::{Request, RequestError},
     timing::{FORWARDING_ADMISSION_TIMEOUT, MESSAGE_TIMEOUT},
 };
 
-impl Guarantor {
+impl BundleTransfer {
     /// Waits for the end of the term. If `extrinsics` are still arriving then, returns them and a
     /// stream to the next group.
     pub(super) async fn prepare_forwarding(
@@ -69,7 +72,7 @@ impl Guarantor {
         let Request { peer, sender: builder_sender, receiver: builder_receiver, .. } = request;
         let (mut sender, receiver) = next_lead.split();
         let forward_extrinsics = async {
-            let memory = self.reserve_bundle_memory(job, *peer).await?;
+            let memory = self.reserve_memory(job, *peer).await?;
             let mut remaining_len = job.package.extrinsics_len();
             sender.begin_message(remaining_len).await?;
             // The feed fails after its last byte, because its writer is gone.

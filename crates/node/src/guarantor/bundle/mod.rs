@@ -1,7 +1,11 @@
 //! Gets a verified bundle to all three guarantors, in about the time that it occupies one link.
 //!
+//! The extrinsics pass from the builder through the guarantors while they arrive. Meanwhile each
+//! guarantor resolves the imports itself, so none waits for another's lookups.
+//!
 //! | Module | Duty |
 //! |---|---|
+//! | `streams` | Finds or admits the job of each incoming stream |
 //! | `upload` | Reads a builder's upload |
 //! | `forwarding` | Passes an upload that outlasts the rotation on to the next group |
 //! | `sharing` | Sends the package and that upload to the co-guarantors |
@@ -21,16 +25,19 @@ mod resolution;
 mod shares;
 mod sharing;
 mod source;
+mod streams;
 mod stripes;
 mod upload;
 
 use std::{
     collections::BTreeMap,
-    sync::{Weak, atomic::AtomicU32},
+    sync::{Arc, Weak, atomic::AtomicU32},
     time::Duration,
 };
 
+use coreguard_network::Endpoint;
 use coreguard_protocol::ValIndex;
+use coreguard_recovery::Recovery;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -38,12 +45,31 @@ use self::{
     chaining::{ChainedParts, DirectFeed},
     imports::Imports,
 };
-use super::{Guarantor, handle::Job};
+use super::handle::Job;
+use crate::{ImportPath, Settings, chain::Chain, limits::MemoryBudget, supervisor::Supervisor};
+
+/// A builder and both co-guarantors that all stall their uploads leave one share for the pipeline.
+const MEMORY_SHARE_COUNT: usize = 4;
+
+/// Receives and sends the bundles of admitted jobs.
+pub struct BundleTransfer {
+    chain: Arc<Chain>,
+    endpoint: Endpoint,
+    recovery: Recovery,
+    supervisor: Supervisor,
+    import_path: ImportPath,
+    /// `package_memory_mib`, for bundles that arrive and for their computation.
+    pub(super) memory: MemoryBudget,
+    /// Each stream that sends a long share holds a clone.
+    long_share_token: Arc<()>,
+}
 
 /// Where the streams of one job find each other. It keeps no bundle alive.
 #[derive(Default)]
 pub struct Assembly {
     imports: watch::Sender<Weak<Imports>>,
+    /// Whether this guarantor has matched the imports and prerequisites to guarantees.
+    is_resolved: watch::Sender<bool>,
     /// By sender, until a share takes them.
     chained_parts: watch::Sender<BTreeMap<ValIndex, ChainedParts>>,
     /// Counts the uploads that were shared. A failed share of an earlier one is ignored.
@@ -52,9 +78,32 @@ pub struct Assembly {
     direct_feeds: Mutex<BTreeMap<ValIndex, Weak<DirectFeed>>>,
 }
 
-impl Guarantor {
+impl BundleTransfer {
+    pub fn new(
+        chain: Arc<Chain>,
+        endpoint: Endpoint,
+        recovery: Recovery,
+        supervisor: Supervisor,
+        settings: &Settings,
+    ) -> Self {
+        let memory_bytes = (settings.package_memory_mib.get() as usize) << 20;
+        Self {
+            chain,
+            endpoint,
+            recovery,
+            supervisor,
+            import_path: settings.import_path,
+            memory: MemoryBudget::new(memory_bytes, memory_bytes / MEMORY_SHARE_COUNT),
+            long_share_token: Arc::default(),
+        }
+    }
+
     /// Returns the round-trip time to a member of the job's group, or zero without a connection.
     fn get_round_trip(&self, job: &Job, index: ValIndex) -> Duration {
         self.endpoint.get_peer_state(&job.term.get_peer(index).id).rtt.unwrap_or_default()
+    }
+
+    fn is_reachable(&self, job: &Job, index: ValIndex) -> bool {
+        !self.endpoint.get_peer_state(&job.term.get_peer(index).id).is_unreachable
     }
 }

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Mappings, Package, Reason, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
+    Mappings, Reason, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
     messages::{GuaranteeKey, MAX_GUARANTEES_PER_KEY},
 };
 use coreguard_recovery::SegmentSelection;
 
-use crate::guarantor::Guarantor;
+use super::BundleTransfer;
+use crate::{Milestone, guarantor::handle::Job};
 
 /// What a package determines about its bundle, before any imported data is fetched.
 #[derive(Default)]
@@ -19,7 +20,8 @@ pub struct ResolvedImports {
 }
 
 impl ResolvedImports {
-    pub async fn resolve(guarantor: &Guarantor, package: &Package) -> Result<Self, Reason> {
+    pub async fn resolve(transfer: &BundleTransfer, job: &Job) -> Result<Self, Reason> {
+        let package = &job.package;
         let mut indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>> = BTreeMap::new();
         for import in package.contents().import_specs() {
             indices_by_key.entry(import.root.into()).or_default().push(import.index);
@@ -27,7 +29,7 @@ impl ResolvedImports {
         let prerequisites =
             package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
         let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
-        let mut guarantees_by_key = find_retained_guarantees(guarantor, &keys).await?;
+        let mut guarantees_by_key = find_retained_guarantees(transfer, &keys).await?;
         guarantees_by_key.truncate(indices_by_key.len());
 
         let mut resolved = Self::default();
@@ -43,10 +45,12 @@ impl ResolvedImports {
             }
             resolved.guarantees_by_root.entry(root).or_default().extend(guarantees);
         }
+        job.record(Milestone::Resolved);
+        job.assembly.is_resolved.send_replace(true);
         Ok(resolved)
     }
 
-    /// Groups `ids`, which are imports of the package in ascending order, by their root.
+    /// Groups `ids`, which are imports of the package, by their root.
     pub fn select(&self, ids: &[SegmentId]) -> Vec<SegmentSelection> {
         let to_selection = |ids: &[SegmentId]| SegmentSelection {
             guarantees: self.guarantees_by_root[&ids[0].0].clone(),
@@ -65,14 +69,14 @@ fn get_export_count(guarantees: &[VerifiedGuarantee]) -> Option<u16> {
 
 /// Returns, for each key, at least one guarantee that is inside retention.
 async fn find_retained_guarantees(
-    guarantor: &Guarantor,
+    transfer: &BundleTransfer,
     keys: &[GuaranteeKey],
 ) -> Result<Vec<Vec<VerifiedGuarantee>>, Reason> {
     if keys.is_empty() {
         return Ok(Vec::new());
     }
-    let found = guarantor.recovery.find_guarantees(keys, TrafficClass::Critical).await;
-    let slot = guarantor.chain.get_current_slot();
+    let found = transfer.recovery.find_guarantees(keys, TrafficClass::Critical).await;
+    let slot = transfer.chain.get_current_slot();
     (keys.iter().zip(found.map_err(|_| Reason::NotSynced)?))
         .map(|(key, mut guarantees)| {
             match (key, guarantees.len()) {
@@ -80,8 +84,7 @@ async fn find_retained_guarantees(
                 (GuaranteeKey::Package(_), 2..) => return Err(Reason::Disputed),
                 _ => {}
             }
-            guarantees
-                .retain(|guarantee| !guarantee.is_expired(guarantor.chain.parameters(), slot));
+            guarantees.retain(|guarantee| !guarantee.is_expired(transfer.chain.parameters(), slot));
             if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }
         })
         .collect()

@@ -9,18 +9,18 @@ use std::{
 use bytes::Bytes;
 use coreguard_network::{CANCELLED, Error::Stopped, SendHalf, TrafficClass};
 use coreguard_protocol::{
-    Mappings, ValIndex, VerifiedBundle, codec,
+    ValIndex, VerifiedBundle, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ReportSignature, ShareHeader, SharePlan, ShareRoute, kind},
 };
 use tokio::time::{sleep, timeout_at};
 
-use super::{chaining::announce_lens, feed::Feed};
+use super::{BundleTransfer, chaining::announce_lens, feed::Feed};
 use crate::{
     guarantor::{
-        Guarantor,
         handle::Job,
         job::{JobState, ShareState},
     },
+    limits::{LoadMonitor, Urgency},
     request::RequestError,
 };
 
@@ -37,15 +37,9 @@ enum Body {
     Lens(Feed),
 }
 
-impl Guarantor {
+impl BundleTransfer {
     /// Sends the package and `feed` to both co-guarantors, in the background.
-    pub(super) fn share(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        mappings: Mappings,
-        importers: Vec<ValIndex>,
-        feed: Feed,
-    ) {
+    pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, feed: Feed) {
         let mut co_guarantors = job.term.get_co_guarantors();
         co_guarantors.sort_by_key(|&index| {
             self.endpoint.get_peer_state(&job.term.get_peer(index).id).rtt.unwrap_or(Duration::MAX)
@@ -56,11 +50,13 @@ impl Guarantor {
             true => [ShareRoute::ChainMiddle, ShareRoute::ChainEnd],
             false => [ShareRoute::Direct; 2],
         };
-        supersede_shares(job);
-        let header = self.encode_header(job, mappings);
+        // The shares of earlier uploads say nothing about this one, even if they have yet to fail.
+        job.assembly.share_generation.fetch_add(1, Relaxed);
+        job.update(JobState::clear_shares);
+        let has_imports = feed.max_end > job.package.imports_offset();
         for (receiver, route) in co_guarantors.into_iter().zip(routes) {
-            let plan = codec::encode(&SharePlan { route, importers: importers.clone() });
-            let messages = vec![header.clone(), plan, job.package.encoded().clone()];
+            let plan = codec::encode(&SharePlan { core: job.core, route, has_imports });
+            let messages = vec![plan, job.package.encoded().clone()];
             let to_body = if route == ShareRoute::ChainEnd { Body::Lens } else { Body::Parts };
             self.spawn_share(job, receiver, kind::SHARE_PACKAGE, messages, to_body(feed.clone()));
         }
@@ -71,15 +67,24 @@ impl Guarantor {
         self: &Arc<Self>,
         job: &Arc<Job>,
         bundle: &VerifiedBundle,
+        load: &LoadMonitor,
     ) -> Infallible {
+        // The retry budget counts shards, and this many of them hold one bundle.
+        let shard_count = self.chain.parameters().recovery_threshold();
         let mut delay = self.chain.timing.share_repeat_delay;
         loop {
             sleep(delay).await;
             delay = self.chain.timing.slot.min(delay * 2);
             for index in job.term.get_co_guarantors() {
-                if job.read(|state| state.needs_share(index)) {
-                    let header = self.encode_header(job, bundle.mappings().clone());
-                    let messages = vec![header, bundle.encoded().clone()];
+                if job.read(|state| state.needs_share(index))
+                    && load.try_retry(shard_count, Urgency::Critical)
+                {
+                    let header = ShareHeader {
+                        core: job.core,
+                        shard_count: self.chain.parameters().validator_count,
+                        mappings: bundle.mappings().clone(),
+                    };
+                    let messages = vec![codec::encode(&header), bundle.encoded().clone()];
                     self.spawn_share(job, index, kind::SHARE_BUNDLE, messages, Body::Empty);
                 }
             }
@@ -88,7 +93,7 @@ impl Guarantor {
 
     /// Returns whether the uplink is needed for a share that is being uploaded or forwarded.
     pub fn is_sending_long_share(&self) -> bool {
-        Arc::strong_count(&self.state.long_share_token) > 1
+        Arc::strong_count(&self.long_share_token) > 1
     }
 
     /// Sends each part of `feed` as a message, and finishes the stream. A long feed has
@@ -99,7 +104,7 @@ impl Guarantor {
         mut feed: Feed,
         arriving_class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let token = is_long(&feed).then(|| self.state.long_share_token.clone());
+        let token = is_long(&feed).then(|| self.long_share_token.clone());
         while let Some(part) = feed.read_part().await? {
             let is_yielding = token.is_some() && feed.is_arriving();
             sender.set_class(if is_yielding { arriving_class } else { TrafficClass::Critical });
@@ -111,15 +116,6 @@ impl Guarantor {
         Ok(())
     }
 
-    pub(super) fn is_reachable(&self, job: &Job, index: ValIndex) -> bool {
-        !self.endpoint.get_peer_state(&job.term.get_peer(index).id).is_unreachable
-    }
-
-    fn encode_header(&self, job: &Job, mappings: Mappings) -> Bytes {
-        let shard_count = self.chain.parameters().validator_count;
-        codec::encode(&ShareHeader { core: job.core, shard_count, mappings })
-    }
-
     fn spawn_share(
         self: &Arc<Self>,
         job: &Arc<Job>,
@@ -129,10 +125,10 @@ impl Guarantor {
         body: Body,
     ) {
         job.update(|state| state.handle_share(receiver, ShareState::Active));
-        let (guarantor, job) = (self.clone(), job.clone());
+        let (transfer, job) = (self.clone(), job.clone());
         let generation = job.assembly.share_generation.load(Relaxed);
         self.supervisor.spawn("bundle share", async move {
-            let share = guarantor.send_share(&job, receiver, stream_kind, messages, body);
+            let share = transfer.send_share(&job, receiver, stream_kind, messages, body);
             let result = tokio::select! {
                 biased;
                 () = wait_until_supplied(&job, receiver) => return,
@@ -140,6 +136,9 @@ impl Guarantor {
             };
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 tracing::debug!(receiver, %error, "a share failed");
+                // If an import is invalid, the builder needs this guarantor's own refusal.
+                let mut is_resolved = job.assembly.is_resolved.subscribe();
+                drop(timeout_at(job.release_deadline, is_resolved.wait_for(|&is| is)).await);
                 job.update(|state| {
                     if job.assembly.share_generation.load(Relaxed) == generation {
                         state.handle_share(receiver, ShareState::Failed(error.0));
@@ -180,12 +179,6 @@ impl Guarantor {
         job.add_signature(receiver, codec::decode::<ReportSignature>(&reply)?)?;
         Ok(replies.receive_end().await?)
     }
-}
-
-/// Forgets the shares of earlier uploads, including those that have yet to fail.
-pub fn supersede_shares(job: &Job) {
-    job.assembly.share_generation.fetch_add(1, Relaxed);
-    job.update(JobState::clear_shares);
 }
 
 /// Waits until `receiver` has signed, or the package is available and `receiver` can no longer help.

@@ -2,16 +2,23 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{BundlePrefix, Mappings, PeerId, Reason, ValIndex, VerifiedBundle};
-use futures::TryFutureExt;
+use coreguard_protocol::{BundlePrefix, Mappings, PeerId, Reason, Refusal, VerifiedBundle};
 use tokio::time::sleep_until;
 
-use super::{feed::FeedWriter, imports::Imports, resolution::ResolvedImports};
+use super::{BundleTransfer, feed::FeedWriter, imports::Imports, resolution::ResolvedImports};
 use crate::{
-    Milestone,
-    guarantor::{Guarantor, handle::Job, job::JobState},
+    guarantor::{handle::Job, job::JobState},
+    limits::MemoryPermit,
     request::RequestError,
 };
+
+/// Where the imports of one source come from.
+pub enum ImportOrigin {
+    /// The source ends with the extrinsics, and this guarantor fetches the imports.
+    Network,
+    /// The source is the whole bundle. `claimed_mappings` must equal this guarantor's own.
+    Source { claimed_mappings: Option<Mappings> },
+}
 
 /// Supplies what the bytes of a source lack to be a verified bundle.
 #[derive(Clone)]
@@ -23,19 +30,6 @@ pub enum Completion {
 }
 
 impl Completion {
-    /// Runs `read_source` while any imports are fetched.
-    pub async fn run_beside(
-        &self,
-        read_source: impl Future<Output = Result<(), RequestError>>,
-    ) -> Result<(), RequestError> {
-        match self {
-            Self::Verify(_) => read_source.await,
-            Self::Join(imports) => {
-                tokio::try_join!(biased; imports.fetch().err_into(), read_source).map(drop)
-            }
-        }
-    }
-
     /// Returns the bundle that `writer` has, or starts.
     pub async fn finish(&self, writer: FeedWriter<'_>) -> Result<VerifiedBundle, RequestError> {
         let this = self.clone();
@@ -47,7 +41,7 @@ impl Completion {
     }
 }
 
-impl Guarantor {
+impl BundleTransfer {
     /// Reads one source of the job's bundle, until it or another source has delivered it. Returns
     /// whether this one did.
     pub(super) async fn race_source(
@@ -61,7 +55,7 @@ impl Guarantor {
         }
         let _source = job.register_source();
         let read_source = async {
-            let _memory = self.reserve_bundle_memory(job, sender).await?;
+            let _memory = self.reserve_memory(job, sender).await?;
             read_source.await
         };
         tokio::select! {
@@ -74,35 +68,44 @@ impl Guarantor {
         }
     }
 
-    /// Resolves the imports, which `importers` fetch, or the source has if there are none. Refuses
-    /// `claimed_mappings` that differ from this validator's own.
-    pub(super) async fn open_source<'a>(
-        self: &Arc<Self>,
-        job: &'a Arc<Job>,
-        claimed_mappings: Option<&Mappings>,
-        importers: &[ValIndex],
-    ) -> Result<(Mappings, FeedWriter<'a>, Completion), RequestError> {
-        let resolved = ResolvedImports::resolve(self, &job.package).await?;
-        let mappings = resolved.mappings.clone();
-        if claimed_mappings.is_some_and(|claimed| *claimed != mappings) {
-            return Err(Reason::BadMappings.into());
-        }
-        job.record(Milestone::Resolved);
-        let mut prefix = BundlePrefix::new(job.package.clone());
-        let completion = match importers {
-            [] => Completion::Verify(mappings.clone()),
-            _ => Completion::Join(self.get_or_start_imports(
-                job,
-                resolved,
-                importers,
-                &mut prefix,
-            )?),
-        };
-        Ok((mappings, FeedWriter::new(job, prefix, get_max_source_len(job, importers)), completion))
+    /// Reserves memory for one copy of the job's bundle in parts and one in a single piece.
+    pub(super) async fn reserve_memory(
+        &self,
+        job: &Job,
+        sender: PeerId,
+    ) -> Result<MemoryPermit, Refusal> {
+        let permit = self.memory.acquire_unless_full(sender, 2 * job.package.max_bundle_len());
+        permit.await.ok_or(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay))
     }
-}
 
-/// Returns a bound on the bytes of the bundle that do not come from `importers`.
-pub fn get_max_source_len(job: &Job, importers: &[ValIndex]) -> usize {
-    if importers.is_empty() { job.package.max_bundle_len() } else { job.package.imports_offset() }
+    /// Returns the buffer for one source's bytes, and the work that runs beside their arrival.
+    pub(super) fn open_source<'a>(
+        self: &'a Arc<Self>,
+        job: &'a Arc<Job>,
+        origin: ImportOrigin,
+    ) -> (FeedWriter<'a>, impl Future<Output = Result<Completion, RequestError>>) {
+        let mut prefix = BundlePrefix::new(job.package.clone());
+        let (imports, claimed_mappings, max_len) = match origin {
+            ImportOrigin::Network => {
+                let has_imports = job.package.import_count() > 0;
+                let imports = has_imports.then(|| self.get_or_start_imports(job, &mut prefix));
+                (imports, None, job.package.imports_offset())
+            }
+            ImportOrigin::Source { claimed_mappings } => {
+                (None, claimed_mappings, job.package.max_bundle_len())
+            }
+        };
+        let completion = async move {
+            if let Some(imports) = imports {
+                imports.fetch().await?;
+                return Ok(Completion::Join(imports));
+            }
+            let mappings = ResolvedImports::resolve(self, job).await?.mappings;
+            if claimed_mappings.is_some_and(|claimed| claimed != mappings) {
+                return Err(Reason::BadMappings.into());
+            }
+            Ok(Completion::Verify(mappings))
+        };
+        (FeedWriter::new(job, prefix, max_len), completion)
+    }
 }

@@ -2,55 +2,28 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use coreguard_network::{CANCELLED, ReceiveHalf, TrafficClass};
-use coreguard_protocol::{
-    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, ProvenSegment, Reason, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, kind},
-};
+use coreguard_network::{CANCELLED, ReceiveHalf};
+use coreguard_protocol::{Mappings, PeerId, ProvenSegment, Reason};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{
+    BundleTransfer,
     feed::{Feed, FeedWriter},
-    sharing::supersede_shares,
-    source::get_max_source_len,
+    source::ImportOrigin,
 };
 use crate::{
     Milestone,
-    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState},
-    request::{Request, RequestError},
+    guarantor::{handle::Job, job::JobState},
+    request::RequestError,
     timing::MESSAGE_TIMEOUT,
 };
 
 /// Anyone who has seen a package can submit it, so concurrent uploads of one package are limited.
 const MAX_SOURCE_COUNT: usize = 6;
 
-impl Guarantor {
-    pub async fn handle_submission(
-        self: &Arc<Self>,
-        request: &mut Request,
-    ) -> Result<(), RequestError> {
-        let (core, package, mappings) = receive_header(request).await?;
-        let job = self.admit(core, package, Origin::Builder).await?;
-        let Request { peer, kind, sender, receiver, .. } = request;
-        let extrinsics = Mutex::new(None);
-        let upload = self.receive_upload(&job, *peer, receiver, mappings, &extrinsics);
-        if *kind != kind::SUBMIT_AND_WATCH {
-            upload.await?;
-            sender.finish();
-            return Ok(());
-        }
-        sender.set_class(TrafficClass::Critical);
-        let (next_lead, received) = tokio::select! {
-            biased;
-            Err(error) = upload => return Err(error),
-            result = self.report_status(&job, sender) => return result,
-            Some(forwarding) = self.prepare_forwarding(&job, &extrinsics) => forwarding,
-        };
-        self.forward_upload(&job, request, next_lead, received).await
-    }
-
-    async fn receive_upload(
+impl BundleTransfer {
+    pub(super) async fn receive_upload(
         self: &Arc<Self>,
         job: &Arc<Job>,
         sender: PeerId,
@@ -83,43 +56,30 @@ impl Guarantor {
         is_only_source: bool,
         extrinsics: &Mutex<Option<Feed>>,
     ) -> Result<(), RequestError> {
-        if is_only_source {
-            supersede_shares(job);
-        }
         let has_imports = builder_mappings.is_some();
-        let importers = if has_imports { Vec::new() } else { self.choose_importers(job) };
-        let (mappings, writer, completion) =
-            self.open_source(job, builder_mappings.as_ref(), &importers).await?;
+        let origin = match has_imports {
+            true => ImportOrigin::Source { claimed_mappings: builder_mappings },
+            false => ImportOrigin::Network,
+        };
+        let (writer, completion) = self.open_source(job, origin);
         // Otherwise another source is being shared, and a second copy would compete for the links.
         if is_only_source {
-            // A lead that imports alone sends the imports in its shares.
-            let importers = if importers.len() > 1 { importers } else { Vec::new() };
-            let feed = writer.subscribe(get_max_source_len(job, &importers));
-            self.share(job, mappings, importers, feed);
+            let max_end = match self.is_imported_by_lead_alone(job) {
+                true => job.package.max_bundle_len(),
+                false => writer.max_len,
+            };
+            self.share(job, writer.subscribe(max_end));
         }
         *extrinsics.lock() = Some(writer.subscribe(job.package.imports_offset()));
-        completion.run_beside(receive_messages(job, &writer, receiver, has_imports)).await?;
+        let messages = receive_messages(job, &writer, receiver, has_imports);
+        let (completion, ()) = tokio::try_join!(biased; completion, messages)?;
         let bundle = completion.finish(writer).await?;
         self.retain_imports(job);
         if job.set_bundle(bundle.clone()) && !is_only_source {
-            self.share(job, bundle.mappings().clone(), Vec::new(), Feed::from_bundle(&bundle));
+            self.share(job, Feed::from_bundle(&bundle));
         }
         Ok(())
     }
-}
-
-async fn receive_header(
-    request: &mut Request,
-) -> Result<(CoreIndex, Package, Option<Mappings>), RequestError> {
-    if request.kind == kind::SUBMIT_BUNDLE {
-        let (core, mappings) = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
-        return Ok((core, package, Some(mappings)));
-    }
-    let message = request.receive_bytes(size_of::<CoreIndex>() + MAX_PACKAGE_LEN).await?;
-    let mut encoded_package = &message[..];
-    let core = codec::decode_prefix(&mut encoded_package)?;
-    Ok((core, Package::decode(encoded_package)?, None))
 }
 
 /// Appends the extrinsics and, if `has_imports`, the imported segments and their proofs.

@@ -1,0 +1,141 @@
+//! The streams that carry a bundle or a part of one. Each is tied to its job, and then passed to
+//! [`BundleTransfer`].
+
+use std::sync::Arc;
+
+use coreguard_network::{CANCELLED, TrafficClass};
+use coreguard_protocol::{
+    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, Reason, codec,
+    messages::{MAX_SMALL_MESSAGE_LEN, ShareHeader, SharePlan, kind},
+};
+use coreguard_request::methods::{CopyImports, ResumeShare};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::BundleTransfer;
+use crate::{
+    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState},
+    request::{Call, Request, RequestError},
+    timing::MESSAGE_TIMEOUT,
+};
+
+impl Guarantor {
+    /// Serves CE 133, 146 and 200.
+    pub async fn handle_submission(
+        self: &Arc<Self>,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
+        let (core, package, mappings) = receive_submission_header(request).await?;
+        let job = self.admit(core, package, Origin::Builder).await?;
+        let Request { peer, kind, sender, receiver, .. } = request;
+        let extrinsics = Mutex::new(None);
+        let upload = self.bundles.receive_upload(&job, *peer, receiver, mappings, &extrinsics);
+        if *kind != kind::SUBMIT_AND_WATCH {
+            upload.await?;
+            sender.finish();
+            return Ok(());
+        }
+        sender.set_class(TrafficClass::Critical);
+        let (next_lead, received) = tokio::select! {
+            biased;
+            Err(error) = upload => return Err(error),
+            result = self.report_status(&job, sender) => return result,
+            Some(forwarding) = self.bundles.prepare_forwarding(&job, &extrinsics) => forwarding,
+        };
+        self.bundles.forward_upload(&job, request, next_lead, received).await
+    }
+
+    /// Serves CE 134.
+    pub async fn handle_bundle_share(
+        self: &Arc<Self>,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
+        let header: ShareHeader = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        if header.shard_count != self.chain.parameters().validator_count {
+            return Err(Reason::BadMappings.into());
+        }
+        let Request { peer, receiver, .. } = request;
+        let bundle_len = timeout(MESSAGE_TIMEOUT, receiver.receive_len(usize::MAX)).await??;
+        let start = receiver.read_exact(bundle_len.min(MAX_PACKAGE_LEN));
+        let start = timeout(MESSAGE_TIMEOUT, start).await??;
+        let package = Package::decode_from_bundle(&start)?;
+        let job = self.admit(header.core, package, Origin::CoGuarantor(peer.0)).await?;
+        if bundle_len > job.package.max_bundle_len() {
+            return Err(Reason::Oversize.into());
+        }
+        let share = self.bundles.read_bundle(&job, header.mappings, &start, bundle_len, receiver);
+        let was_read = self.bundles.race_source(&job, *peer, share).await?;
+        self.reply_with_signature(&job, request, was_read).await
+    }
+
+    /// Serves CE 244.
+    pub async fn handle_package_share(
+        self: &Arc<Self>,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
+        let plan: SharePlan = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
+        let Request { peer, receiver, .. } = request;
+        let job = self.admit(plan.core, package, Origin::CoGuarantor(peer.0)).await?;
+        let lead = job.term.find_co_guarantor(&peer.0).ok_or(Reason::Forbidden)?;
+        let share = self.bundles.read_share(&job, lead, plan, receiver);
+        let was_read = self.bundles.race_source(&job, *peer, share).await?;
+        self.reply_with_signature(&job, request, was_read).await
+    }
+
+    /// Serves CE 245.
+    pub async fn handle_forwarded_share(&self, request: &mut Request) -> Result<(), RequestError> {
+        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let (job, middle) = self.find_shared_job(package_hash, request.peer).await?;
+        BundleTransfer::receive_forwarded_parts(&job, middle, request).await
+    }
+
+    /// Serves CE 202.
+    pub async fn handle_share_resumption(
+        &self,
+        mut call: Call<'_, ResumeShare>,
+    ) -> Result<(), RequestError> {
+        let ((package_hash, offset), request) = (call.receive().await?, call.request);
+        let (job, end) = self.find_shared_job(package_hash, request.peer).await?;
+        self.bundles.send_remaining_parts(&job, end, offset as usize, &mut request.sender).await
+    }
+
+    /// Serves CE 246.
+    pub async fn handle_import_copy(
+        &self,
+        mut call: Call<'_, CopyImports>,
+    ) -> Result<(), RequestError> {
+        let (package_hash, ids) = call.receive().await?;
+        let (job, _) = self.find_shared_job(package_hash, call.request.peer).await?;
+        self.bundles.send_imports(&job, &ids, call).await
+    }
+
+    async fn reply_with_signature(
+        &self,
+        job: &Job,
+        request: &mut Request,
+        was_read: bool,
+    ) -> Result<(), RequestError> {
+        if !was_read {
+            request.receiver.stop(CANCELLED);
+        }
+        let signed = job.wait_for(JobState::get_signature_outcome).await?;
+        job.term.check_release(self.chain.parameters(), self.chain.now())?;
+        request.reply(&signed).await
+    }
+}
+
+/// The mappings are present if the builder sends the imports too (CE 146).
+async fn receive_submission_header(
+    request: &mut Request,
+) -> Result<(CoreIndex, Package, Option<Mappings>), RequestError> {
+    if request.kind == kind::SUBMIT_BUNDLE {
+        let (core, mappings) = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
+        return Ok((core, package, Some(mappings)));
+    }
+    let message = request.receive_bytes(size_of::<CoreIndex>() + MAX_PACKAGE_LEN).await?;
+    let mut encoded_package = &message[..];
+    let core = codec::decode_prefix(&mut encoded_package)?;
+    Ok((core, Package::decode(encoded_package)?, None))
+}

@@ -1,0 +1,134 @@
+//! Bundles across the three regions of `target-internet.toml`. All times are virtual.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::{PackageBuilder, SubmitOptions};
+use coreguard_node::ImportPath;
+use coreguard_protocol::SegmentTreeRoot;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, simulate};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::Instant;
+
+use crate::support::*;
+
+const ROUND_TRIPS_MS: [[u64; 3]; 3] = [[15, 85, 180], [85, 30, 130], [180, 130, 50]];
+const IMPORT_COUNT: u16 = 3_072;
+
+/// The region of each participant. All other validators are in region 0.
+#[derive(Clone, Copy, Debug)]
+struct Placement {
+    builder: usize,
+    guarantors: [usize; 3],
+    exporters: [usize; 3],
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Load {
+    Extrinsic,
+    Imports(ImportPath),
+}
+
+fn apply_placement(cluster: &Cluster, placement: Placement, builder_host: HostIndex) {
+    let regions = Vec::from_iter(
+        (cluster.get_guarantors(0).into_iter().zip(placement.guarantors))
+            .chain(cluster.get_guarantors(1).into_iter().zip(placement.exporters))
+            .chain(cluster.get_guarantors(2).map(|host| (host, 0)))
+            .chain([(builder_host, placement.builder)]),
+    );
+    for (from, from_region) in &regions {
+        for (to, to_region) in &regions {
+            let delay = Duration::from_millis(ROUND_TRIPS_MS[*from_region][*to_region]) / 2;
+            cluster.network.set_path_delay(*from, *to, delay);
+        }
+    }
+}
+
+/// Returns the milliseconds from a submission until each guarantor refines, in ascending order.
+fn measure_arrivals(seed: u64, placement: Placement, load: Load) -> Vec<u128> {
+    let mut config = ClusterConfig::new(seed, 9);
+    (config.link.delay, config.parameters.rotation_slots) = (Duration::ZERO, 12);
+    if let Load::Imports(import_path) = load {
+        config.settings.import_path = import_path;
+    }
+    let outcome = simulate(config, async |cluster| {
+        let client = cluster.create_client();
+        apply_placement(cluster, placement, *cluster.list_clients().end());
+        // The paths' estimates must forget the handshakes, which had no delay.
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.wait_until_signing(3).await);
+        let work = match load {
+            Load::Extrinsic => build_work(cluster, 12_000_000),
+            Load::Imports(_) => {
+                let exports = PackageBuilder::compute(1).export_count(IMPORT_COUNT.into());
+                let exporter = cluster.prepare(1, exports);
+                certify(cluster, &exporter).await;
+                let root = SegmentTreeRoot::from(exporter.exports.root());
+                (0..IMPORT_COUNT).fold(PackageBuilder::compute(1), |work, i| work.import(root, i))
+            }
+        };
+        client.warm_up(0).await.unwrap();
+        cluster.wait_slots(1).await;
+        let (package, start, arrivals) =
+            (cluster.prepare(0, work), Instant::now(), Arc::new(Mutex::new(Vec::new())));
+        for host in cluster.get_guarantors(0) {
+            let arrivals = arrivals.clone();
+            cluster.get_host(host).behavior.lock().on_refine =
+                Some(Arc::new(move || arrivals.lock().push(start.elapsed().as_millis())));
+        }
+        client.submit(&package.signed, SubmitOptions::default()).await.unwrap();
+        arrivals.lock().clone()
+    });
+    assert_eq!(outcome.violations, []);
+    outcome.output
+}
+
+#[test]
+#[ignore = "prints the figures of journal/bundles-across-regions.md"]
+fn print_arrivals_of_random_placements() {
+    for load in [Load::Extrinsic, Load::Imports(ImportPath::Any), Load::Imports(ImportPath::Shards)]
+    {
+        let measure_seed = |seed| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let mut draw = || [0, 0, 0, 0, 0, 1, 1, 1, 2, 2][rng.random_range(0..10)];
+            let placement = Placement {
+                builder: draw(),
+                guarantors: [(); 3].map(|()| draw()),
+                exporters: [(); 3].map(|()| draw()),
+            };
+            (measure_arrivals(seed, placement, load), placement)
+        };
+        let mut results: Vec<_> = std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..24).map(|seed| scope.spawn(move || measure_seed(seed))));
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        for rank in [2, 1] {
+            results.sort_by_key(|(arrivals, _)| arrivals.get(rank).copied().unwrap_or(u128::MAX));
+            let [median, worst] = [12, 23].map(|index| results[index].0.get(rank));
+            println!("{load:?}, guarantor {}: median {median:?}, worst {worst:?}", rank + 1);
+        }
+        results[19..].iter().for_each(|result| println!("    {result:?}"));
+    }
+}
+
+#[test]
+fn builder_uploads_to_the_nearest_guarantor() {
+    // The two others are 90 ms from the builder, and the upload takes 200 ms.
+    let placement = Placement { builder: 0, guarantors: [2, 0, 2], exporters: [0; 3] };
+    for seed in 0..3 {
+        let arrivals = measure_arrivals(seed, placement, Load::Extrinsic);
+        assert!(arrivals[0] < 250, "seed {seed}: {arrivals:?}");
+    }
+}
+
+#[test]
+fn distant_guarantor_does_not_delay_the_imports_of_the_others() {
+    // Its stripe would arrive two round trips of 180 ms after the package.
+    let placement = Placement { builder: 0, guarantors: [0, 2, 0], exporters: [0; 3] };
+    let arrivals = measure_arrivals(0, placement, Load::Imports(ImportPath::Any));
+    assert!(arrivals[1] < 360, "{arrivals:?}");
+}
