@@ -9,6 +9,7 @@ use std::{
     time::Instant,
 };
 
+use arrayvec::ArrayVec;
 use bytes::BytesMut;
 use parking_lot::{Mutex, MutexGuard};
 use quinn::{
@@ -170,20 +171,14 @@ impl Driver {
                 Poll::Ready(result) => result?,
             };
             let now = get_now();
-            for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
+            let batches: ArrayVec<_, RECEIVE_BUFFER_COUNT> =
+                (metas.iter().zip(&buffers).take(count))
+                    .map(|(meta, buffer)| (meta, &buffer[..meta.len]))
+                    .collect();
+            for batches in batches.chunk_by(|(left, _), (right, _)| left.addr == right.addr) {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
-                received_bytes += meta.len + 64;
-                engine.stats.received_bytes += meta.len as u64;
-                let mut batch = BytesMut::from(&buffer[..meta.len]);
-                for original in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                    let datagram =
-                        Datagram { meta, original, copy: batch.split_to(original.len()) };
-                    let mut reply = Vec::new();
-                    if let Some(transmit) = engine.handle_datagram(datagram, &mut reply, now) {
-                        // The peer repeats its datagram if this stateless reply is dropped.
-                        let _ = self.socket.try_send(&describe_transmit(&transmit, &reply));
-                    }
-                }
+                received_bytes +=
+                    deliver_batches(&*self.socket, engine, batches, now) + 64 * batches.len();
             }
             engine.finish_reception(now);
         }
@@ -277,6 +272,31 @@ impl Driver {
     fn get_batch_packets(&self, mtu: u16) -> usize {
         (MAX_BATCH_BYTES / usize::from(mtu)).min(self.socket.max_transmit_segments())
     }
+}
+
+/// Passes the datagrams of one sender to the engine, and returns their total length. They share one
+/// allocation also if the network adapter has not merged them.
+fn deliver_batches(
+    socket: &dyn AsyncUdpSocket,
+    engine: &mut Engine,
+    batches: &[(&RecvMeta, &[u8])],
+    now: Instant,
+) -> usize {
+    let len = batches.iter().map(|(_, batch)| batch.len()).sum();
+    engine.stats.received_bytes += len as u64;
+    let mut copies = BytesMut::with_capacity(len);
+    batches.iter().for_each(|(_, batch)| copies.extend_from_slice(batch));
+    for &(meta, batch) in batches {
+        for original in batch.chunks(meta.stride.max(1)) {
+            let datagram = Datagram { meta, original, copy: copies.split_to(original.len()) };
+            let mut reply = Vec::new();
+            if let Some(transmit) = engine.handle_datagram(datagram, &mut reply, now) {
+                // The peer repeats its datagram if this stateless reply is dropped.
+                let _ = socket.try_send(&describe_transmit(&transmit, &reply));
+            }
+        }
+    }
+    len
 }
 
 fn describe_transmit<'a>(transmit: &Transmit, buffer: &'a [u8]) -> udp::Transmit<'a> {
