@@ -113,12 +113,9 @@ impl Path {
         self.0.state.lock().min_rtt.get_value()
     }
 
-    /// Returns the bytes in flight that may be waiting in a queue. If `is_network_congested`, all may.
-    pub fn estimate_queued_bytes(&self, is_network_congested: bool) -> u64 {
+    /// Returns the bytes in flight that may be waiting in a queue.
+    pub fn estimate_queued_bytes(&self) -> u64 {
         let state = self.0.state.lock();
-        if is_network_congested {
-            return state.in_flight_bytes;
-        }
         let transit_time = state.min_rtt.get_value().min(MAX_TRANSIT_TIME);
         let transit_bytes = state.get_rate().min(state.link_rate) * transit_time.as_secs_f64();
         state.in_flight_bytes.saturating_sub(transit_bytes as u64)
@@ -307,7 +304,6 @@ impl PathState {
                 if self.window.get_peak_delivery_rate().is_none() =>
             {
                 let lost_fraction = round.lost_bytes as f64 / self.get_rate_window() as f64;
-                self.window.raise_step(lost_fraction / 2.0);
                 Some(max_rate.min(rate * MIN_DECREASE_FACTOR.max(1.0 - lost_fraction)))
             }
             Some(Adjustment::Decrease(rate)) => {

@@ -92,11 +92,6 @@ impl Uplink {
         self.pacer.get_rate()
     }
 
-    /// Returns whether the uplink has ever dropped packets of several connections.
-    pub fn has_been_congested(&self) -> bool {
-        self.rate.is_finite()
-    }
-
     /// Returns when to try again, or `None` if waiting data may be sent now. Feedback may end the
     /// delay earlier.
     pub fn poll_delay(&mut self, now: Instant) -> Option<Instant> {
@@ -201,17 +196,15 @@ impl Uplink {
         if is_shared || !round.has_queue() {
             self.lossy_connections.clear();
         }
-        // Once the window is in use, any loss with a long queue counts. One slow peer uses little.
-        if !(is_shared || round.has_long_queue() && self.charged_rate > self.rate / 2.0) {
+        if !is_shared {
             round.lost_bytes = 0;
         }
         let rate = if self.rate.is_finite() { self.rate } else { self.pacer.get_rate() };
         match self.window.record_round(&round, rate) {
-            Some(Adjustment::Decrease(shared_rate)) => {
-                self.rate =
-                    MIN_RATE.max(if is_shared { shared_rate } else { rate * DECREASE_FACTOR });
+            Some(Adjustment::Decrease(rate)) => {
+                self.rate = rate.max(MIN_RATE);
                 (self.safe_rate, self.loss_delay) = (self.rate, round.min_delay);
-                if is_shared && self.window.get_peak_delivery_rate().is_some() {
+                if self.window.get_peak_delivery_rate().is_some() {
                     self.pacer.record_congestion(round.ended_at);
                 }
             }

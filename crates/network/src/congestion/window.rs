@@ -71,11 +71,6 @@ impl Window {
         peak_rate.filter(|_| DELIVERY_ROUND_COUNTS.contains(&self.delivery_rates.len()))
     }
 
-    /// Lets the window recover quickly from a decrease that may have been too large.
-    pub fn raise_step(&mut self, step: f64) {
-        self.step = step.clamp(self.step, MAX_STEP);
-    }
-
     /// Returns how `round` changes the window's current `rate`.
     pub fn record_round(&mut self, round: &Round, rate: f64) -> Option<Adjustment> {
         self.delivery_rates.extend(round.get_delivery_rate());

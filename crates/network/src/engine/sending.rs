@@ -206,8 +206,7 @@ impl Engine {
         if let Some(position) = &mut stream.send.position {
             let connection = &mut self.connections[stream.connection];
             connection.parked_streams.retain(|parked| *parked != key);
-            let queued_bytes =
-                connection.path.estimate_queued_bytes(self.uplink.has_been_congested());
+            let queued_bytes = connection.path.estimate_queued_bytes();
             self.scheduler.update_position(stream.send.class, position, queued_bytes);
             self.scheduler.insert(stream.send.class, *position, key);
             self.wake_driver();
