@@ -27,18 +27,19 @@ const MIN_FLUSH_BYTES: u64 = 16 << 10;
 /// On a shorter path, retransmission costs little more than the sums' share of the link.
 const MIN_RTT: Duration = Duration::from_millis(20);
 
+/// Returns whether the streams of a path keep sums. If its ends disagree, they recover nothing.
+pub(crate) fn is_parity_useful(min_rtt: Duration, mtu: u16) -> bool {
+    min_rtt >= MIN_RTT && mtu <= ETHERNET_MTU
+}
+
 /// The XOR of a stream's rows up to `end`.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct RowSum {
     columns: Vec<u8>,
     end: u64,
 }
 
 impl RowSum {
-    pub fn get_end(&self) -> u64 {
-        self.end
-    }
-
     /// Adds the stream's next bytes.
     pub fn append(&mut self, data: &[u8]) {
         let skipped_len = (START_OFFSET.saturating_sub(self.end) as usize).min(data.len());
@@ -124,11 +125,6 @@ pub(crate) struct ParityEncoder {
 }
 
 impl ParityEncoder {
-    /// Returns whether sums are worth sending on a path.
-    pub fn is_useful(min_rtt: Duration, mtu: u16) -> bool {
-        min_rtt >= MIN_RTT && mtu <= ETHERNET_MTU
-    }
-
     pub fn append(&mut self, data: &[u8]) {
         self.sum.append(data);
     }
@@ -156,5 +152,64 @@ impl ParityEncoder {
             frame.put_slice(half);
             frame.into()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quinn_proto::{Dir, Side};
+
+    use super::*;
+
+    const LEN: usize = 20_000;
+
+    /// Returns whether the bytes of `gaps[0]` are recovered, and checks all that are.
+    fn recover_first_gap(gaps: &[Range<usize>]) -> bool {
+        let mut content = vec![0; LEN];
+        blake3::Hasher::new().finalize_xof().fill(&mut content);
+        let mut encoder = ParityEncoder::default();
+        content.chunks(7_001).for_each(|chunk| encoder.append(chunk));
+        let frames: Vec<_> = (encoder.encode_frames(StreamId::new(Side::Client, Dir::Bi, 0), true))
+            .map(|datagram| ParityFrame::decode(&datagram).unwrap().1)
+            .collect();
+        let ends = gaps[1..].iter().map(|gap| gap.start).chain([LEN]);
+        let chunks =
+            gaps.iter().zip(ends).map(|(gap, end)| (gap.end as u64, &content[gap.end..end]));
+        let mut sum = RowSum::default();
+        sum.append(&content[..gaps[0].start]);
+        while let Some(bytes) =
+            frames.iter().find_map(|frame| sum.recover_bytes(frame, chunks.clone()))
+        {
+            assert!(bytes == content[sum.end as usize..][..bytes.len()], "{gaps:?}");
+            sum.append(&bytes);
+            if sum.end == gaps[0].end as u64 {
+                return true;
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn gap_is_recovered_only_if_no_other_missing_byte_shares_its_columns() {
+        for start in (START_OFFSET as usize..LEN - 2 * WIDTH).step_by(97) {
+            let create_gap = |offset, len| start + offset..start + offset + len;
+            assert!(recover_first_gap(&[create_gap(0, 1)]));
+            assert!(recover_first_gap(&[create_gap(0, WIDTH)]));
+            assert!(recover_first_gap(&[create_gap(0, 100), create_gap(200, 100)]));
+            assert!(!recover_first_gap(&[create_gap(0, WIDTH + 1)]));
+            assert!(!recover_first_gap(&[create_gap(0, 100), create_gap(WIDTH, 100)]));
+        }
+        for (gap, is_recovered) in [(LEN - WIDTH..LEN, true), (4_000..5_000, false)] {
+            assert_eq!(recover_first_gap(&[gap]), is_recovered);
+        }
+    }
+
+    #[test]
+    fn frame_needs_known_flags_and_exactly_half_a_row() {
+        let decode = |flags, len| ParityFrame::decode(&[vec![0, 9, flags], vec![7; len]].concat());
+        assert!(decode(3, HALF_WIDTH).is_some_and(|(_, frame)| frame.end == 9 && frame.is_final));
+        for (flags, len) in [(4, HALF_WIDTH), (0, HALF_WIDTH - 1), (0, HALF_WIDTH + 1), (0, 0)] {
+            assert!(decode(flags, len).is_none());
+        }
     }
 }

@@ -19,7 +19,6 @@ use crate::{
 const MIN_MEAN_CHUNK_LEN: usize = 256;
 /// Chunks that may be held whatever their length, as in quinn.
 const MIN_CHUNK_LIMIT: usize = 2_048;
-
 /// Covers the data of a long round trip, which may wait behind a gap that parity cannot fill.
 const MAX_PARITY_FRAMES: usize = 256;
 /// Bounds the work of one attempt at recovery.
@@ -29,8 +28,10 @@ const MAX_RECOVERY_SPAN: u64 = 384 << 10;
 pub(super) struct Reassembly {
     /// Whether the stream is read unordered, which quinn cannot revert.
     pub is_enabled: bool,
-    /// Covers the bytes that the reader has got.
-    read_sum: RowSum,
+    /// The stream offset of the next byte for the reader.
+    offset: u64,
+    /// Covers the bytes before `offset`, if the stream uses parity.
+    read_sum: Option<RowSum>,
     /// In the order of arrival.
     parity_frames: VecDeque<ParityFrame>,
     /// The length of the stream, if a parity frame has stated it.
@@ -43,6 +44,10 @@ pub(super) struct Reassembly {
 }
 
 impl Reassembly {
+    pub fn new(has_parity: bool) -> Self {
+        Self { read_sum: has_parity.then(RowSum::default), ..Self::default() }
+    }
+
     /// Returns whether the peer has sent more behind a gap than flow control would have allowed, or
     /// has sent it in tiny frames.
     pub fn is_over_limit(&self) -> bool {
@@ -56,6 +61,9 @@ impl Reassembly {
     }
 
     pub fn insert_parity(&mut self, frame: ParityFrame) {
+        if self.read_sum.is_none() {
+            return;
+        }
         // quinn returns data that follows a gap only in an unordered read.
         self.is_enabled = true;
         if frame.is_final {
@@ -73,7 +81,7 @@ impl Reassembly {
         mut read_quic: impl FnMut(usize) -> Result<Option<Chunk>, ReadError>,
         max_len: usize,
     ) -> Result<Option<Bytes>, ReadError> {
-        let offset = self.read_sum.get_end();
+        let offset = self.offset;
         let bytes = loop {
             if let Some(mut bytes) = self.chunks.remove(&offset) {
                 if bytes.len() > max_len {
@@ -107,7 +115,10 @@ impl Reassembly {
                 Err(error) => return Err(error),
             }
         };
-        self.read_sum.append(&bytes);
+        self.offset += bytes.len() as u64;
+        if let Some(sum) = &mut self.read_sum {
+            sum.append(&bytes);
+        }
         Ok(Some(bytes))
     }
 
@@ -118,12 +129,12 @@ impl Reassembly {
 
     /// Returns the first missing bytes, if one of the two nearest sums determines them.
     fn recover_bytes(&mut self) -> Option<Bytes> {
-        let offset = self.read_sum.get_end();
+        let offset = self.offset;
         self.parity_frames.retain(|frame| frame.end > offset);
         let chunks = self.chunks.iter().map(|(offset, bytes)| (*offset, &bytes[..]));
         (self.parity_frames.iter().take(4))
             .filter(|frame| frame.end - offset <= MAX_RECOVERY_SPAN)
-            .find_map(|frame| self.read_sum.recover_bytes(frame, chunks.clone()))
+            .find_map(|frame| self.read_sum.as_ref()?.recover_bytes(frame, chunks.clone()))
     }
 
     /// Frees the held data. The stream can no longer reach its end.

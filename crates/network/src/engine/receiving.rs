@@ -25,6 +25,10 @@ pub(super) struct ReceiveState {
 }
 
 impl ReceiveState {
+    pub fn new(has_parity: bool) -> Self {
+        Self { reassembly: Reassembly::new(has_parity), ..Self::default() }
+    }
+
     pub fn fail(&mut self, error: Error) {
         self.failure.get_or_insert(error);
         wake(&mut self.waker);

@@ -44,7 +44,7 @@ pub(super) struct SendState {
     /// The bytes charged to the connection when the caller dropped the stream.
     charged_bytes: usize,
     phase: Phase,
-    parity: ParityEncoder,
+    parity: Option<ParityEncoder>,
     /// Set while the stream is in the scheduler or blocked.
     position: Option<Position>,
     /// Whether the stream is among the engine's written streams.
@@ -61,7 +61,7 @@ enum Phase {
 }
 
 impl SendState {
-    pub fn new(class: TrafficClass, unsent_kind: Option<u8>) -> Self {
+    pub fn new(class: TrafficClass, unsent_kind: Option<u8>, has_parity: bool) -> Self {
         Self {
             class,
             unsent_kind,
@@ -71,7 +71,7 @@ impl SendState {
             queued_bytes: 0,
             charged_bytes: 0,
             phase: Phase::Open,
-            parity: ParityEncoder::default(),
+            parity: has_parity.then(ParityEncoder::default),
             position: None,
             is_written: false,
             waker: None,
@@ -286,9 +286,7 @@ impl Engine {
         let stream = &mut self.streams[key];
         let (state, connection_key) = (&mut stream.send, stream.connection);
         let connection = &mut self.connections[connection_key];
-        let has_parity =
-            ParityEncoder::is_useful(connection.path.get_min_rtt(), connection.quic.current_mtu());
-        if has_parity && state.parity.is_due(max_len, false, false) {
+        if state.parity.as_ref().is_some_and(|parity| parity.is_due(max_len, false, false)) {
             // The parity then fits the same system call.
             max_len -= PARITY_LEN.min(max_len / 2);
         }
@@ -301,7 +299,9 @@ impl Engine {
         {
             let mut part = [chunk.slice(..chunk.len().min(max_len - len))];
             result = quic_stream.write_chunks(&mut part).map(|written| {
-                state.parity.append(&chunk[..written.bytes]);
+                if let Some(parity) = &mut state.parity {
+                    parity.append(&chunk[..written.bytes]);
+                }
                 chunk.advance(written.bytes);
                 len += written.bytes;
             });
@@ -314,8 +314,10 @@ impl Engine {
             connection.return_stream_credit();
         }
         if len > 0 || has_sent_end {
-            if has_parity && state.parity.is_due(0, is_complete, has_sent_end) {
-                for frame in state.parity.encode_frames(stream.id, has_sent_end) {
+            if let Some(parity) = &mut state.parity
+                && parity.is_due(0, is_complete, has_sent_end)
+            {
+                for frame in parity.encode_frames(stream.id, has_sent_end) {
                     // Fails if the peer accepts no DATAGRAM frames.
                     let _ = connection.quic.datagrams().send(frame, true);
                 }

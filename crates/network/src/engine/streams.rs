@@ -13,7 +13,9 @@ use super::{
     sending::SendState,
     wake,
 };
-use crate::{CANCELLED, Error, PeerDetails, PeerId, Result, TrafficClass};
+use crate::{
+    CANCELLED, Error, PeerDetails, PeerId, Result, TrafficClass, parity::is_parity_useful,
+};
 
 /// Concurrent streams that a validator may open once it has used half of the initial limit.
 const MAX_VALIDATOR_STREAMS: u32 = 256;
@@ -62,7 +64,7 @@ impl Engine {
             self.mark_dirty(key);
             return Poll::Pending;
         };
-        Poll::Ready(Ok(self.insert_stream(key, id, SendState::new(class, Some(kind)), get_now())))
+        Poll::Ready(Ok(self.insert_stream(key, id, class, Some(kind), get_now())))
     }
 
     pub fn poll_accept(&mut self, context: &Context) -> Poll<Option<Accepted>> {
@@ -109,15 +111,18 @@ impl Engine {
         &mut self,
         connection_key: ConnectionKey,
         id: StreamId,
-        send: SendState,
+        class: TrafficClass,
+        unsent_kind: Option<u8>,
         now: Instant,
     ) -> StreamKey {
         let connection = &mut self.connections[connection_key];
+        let has_parity =
+            is_parity_useful(connection.path.get_min_rtt(), connection.quic.current_mtu());
         let key = self.streams.insert(StreamState {
             connection: connection_key,
             id,
-            send,
-            receive: ReceiveState::default(),
+            send: SendState::new(class, unsent_kind, has_parity),
+            receive: ReceiveState::new(has_parity),
             is_awaiting_kind: id.initiator() != connection.quic.side(),
             is_dormant: false,
             unowned_deadline: None,
@@ -229,8 +234,7 @@ impl Engine {
             return;
         }
         while let Some(id) = self.connections[connection_key].quic.streams().accept(Dir::Bi) {
-            let send = SendState::new(TrafficClass::Reads, None);
-            let key = self.insert_stream(connection_key, id, send, now);
+            let key = self.insert_stream(connection_key, id, TrafficClass::Reads, None, now);
             self.start_unowned_timeout(key);
             self.read_kind(key);
         }
