@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The validators that a client dials before a read, besides the package's guarantors.
-const DIALED_SAMPLE_SIZE: usize = 12;
+pub(crate) const DIALED_SAMPLE_SIZE: usize = 12;
 /// A read starts after this time even if more than a third of them have not answered.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(500);
 

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     Recovery,
+    census::DIALED_SAMPLE_SIZE,
     gather::{Collector, Failure, get_round_trip_percentile},
     hedge::Policy,
     peers::Holder,
@@ -25,7 +26,7 @@ use crate::{
 
 /// With a third of the validators down, one of these answers 26 times in 27.
 const MIN_SAMPLE_SIZE: usize = 3;
-/// A validator first asks this many random peers for a package hash. A few may then be silent.
+/// A validator first asks this many random peers for a package hash. Of 1,023, 9 may be silent.
 const FIRST_RANDOM_SAMPLE_SIZE: usize = 128;
 /// A random sample must hear from distant regions too, but not from slow validators.
 const ROUND_TRIP_PERCENTILE: usize = 83;
@@ -69,8 +70,11 @@ impl Recovery {
         holders: Vec<Holder>,
         options: PollOptions,
     ) {
+        // Without a measured round trip, a silent sample would be noticed late.
+        let is_connected = holders.first().is_some_and(|first| first.is_connected);
         let get_sample_size = |search: &Search| match search.key {
-            _ if search.is_corroborated => MIN_SAMPLE_SIZE,
+            _ if search.is_corroborated && is_connected => MIN_SAMPLE_SIZE,
+            _ if search.is_corroborated => DIALED_SAMPLE_SIZE,
             GuaranteeKey::Package(_) if options.is_random => FIRST_RANDOM_SAMPLE_SIZE,
             GuaranteeKey::Package(_) => holders.len(),
             // Enough answer even if a third is silent.

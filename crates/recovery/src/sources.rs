@@ -22,13 +22,15 @@ const MAX_SHARD_IDLE_TIME: Duration = Duration::from_secs(2);
 impl Recovery {
     /// Returns how long the ranked `guarantors` may deliver nothing before shards are fetched too.
     pub(crate) fn get_fallback_delay(&self, guarantors: &[Holder]) -> Duration {
-        // Without a connection, `round_trip` includes the handshake, and none is likely to succeed.
-        let get_wait = |nearest: &Holder| {
-            nearest.round_trip.mul_f64(if nearest.is_connected { 3.5 } else { 2.0 })
+        let wait = match guarantors.first() {
+            Some(nearest) if nearest.is_connected => {
+                MIN_FALLBACK_DELAY + nearest.round_trip.mul_f64(3.5)
+            }
+            // Its `round_trip` includes the handshake. A dial that has begun would have ended by now.
+            Some(nearest) => 2 * nearest.round_trip,
+            None => Duration::ZERO,
         };
-        MIN_FALLBACK_DELAY
-            + FALLBACK_DELAY_PER_SHARD * self.parameters().recovery_threshold() as u32
-            + guarantors.first().map_or(Duration::ZERO, get_wait)
+        wait + FALLBACK_DELAY_PER_SHARD * self.parameters().recovery_threshold() as u32
     }
 
     /// Returns `data_len` bytes from whichever source has them first. The second starts once the
