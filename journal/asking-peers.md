@@ -1,0 +1,48 @@
+# One loop asks peers
+
+## Problem
+With exactly R holders alive, one read in 90 ended as "341 of the 342 required shards". A holder that failed five times was
+dropped, whatever the failure, and a peer that the transport had marked unreachable fails at once. So a read gave up after
+1.5 s of its 120 s. `simulation::silent_holders` shows it with an outage of 3 s.
+
+Six loops asked peers, each with its own schedule: `gather`, a client's large downloads, lookups (seven waves at fixed times),
+surveys, and two searches for schedule records. With 3 of 12 validators paused, a 1 MB read took 3 s instead of 0.03.
+
+## The rule
+| A peer | Is |
+|---|---|
+| Does not answer, is overloaded or has not synced | Asked again with backoff until the caller's deadline |
+| Says that it lacks the data | Asked five times in 1.5 s, since a shard may be on its way. Then its answer is definite. |
+| Sends something invalid | Not asked again |
+
+A fetch ends early only when the peers without a definite answer are too few to complete it. All six loops now run on
+`gather` and `Hedge`. A lookup's waves became one rule: the sample doubles when its timely requests cannot suffice.
+
+## Options
+| Option | Verdict |
+|---|---|
+| More attempts in each loop | Not built. It moves the limit and keeps six of them. |
+| One judge of lateness for validators and clients | Not built. A guarantor knows its link and spends bytes to save milliseconds; a client at 2 Mbit/s must not. They share the loop, the queue and the retries, and `downlink.rs` replaces only the soft timeout. |
+| Over-ask on large reads, and cancel the surplus | Not built. Each surplus peer sends 32 KiB before it can be stopped: 29% of a 2 MB read at 54 validators. |
+| Dial twelve validators first, and go on when two thirds are connected | Chosen. A paused process completes no handshake, so it ranks last, and hedge delays follow measured round trips instead of an assumed 150 ms. |
+
+## What each change gained
+Twelve validators in virtual time, 20 ms round trips, a 1 KB or 200 KB file, the three guarantors and one more silent.
+
+| Change | Read | Before, ms | After | Healthy |
+|---|---|---|---|---|
+| A shorter wait for guarantors without a connection | 1 KB by receipt | 329 | 220 | 46 |
+| Estimating handshakes from the connections just made | 200 KB by package hash | 1,287 | 497 | 133 |
+| Keeping the last package, and 3.5 round trips instead of 5 before shards | The same | 497 | 342 | 133 |
+
+## Wrong guesses
+- **A third plus one of denials can end a lookup at once.** The old loop waited for a second, which hid that this count is too
+  low: the faulty third and the validators outside the quorum can deny first. With the nearest 16 of 27 denying, a survey
+  lost the certified report, and a guarantor imported from a forged one. `faulty_third` caught it. A poll now waits for two
+  thirds (64 answers on a validator), and a survey fails if it cannot fetch a report that more than a third hold.
+- **Three peers suffice for a new client's first lookup.** With 4 of 12 paused, all three are silent once in 55 times, and
+  without a measured round trip that cost 420 ms.
+
+## `status`
+It cannot tell a distant validator from a dead one in less than a handshake and a request across the world. It waits for
+two thirds, and then twice as long again plus 500 ms. So it misses the bound of reads on purpose.
