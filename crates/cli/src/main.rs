@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use coreguard_coding::{Allocator, configure_allocator};
+use coreguard_coding::{Allocator, configure_allocator, configure_short_lived_allocator};
 
 use crate::{
     commands::{
@@ -87,9 +87,11 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
-    // Retained memory would only delay the exit of a process that computes one package.
-    if !matches!(command, Command::Run(_) | Command::Submit(_)) {
-        configure_allocator();
+    match command {
+        Command::Run(_) | Command::Submit(_) | Command::Fetch(_) => {
+            configure_short_lived_allocator()
+        }
+        _ => configure_allocator(),
     }
     let logger = logger::Logger::install(json);
     match run_command(command, json).and_then(|report| report.print(json)) {

@@ -3,7 +3,7 @@
 use std::{
     fmt::{self, Display},
     fs::File,
-    io::{self, Write},
+    io::{self, Read, Write},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -16,6 +16,8 @@ use rustix::fs::{Stat, fstat, stat};
 use serde_json::Value;
 
 use crate::inputs::{STANDARD_STREAM, read_text};
+
+const SNIFFED_LEN: u64 = 4_096;
 
 /// Set once an output file was written to standard output. The report then goes to standard error.
 static IS_STDOUT_TAKEN: AtomicBool = AtomicBool::new(false);
@@ -127,6 +129,12 @@ pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
 }
 
 fn identify_protected_file(path: &Path) -> Option<&'static str> {
+    // Both kinds are text, so the start of an earlier output usually spares reading its megabytes.
+    let mut start = Vec::new();
+    File::open(path).ok()?.take(SNIFFED_LEN).read_to_end(&mut start).ok()?;
+    if str::from_utf8(&start).is_err_and(|error| error.error_len().is_some()) {
+        return None;
+    }
     let text = read_text(path).ok()?;
     if text.parse::<Seed>().is_ok() {
         Some("key file")

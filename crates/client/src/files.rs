@@ -16,7 +16,7 @@ pub const SECRET_MODE: u32 = 0o600;
 
 /// Checks that [`replace_file`] could write `path`, and leaves nothing behind.
 pub fn check_writable(path: &Path) -> io::Result<()> {
-    write_temporary_file(&resolve_target(path)?, &[], PUBLIC_MODE).map(drop)
+    create_temporary_file(&resolve_target(path)?, PUBLIC_MODE).map(drop)
 }
 
 /// Writes `contents` to `path`, atomically replacing any regular file there.
@@ -47,14 +47,18 @@ fn get_directory(absolute_path: &Path) -> &Path {
     absolute_path.parent().unwrap_or(absolute_path)
 }
 
-fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
-    let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
+fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
         .tempfile_in(get_directory(path))
         // The original error names the temporary file, which would confuse the caller's message.
         .map_err(|error| match error.kind() {
             kind @ io::ErrorKind::NotFound => io::Error::new(kind, "its directory does not exist"),
             kind => kind.into(),
-        })?;
+        })
+}
+
+fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+    let mut file = create_temporary_file(path, mode)?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)

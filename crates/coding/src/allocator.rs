@@ -40,6 +40,25 @@ pub fn configure_allocator() {
     // Huge pages would multiply the resident memory of a lightly loaded validator.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
+    create_arena();
+}
+
+/// As [`configure_allocator`], for a process that handles one package and exits. Huge pages spare it
+/// most of its page faults.
+pub fn configure_short_lived_allocator() {
+    create_arena();
+    #[cfg(target_os = "linux")]
+    if let Some(Arena { heap, .. }) = ARENA.get()
+        && let Ok(heap) = heap.lock()
+    {
+        // SAFETY: the range is the arena's mapping, whose contents this advice does not change.
+        let _ = unsafe {
+            rustix::mm::madvise(heap.bottom().cast(), ARENA_SIZE, rustix::mm::Advice::LinuxHugepage)
+        };
+    }
+}
+
+fn create_arena() {
     let (protection, flags) =
         (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
     // SAFETY: the mapping is new, is never unmapped, and belongs to the heap alone.

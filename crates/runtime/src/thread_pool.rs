@@ -12,9 +12,10 @@ use tokio::sync::oneshot;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// All its threads start at once, so a later limit on threads cannot fail a job. They end after the
-/// pool is dropped.
+/// Its threads end after the pool is dropped.
 pub(crate) struct ThreadPool {
+    name: String,
+    on_thread_start: fn(),
     queue: Arc<Mutex<Queue>>,
 }
 
@@ -23,20 +24,31 @@ struct Queue {
     jobs: VecDeque<Job>,
     /// A stack, so that a light load keeps reusing one thread's caches and allocator pages.
     idle_threads: Vec<Thread>,
+    unstarted_count: usize,
     is_closed: bool,
 }
 
 impl ThreadPool {
-    pub fn start(name: &str, thread_count: usize, on_thread_start: fn()) -> io::Result<Self> {
-        let pool = Self { queue: Arc::default() };
-        for _ in 0..thread_count {
-            let queue = pool.queue.clone();
-            thread::Builder::new().name(name.into()).spawn(move || {
+    /// Creates a pool that starts a thread only when a job finds none idle.
+    pub fn new(name: &str, thread_count: usize, on_thread_start: fn()) -> Self {
+        let queue = Queue { unstarted_count: thread_count, ..Queue::default() };
+        Self { name: name.into(), on_thread_start, queue: Arc::new(queue.into()) }
+    }
+
+    /// Starts up to `max_count` more threads. Once all run, a limit on threads cannot fail a job.
+    pub fn start_threads(&self, max_count: usize) -> io::Result<()> {
+        let mut state = lock_queue(&self.queue);
+        let count = state.unstarted_count.min(max_count);
+        state.unstarted_count -= count;
+        drop(state);
+        for _ in 0..count {
+            let (queue, on_thread_start) = (self.queue.clone(), self.on_thread_start);
+            thread::Builder::new().name(self.name.clone()).spawn(move || {
                 on_thread_start();
                 run_jobs(&queue);
             })?;
         }
-        Ok(pool)
+        Ok(())
     }
 
     /// Runs `job` and returns its result. A panic in `job` resumes in the caller. If `is_urgent`, the
@@ -61,9 +73,13 @@ impl ThreadPool {
     fn push(&self, job: Job) {
         let mut queue = lock_queue(&self.queue);
         queue.jobs.push_back(job);
-        let idle_thread = queue.idle_threads.pop();
+        let (idle_thread, is_complete) = (queue.idle_threads.pop(), queue.unstarted_count == 0);
         drop(queue);
-        idle_thread.inspect(Thread::unpark);
+        match idle_thread {
+            Some(thread) => thread.unpark(),
+            None if is_complete => {}
+            None => self.start_threads(1).expect("the process may create threads"),
+        }
     }
 }
 
@@ -106,7 +122,7 @@ mod tests {
 
     #[tokio::test]
     async fn panicked_job_leaves_every_thread_usable() {
-        let pool = Arc::new(ThreadPool::start("test", 2, || ()).unwrap());
+        let pool = Arc::new(ThreadPool::new("test", 2, || ()));
         let task_pool = pool.clone();
         let task = tokio::spawn(async move { task_pool.run(true, || panic!("job failed")).await });
         assert!(task.await.unwrap_err().is_panic());

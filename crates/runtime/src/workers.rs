@@ -34,30 +34,25 @@ const BACKGROUND_NICENESS: i32 = 10;
 static POOLS: [OnceLock<ThreadPool>; 4] = [const { OnceLock::new() }; 4];
 
 impl Pool {
-    /// Starts the pool unless it runs. `long_thread_count` applies to [`Pool::Long`].
-    fn get_or_start(self, long_thread_count: usize) -> io::Result<&'static ThreadPool> {
-        let cell = &POOLS[self as usize];
-        if let Some(pool) = cell.get() {
-            return Ok(pool);
-        }
-        let pool = match self {
-            Self::Short => ThreadPool::start("short", SHORT_THREAD_COUNT, || ()),
-            Self::Long => ThreadPool::start("long", long_thread_count, || ()),
+    /// `long_thread_count` applies to [`Pool::Long`], unless that pool exists.
+    fn get_or_create(self, long_thread_count: usize) -> &'static ThreadPool {
+        POOLS[self as usize].get_or_init(|| match self {
+            Self::Short => ThreadPool::new("short", SHORT_THREAD_COUNT, || ()),
+            Self::Long => ThreadPool::new("long", long_thread_count, || ()),
             Self::Background => {
-                ThreadPool::start("background", BACKGROUND_THREAD_COUNT, lower_thread_priority)
+                ThreadPool::new("background", BACKGROUND_THREAD_COUNT, lower_thread_priority)
             }
-            Self::Idle => ThreadPool::start("idle", 1, set_idle_policy),
-        }?;
-        Ok(cell.get_or_init(|| pool))
+            Self::Idle => ThreadPool::new("idle", 1, set_idle_policy),
+        })
     }
 }
 
 /// Starts every pool with a validator's thread counts, so that [`run_blocking`] creates no thread
-/// later. Without this call, a pool starts with its first job, and [`Pool::Long`] has a thread per CPU.
+/// later. Without this call, threads start on demand, and [`Pool::Long`] has up to one per CPU.
 pub fn start_validator_pools() -> io::Result<()> {
     if INLINE_LATENCY.get().is_none() {
         for pool in [Pool::Short, Pool::Long, Pool::Background, Pool::Idle] {
-            pool.get_or_start(VALIDATOR_LONG_THREAD_COUNT)?;
+            pool.get_or_create(VALIDATOR_LONG_THREAD_COUNT).start_threads(usize::MAX)?;
         }
     }
     Ok(())
@@ -86,7 +81,7 @@ pub async fn run_blocking<T: Send + 'static>(
         }
         return output;
     }
-    let threads = pool.get_or_start(get_cpu_count()).expect("the process may create threads");
+    let threads = pool.get_or_create(get_cpu_count());
     threads.run(matches!(pool, Pool::Short | Pool::Long), job).await
 }
 

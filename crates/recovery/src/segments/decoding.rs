@@ -98,13 +98,14 @@ pub(super) fn decode_queries(code: Code, queries: &[Query], rows: &[Rows]) -> Se
     }
     let (mut unverified, mut segments) = (Vec::new(), Vec::new());
     for (pattern, members) in groups {
-        let segment_count: usize = members.iter().map(|(query, _)| query.coded_indices.len()).sum();
-        let row_len = segment_count * code.segment_shard_len();
-        let mut matrix = Vec::with_capacity(pattern.len() * row_len);
-        for shard_index in &pattern {
-            members.iter().for_each(|(_, rows)| matrix.extend_from_slice(&rows[shard_index]));
-        }
-        let shards: Vec<_> = pattern.into_iter().zip(matrix.chunks(row_len)).collect();
+        let join_rows = |shard_index| match members[..] {
+            [(_, rows)] => rows[shard_index].clone(),
+            _ => Vec::from_iter(members.iter().map(|(_, rows)| &rows[shard_index][..]))
+                .concat()
+                .into(),
+        };
+        let joined: Vec<Bytes> = pattern.iter().map(join_rows).collect();
+        let shards: Vec<_> = pattern.into_iter().zip(joined.iter().map(|row| &row[..])).collect();
         let decoded = code.decode_segments(&shards).expect("the rows' lengths were checked");
         let mut decoded = Bytes::from(decoded);
         for (query, _) in members {
