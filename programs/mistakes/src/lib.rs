@@ -1,4 +1,4 @@
-//! Makes the mistake that its payload names, for the tests of `coreguard run`.
+//! Makes the mistake that its payload names, for tests.
 #![no_std]
 
 extern crate alloc;
@@ -6,7 +6,7 @@ extern crate alloc;
 use alloc::{vec, vec::Vec};
 use core::hint::black_box;
 
-use jam_pvm_common::{Service, declare_service, info};
+use jam_pvm_common::{Service, declare_service, info, refine};
 use jam_types::*;
 
 pub struct Mistakes;
@@ -28,6 +28,13 @@ impl Service for Mistakes {
             // SAFETY: none; the access must fail.
             b"pointer" => vec![unsafe { (black_box(0x7000_0000) as *const u8).read_volatile() }],
             b"output" => vec![0; 1 << 16],
+            b"pages" => {
+                // The inner machine's code is one `trap`.
+                let machine = refine::machine(&[0, 0, 1, 0, 1], 0).expect("the code is valid");
+                loop {
+                    refine::zero(machine, 16, 1 << 12, PageMode::ReadWrite).expect("they fit");
+                }
+            }
             _ => payload.take(),
         };
         output.into()

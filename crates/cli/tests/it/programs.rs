@@ -3,9 +3,10 @@
 use std::fs;
 
 use coreguard_protocol::hex::to_hex;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{Workspace, get_text};
+use crate::harness::{Workspace, get_text, wait_until};
 
 const NETWORK: &str = "--network net/network.json";
 
@@ -16,7 +17,7 @@ fn build_blob(instruction: &[u8]) -> Vec<u8> {
 }
 
 fn copy_programs(workspace: &Workspace) {
-    for name in ["hello.jam", "ledger.jam", "mistakes.jam", "publish.jam"] {
+    for name in ["compute.jam", "hello.jam", "ledger.jam", "mistakes.jam", "publish.jam"] {
         let path = format!("{}/../../programs/blobs/{name}", env!("CARGO_MANIFEST_DIR"));
         fs::copy(path, workspace.get_path(name)).unwrap();
     }
@@ -137,4 +138,42 @@ fn programs_and_their_errors_are_certified_and_audited() {
     ] {
         workspace.assert_failure(&format!("{submit} --core 0 {options}"), code, message);
     }
+}
+
+/// Returns the child processes of `parents` that have used 30 ms of CPU time in user mode.
+fn list_busy_children(parents: &[Pid]) -> Vec<Pid> {
+    let parse_stat = |stat: String| {
+        let fields = Vec::from_iter(stat.split(' ').map(|field| field.parse::<i32>().unwrap_or(0)));
+        let is_match = parents.contains(&Pid::from_raw(fields[3])?) && fields[13] >= 3;
+        Pid::from_raw(fields[0]).filter(|_| is_match)
+    };
+    let processes = fs::read_dir("/proc").unwrap().flatten();
+    let stats = processes.filter_map(|entry| fs::read_to_string(entry.path().join("stat")).ok());
+    stats.filter(|stat| stat.contains("(coreguard-pvm)")).filter_map(parse_stat).collect()
+}
+
+#[test]
+fn killed_workers_sign_nothing_and_the_validators_go_on() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    copy_programs(&workspace);
+    // The rounds of `compute.jam` would use all gas, in over a second.
+    workspace.write_file("payload", u64::MAX.to_le_bytes());
+    let submit = format!("submit {NETWORK} --key net/builder.key --core 0 --receipt receipt");
+    let mut builder = workspace.spawn_command(&format!(
+        "{submit} --program compute.jam --payload payload --export-count 0 --skip-report-check --timeout-secs 3"
+    ));
+    let validators = Vec::from_iter((0..6).map(|index| workspace.get_validator_pid(index)));
+    let mut signals = [Signal::SEGV, Signal::ILL, Signal::KILL].into_iter().cycle();
+    let mut kill_count = 0;
+    wait_until(|| {
+        for (worker, signal) in list_busy_children(&validators).into_iter().zip(&mut signals) {
+            kill_count += usize::from(kill_process(worker, signal).is_ok());
+        }
+        builder.0.try_wait().unwrap().is_some()
+    });
+    assert!(kill_count >= 2 && !workspace.get_path("receipt").exists(), "{kill_count} kills");
+
+    let report = workspace.run_json(&format!("{submit} --program hello.jam"));
+    assert_eq!(report["results"], json!(["Ok"]));
 }

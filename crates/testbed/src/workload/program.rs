@@ -142,5 +142,7 @@ mod tests {
             output
         };
         assert_ne!(run_with_seed(1), run_with_seed(2));
+        // The program leaves room for input beside the most imports.
+        assert_eq!(clip_input_len(program, 2_000, 3_072), 2_000);
     }
 }

@@ -1,0 +1,58 @@
+# PVM programs in worker processes
+
+## The problem
+
+A review of 6912f48 found five faults with one cause: programs ran in `polkavm`'s own sandbox, or on the validator's threads.
+
+- The interpreter and the recompiler gave different reports for a stack that is not a power of two, and elapsed time chose between them.
+- A SIGSEGV or SIGILL from outside became a certified `Panic`.
+- A killed sandbox left a thread spinning, and a host call needed a second CPU.
+- The timeout was per item, and nothing could pause or cancel a program.
+- The validator's allocator kept 1.7 GB of a program's memory.
+
+## One report
+
+`polkavm` 0.38.1 fixes `stack_resize`. `jam-program-blob-common` depends on 0.37 only through a default feature, which converts a blob in ten lines, so the feature is off. The other changes from 0.37.0, all read:
+
+| Part | Change | Effect here |
+|---|---|---|
+| Interpreter | A branch's targets are compiled when first taken | None on results |
+| Interpreter | Fixes to the cache's size limit, and to an entry inside an instruction | Neither is used |
+| Recompiler | Tolerates offline CPUs, and CPUs without an L3 cache | Only the sandbox that is no longer used |
+| Linker | No longer folds a load from relocated read-only data | `cargo-jam-build` 0.1.29 keeps 0.37. A wrong blob is wrong on every backend. |
+
+The seeded programs had 4 KiB of data and no stack, so they could not find the fault. They now vary all four regions, and access their ends and the powers of two, also through host calls and an inner machine. On 0.37.0, seed 0 fails, as does seed 3 of the corrupted programs; in a test build the fault is an overflow in the interpreter's stack arithmetic.
+
+The hashes in `seeded.rs` come from the recompiler of 6912f48. With `PVM_SEED_COUNT=50000`, all 100,000 programs, half of them corrupted, had the same result, gas and exports on that recompiler, in a worker and in the interpreter. One of them had first found an overflow in the in-process sandbox's check of a range that ends at 2^32.
+
+A wrong guess: the interpreter has a path from a refused allocation to a trap. Only its configured limits reach it, and none is set; a failed allocation aborts the worker.
+
+## Starting a worker
+
+Library users must not have to change their `main`.
+
+| Option | Verdict |
+|---|---|
+| `fork` alone | The child would hold the key. Not built. |
+| A second executable | Every user would have to install it, or a build script to embed it. Not built. |
+| `/proc/self/exe`, and a constructor in `.init_array` | Chosen. From a shared library it would start the wrong program, so that case interprets in process. |
+
+Each item has its own worker. A pool would save a few milliseconds and the compilation, but would need a protocol for resets, and would keep memory. The module caches went with it.
+
+The filter is installed with `prctl`, because systemd 252 kills a process under `@system-service` that calls `seccomp`. No namespaces are needed. `MemoryDenyWriteExecute` had to go, because this recompiler makes its code executable with `mprotect`.
+
+## Host calls
+
+The first version ("Run PVM programs in confined worker processes") used `polkavm`'s standard layout. Its in-process sandbox changes the protection of the 16 MiB argument region three times per host call. A test of 2^21 calls took 19.3 s. With dynamic paging and the same addresses mapped by hand it took 1.3 s, half of that in the interpreter (one run each, on a loaded shared host). The interpreter keeps the standard layout, since its pages would be a `BTreeMap`.
+
+## Memory
+
+The largest program that could be constructed has 3.55 million one-byte basic blocks, runs 3.5 million more in an inner machine, and fills 254 MiB. Its worker peaked at 762 MiB, before `peek` copied in parts. The limit is 1 GiB, so that no package of an earlier release fails its audit. A limit nearer to the 256 MiB of ordinary programs would need a limit on basic blocks, which would change reports.
+
+## The systemd unit
+
+The host does not boot with systemd. `systemd-analyze verify` accepts the unit. `@system-service` and the namespace restriction were applied with `libseccomp`, as `nobody`: a devnet certified a program of 3,072 exports with no warning. With `mprotect(PROT_EXEC)` denied too, `coreguard run` logged the warning and used the same gas. The unit's mount restrictions were not applied.
+
+## The testbed's program
+
+Its first version used `jam-pvm-common`, and had 7,969 bytes. 3,072 imports leave 4,224 bytes of a package for everything else, so `full-size-pvm` could not be built. With raw host calls it has 1,399 bytes.
