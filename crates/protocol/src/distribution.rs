@@ -27,6 +27,16 @@ impl Parameters {
         self.get_slot(self.get_slot_start(end_slot) + 2 * MAX_CLOCK_SKEW).saturating_add(1)
     }
 
+    /// Returns the first anchor slot that is not settled in `slot`.
+    pub fn get_settled_anchor_end(&self, slot: Slot) -> Slot {
+        slot.saturating_add(1).saturating_sub(self.get_settled_slot(0))
+    }
+
+    /// Returns the fewest validators that must include an honest member of any quorum.
+    pub fn two_thirds(&self) -> usize {
+        self.quorum() - 1
+    }
+
     /// Returns the fewest validators that must include an honest one: more than a third.
     pub fn confirmation_threshold(&self) -> usize {
         usize::from(self.validator_count) / 3 + 1

@@ -27,6 +27,7 @@ mod refusal;
 mod schedule;
 mod segment;
 mod tenure;
+mod votes;
 
 pub use assignment::{Group, shuffle};
 pub use bundle::{BundlePrefix, ImportBuffer, ImportRegion, Mappings, VerifiedBundle};
@@ -54,3 +55,4 @@ pub use refusal::{Reason, Refusal};
 pub use schedule::{Schedule, ScheduleError};
 pub use segment::{ProvenSegment, SegmentId, UnverifiedSegment};
 pub use tenure::{Tenure, list_tenures};
+pub use votes::{Decision, Statement, Votes};

@@ -5,6 +5,7 @@ mod handover;
 pub mod kind;
 mod package;
 mod read;
+mod seal;
 mod sync;
 mod ticket;
 
@@ -12,6 +13,7 @@ pub use custody::*;
 pub use handover::*;
 pub use package::*;
 pub use read::*;
+pub use seal::*;
 pub use sync::*;
 pub use ticket::*;
 

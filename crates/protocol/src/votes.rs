@@ -1,0 +1,82 @@
+//! The rules by which seals admit a report to history, or exclude it for good.
+//!
+//! With V = 3f, at most f indices lie or are recovering from a lost disk. A quorum of exclusions
+//! thus leaves f + 1 honest validators that store the report only if 2f others hold it, and at most
+//! 2f - 1 can. `tests/it/seal_model.rs` checks the rules, and `journal/closed-slots.md` derives them.
+
+use crate::Parameters;
+
+/// What the holder of one validator index states about one report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Statement {
+    /// It stores the guarantee.
+    Held,
+    /// It does not, but may still receive it.
+    Open,
+    /// It does not, and refuses a push.
+    Absent,
+    /// It does not, and will not unless two thirds of the validators do.
+    Excluded,
+}
+
+/// The number of indices that made each [`Statement`] about one report. Silent ones are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Votes([usize; 4]);
+
+/// What a validator does about a report that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Stores it.
+    Admit,
+    /// Stores it if its group has not used its quota, and stays undecided otherwise.
+    AdmitWithinQuota,
+    /// States [`Statement::Excluded`] from now on.
+    Exclude,
+    /// Asks again later.
+    Undecided,
+}
+
+impl Votes {
+    /// Counts `count` more indices that made `statement`.
+    pub fn add(&mut self, statement: Statement, count: usize) {
+        self.0[statement as usize] += count;
+    }
+
+    /// Changes the statement of `count` indices from `old` to `new`.
+    pub fn replace(&mut self, old: Statement, new: Statement, count: usize) {
+        self.0[old as usize] -= count;
+        self.add(new, count);
+    }
+
+    /// Returns the number of indices that made `statement`.
+    pub fn get_count(&self, statement: Statement) -> usize {
+        self.0[statement as usize]
+    }
+
+    /// Returns the number of indices that answered.
+    pub fn count_all(&self) -> usize {
+        self.0.iter().sum()
+    }
+
+    /// Returns whether the report has no certificate and never gets one.
+    pub fn is_excluded_by_quorum(&self, parameters: &Parameters) -> bool {
+        self.get_count(Statement::Excluded) >= parameters.quorum()
+    }
+
+    /// Decides for a validator that lacks the report, and that `has_excluded` it or not.
+    pub fn decide(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
+        let [held, open, absent, excluded] = self.0;
+        let (third, two_thirds) = (parameters.confirmation_threshold() - 1, parameters.two_thirds());
+        if held >= two_thirds {
+            Decision::Admit
+        } else if excluded > third || absent + excluded >= two_thirds {
+            // An honest validator has excluded it, or too few have received it for a certificate.
+            Decision::Exclude
+        } else if !has_excluded && held > third && held + open + absent >= two_thirds {
+            // An honest validator holds it, and no quorum has excluded it.
+            Decision::AdmitWithinQuota
+        } else {
+            Decision::Undecided
+        }
+    }
+}
