@@ -1,6 +1,6 @@
 //! Asks all validators which guarantees they hold their shards of (CE 232 and 251).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{
     Epoch, Validator, VerifiedGuarantee,
@@ -20,14 +20,6 @@ const MIN_SUMMARIZED_COUNT: usize = 16;
 /// How long the remaining validators are awaited once a quorum has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// What the validators say about their shards of one report.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct HolderCount {
-    pub confirmed: usize,
-    /// Also counts the validators that did not answer.
-    pub possible: usize,
-}
-
 impl Client {
     /// Returns whether each of `guarantees` is certified: a quorum of validators confirms, over
     /// authenticated connections, that it holds the shards. While too many validators are down,
@@ -36,30 +28,23 @@ impl Client {
         &self,
         guarantees: &[VerifiedGuarantee],
     ) -> Result<Vec<bool>, Error> {
-        let (counts, quorum) =
-            (self.fetch_holder_counts(guarantees).await?, self.parameters().quorum());
+        let (epoch, mut certified) = (self.fetch_latest_epoch().await?, BTreeSet::new());
+        let mut sorted = guarantees.to_vec();
+        sorted.sort_by_key(|guarantee| ListPosition::from(guarantee));
+        for page in sorted.chunks(MAX_REQUESTED_POSITIONS) {
+            for (guarantee, count) in page.iter().zip(self.poll_holders(&epoch, page).await) {
+                certified
+                    .extend((count >= self.parameters().quorum()).then(|| guarantee.report_hash()));
+            }
+        }
         Ok(guarantees
             .iter()
-            .map(|guarantee| counts[&guarantee.into()].confirmed >= quorum)
+            .map(|guarantee| certified.contains(&guarantee.report_hash()))
             .collect())
     }
 
-    /// Counts the holders of each of `guarantees`, at least up to a quorum.
-    pub(crate) async fn fetch_holder_counts(
-        &self,
-        guarantees: &[VerifiedGuarantee],
-    ) -> Result<BTreeMap<ListPosition, HolderCount>, Error> {
-        let (epoch, mut counts) = (self.fetch_latest_epoch().await?, BTreeMap::new());
-        let mut guarantees = guarantees.to_vec();
-        guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
-        for page in guarantees.chunks(MAX_REQUESTED_POSITIONS) {
-            let page_counts = self.poll_holders(&epoch, page).await;
-            counts.extend(page.iter().map(ListPosition::from).zip(page_counts));
-        }
-        Ok(counts)
-    }
-
-    async fn poll_holders(&self, epoch: &Epoch, page: &[VerifiedGuarantee]) -> Vec<HolderCount> {
+    /// Counts the holders of each guarantee of `page`, at least up to a quorum.
+    async fn poll_holders(&self, epoch: &Epoch, page: &[VerifiedGuarantee]) -> Vec<usize> {
         let (parameters, validators) = (self.parameters(), &epoch.roster().validators);
         let positions = Vec::from_iter(page.iter().map(ListPosition::from));
         let summary = HoldingsRequest::new(page).filter(|summary| {
@@ -70,7 +55,7 @@ impl Client {
                 .iter()
                 .map(|validator| self.fetch_holdings(validator, &positions, summary.as_ref())),
         );
-        let (mut counts, mut silent_count) = (vec![0; page.len()], validators.len());
+        let (mut counts, mut answer_count) = (vec![0; page.len()], 0);
         let mut deadline = None;
         while counts.iter().any(|&count| count < parameters.quorum()) {
             let reply = match deadline {
@@ -83,13 +68,12 @@ impl Client {
                 .iter_mut()
                 .zip(holdings)
                 .for_each(|(count, is_held)| *count += usize::from(is_held));
-            silent_count -= 1;
-            if validators.len() - silent_count == parameters.quorum() {
+            answer_count += 1;
+            if answer_count == parameters.quorum() {
                 deadline = Some(Instant::now() + STRAGGLER_TIMEOUT);
             }
         }
-        let to_count = |confirmed| HolderCount { confirmed, possible: confirmed + silent_count };
-        counts.into_iter().map(to_count).collect()
+        counts
     }
 
     /// Returns whether `validator` holds each of `positions`, which `summary` describes.

@@ -41,6 +41,7 @@ mod local_report;
 mod local_run;
 mod network_time;
 mod read;
+mod seals;
 mod status;
 mod submit;
 mod work;

@@ -1,29 +1,24 @@
-//! Listing guarantees (CE 208), and counting the holders of a few of them (CE 206).
+//! Listing guarantees (CE 208 and 214), and counting the holders of a few of them (CE 206).
 
 use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Assurance, CoreIndex, Epoch, Slot, ValIndex, VerifiedGuarantee,
+    Assurance, CoreIndex, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee, Votes,
     messages::{
         GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        MAX_LISTED_GUARANTEES,
+        MAX_LISTED_GUARANTEES, SealScope,
     },
 };
 use coreguard_request::{
     Fanout,
     methods::{GetAssurance, ListGuarantees},
+    seals::{SealTally, SlotVotes},
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
 
 use crate::{Client, Error};
-
-/// A validator counts as synced for a few slots after it is cut off, so it may lack guarantees that
-/// are anchored in this many signing windows before the current slot.
-const RECENT_WINDOW_COUNT: Slot = 3;
-/// Each synced validator has the older ones, so more listings only guard against lies and damage.
-const MAX_SETTLED_LISTER_COUNT: usize = 16;
 
 /// A merge of several validators' listings of one core.
 pub(crate) struct Listing<'a> {
@@ -43,26 +38,15 @@ impl Listing<'_> {
         let (slot, max_slots) =
             (client.get_current_slot(), ListRequest::get_max_core_slots(parameters));
         let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
-        let recent_slot =
-            slot.saturating_sub(parameters.window_slots().saturating_mul(RECENT_WINDOW_COUNT));
         // More than a third include an honest validator, and a holder of every certified package.
-        let recent_lister_count = parameters.confirmation_threshold().min(self.max_lister_count);
+        let lister_count = parameters.confirmation_threshold().min(self.max_lister_count);
         let (mut listers, mut guarantees) = (client.shuffle_validators(), Vec::new());
         let mut first_slot = oldest_slot;
         // A guarantor's clock may already be in the next slot.
         while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
-            let mut end_slot = anchor_slots.end.min(first_slot.saturating_add(max_slots));
-            let mut lister_count = recent_lister_count;
-            if first_slot < recent_slot {
-                end_slot = end_slot.min(recent_slot);
-                lister_count = lister_count.min(MAX_SETTLED_LISTER_COUNT);
-            }
-            let range = first_slot..end_slot;
+            let range = first_slot..anchor_slots.end.min(first_slot.saturating_add(max_slots));
+            first_slot = range.end;
             guarantees.extend(self.list_range(&epoch, &mut listers, lister_count, range).await?);
-            if end_slot < anchor_slots.end.min(recent_slot) {
-                tracing::info!(end_slot, package_count = guarantees.len(), "listing");
-            }
-            first_slot = end_slot;
         }
         Ok(guarantees)
     }
@@ -94,7 +78,8 @@ impl Listing<'_> {
             };
             let positions =
                 pages.iter().flat_map(|(_, page)| page).filter(is_in_round).copied().collect();
-            let mut found = client.copy_listed(epoch, pages[0].0, positions).await?;
+            let mut found =
+                client.copy_listed(epoch.get_validator(pages[0].0).to_peer(), positions).await?;
             found.retain(|guarantee| {
                 guarantee.core() == core && anchor_slots.contains(&guarantee.anchor_slot())
             });
@@ -118,17 +103,86 @@ impl Listing<'_> {
 impl Client {
     /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
     ///
-    /// Each is verified. No proof of completeness exists, so the listings of several synced
-    /// validators are merged.
+    /// Each is verified. Settled slots are listed from the validators' seals, and the others from
+    /// the listings of more than a third of the validators.
     pub async fn list_guarantees(
         &self,
         core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.sync_clock().await;
+        self.check_core(core)?;
+        let (parameters, slot) = (self.parameters(), self.get_current_slot());
+        let mut first_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
+        let (settled_end, mut guarantees) = (parameters.get_settled_anchor_end(slot), Vec::new());
+        loop {
+            let settled_slots = first_slot..settled_end.min(anchor_slots.end);
+            let scope = SealScope::new(parameters, settled_slots, [core].into());
+            let (scope_end, is_empty) = (scope.anchor_slots.end, scope.anchor_slots.is_empty());
+            if !is_empty {
+                first_slot = self.list_sealed(scope, &mut guarantees).await?;
+            }
+            if is_empty || first_slot < scope_end {
+                break;
+            }
+        }
         let listing =
             Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
-        listing.run(anchor_slots).await
+        guarantees.extend(listing.run(first_slot..anchor_slots.end).await?);
+        Ok(guarantees)
+    }
+
+    /// Lists the first slots of `scope` whose seals name every certified report, and returns their end.
+    async fn list_sealed(
+        &self,
+        scope: SealScope,
+        guarantees: &mut Vec<VerifiedGuarantee>,
+    ) -> Result<Slot, Error> {
+        let (parameters, cores) = (self.parameters(), scope.cores.clone());
+        let is_sufficient = |tally: &SealTally| {
+            tally.anchor_slots().all(|slot| {
+                let SlotVotes { unlisted, listed, .. } = tally.count_votes(slot);
+                let is_known = |votes: &Votes| {
+                    votes.has_honest_holder(parameters) || votes.is_uncertified(parameters)
+                };
+                unlisted.is_uncertified(parameters) && listed.values().all(is_known)
+            })
+        };
+        let tally =
+            self.fetch_seals(scope, parameters.confirmation_threshold(), is_sufficient).await?;
+        let (mut end_slot, mut positions) = (tally.anchor_slots().start, BTreeSet::new());
+        for anchor_slot in tally.anchor_slots() {
+            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
+            if !unlisted.is_uncertified(parameters) {
+                break;
+            }
+            let candidates = listed.into_iter().filter(|(_, votes)| {
+                votes.has_honest_holder(parameters) || !votes.is_uncertified(parameters)
+            });
+            positions.extend(
+                candidates.map(|(report_hash, _)| ListPosition { anchor_slot, report_hash }),
+            );
+            end_slot = anchor_slot + 1;
+        }
+        let found = self.copy_sealed(&tally, positions).await?;
+        guarantees.extend(found.into_iter().filter(|guarantee| cores.contains(&guarantee.core())));
+        Ok(end_slot)
+    }
+
+    /// Returns the guarantees at those of `positions` that exist, in order.
+    pub(crate) async fn copy_sealed(
+        &self,
+        tally: &SealTally,
+        positions: BTreeSet<ListPosition>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let mut holders = Vec::from_iter(
+            positions.first().into_iter().flat_map(|&first| tally.list_holders(first)),
+        );
+        self.shuffle(&mut holders);
+        match holders.pop() {
+            Some(holder) => self.copy_listed(holder, positions).await,
+            None => self.find_listed(positions).await,
+        }
     }
 
     /// Returns up to `sample_count` packages from across the retention window, each with the number
@@ -188,15 +242,13 @@ impl Client {
         Ok(pages)
     }
 
-    /// As [`Self::find_listed`], but asks `lister` alone first, since a search asks several
+    /// As [`Self::find_listed`], but asks `peer` alone first, since a search asks several
     /// validators for every position.
     async fn copy_listed(
         &self,
-        epoch: &Epoch,
-        lister: ValIndex,
+        peer: PeerDetails,
         mut positions: BTreeSet<ListPosition>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let peer = epoch.get_validator(lister).to_peer();
         let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
         let mut requests = Vec::new();
         for hashes in hashes.chunks(MAX_GUARANTEE_KEYS) {

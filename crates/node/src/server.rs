@@ -174,8 +174,8 @@ impl Server {
             FindGuarantees: Anyone => reads.serve_guarantees,
             SurveyKey: Anyone => reads.serve_survey,
             ListGuarantees: Anyone => reads.serve_list,
-            CompareListing: Anyone => reads.serve_comparison,
-            ConfirmSpans: Anyone => reads.serve_span_check,
+            GetSeal: Anyone => reads.serve_seal,
+            GetSlotLists: Anyone => reads.serve_slot_lists,
             GetAssurance: Anyone => reads.serve_assurance,
 
             GetShard: Validators => reads.serve_shard,

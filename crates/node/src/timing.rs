@@ -53,17 +53,13 @@ pub const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long a repair may fetch shards.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
-/// The first delay after a page of listings has failed.
-pub const PAGE_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A page that takes longer starts again with a new sample of peers. What it copied stays stored.
-pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a page waits for a peer before it asks another for the same.
-pub const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The first delay after a comparison of listings or a round of seals has failed.
+pub const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long a peer may take to supply guarantees before another is asked for the same.
+pub const COPY_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A batch is one commit, which live shards may wait behind, so it is short.
 pub const HANDOVER_BATCH_DURATION: Duration = Duration::from_millis(50);
-/// The time after which a confirmation poll doubles its queries in flight.
-pub const POLL_WIDENING_INTERVAL: Duration = Duration::from_secs(2);
-/// A third of the validators may poll at once, so the time between a validator's queries grows
+/// A third of the validators may read seals at once, so the time between a validator's queries grows
 /// with V squared: 21 ms at 1,023.
 pub const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
 
@@ -203,7 +199,7 @@ impl Timing {
     }
 
     fn assert_relations(&self) {
-        assert!(PAGE_HEDGE_DELAY < PEER_REQUEST_TIMEOUT && PEER_REQUEST_TIMEOUT < PAGE_TIMEOUT);
+        assert!(COPY_HEDGE_DELAY < PEER_REQUEST_TIMEOUT);
         // Backlogs are refused before new packages, and sustained lag can reach both limits.
         assert!(BACKLOG_DELAY < OVERLOAD_DELAY && HEALTHY_LAG + OVERLOAD_DELAY < MAX_SAMPLED_LAG);
         // A relay gives up on a member before the guarantor gives up on the relay.

@@ -58,21 +58,42 @@ impl Votes {
         self.0.iter().sum()
     }
 
+    /// Returns whether more than a third hold the report, so that it was received in time.
+    pub fn has_honest_holder(&self, parameters: &Parameters) -> bool {
+        self.get_count(Statement::Held) >= parameters.confirmation_threshold()
+    }
+
     /// Returns whether the report has no certificate and never gets one.
     pub fn is_excluded_by_quorum(&self, parameters: &Parameters) -> bool {
         self.get_count(Statement::Excluded) >= parameters.quorum()
     }
 
+    /// Returns whether the answers of the silent indices cannot change [`Self::is_excluded_by_quorum`].
+    pub fn is_exclusion_known(&self, parameters: &Parameters) -> bool {
+        let other_count = self.count_all() - self.get_count(Statement::Excluded);
+        self.is_excluded_by_quorum(parameters)
+            || other_count + parameters.quorum() > parameters.validator_count.into()
+    }
+
+    /// Returns whether the report got no certificate in its distribution window: an honest validator
+    /// has excluded it, or too few have received it.
+    pub fn is_uncertified(&self, parameters: &Parameters) -> bool {
+        let [_, _, absent, excluded] = self.0;
+        excluded >= parameters.confirmation_threshold()
+            || absent + excluded >= parameters.two_thirds()
+    }
+
     /// Decides for a validator that lacks the report, and that `has_excluded` it or not.
     pub fn decide(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
-        let [held, open, absent, excluded] = self.0;
-        let (third, two_thirds) = (parameters.confirmation_threshold() - 1, parameters.two_thirds());
+        let ([held, open, absent, _], two_thirds) = (self.0, parameters.two_thirds());
         if held >= two_thirds {
             Decision::Admit
-        } else if excluded > third || absent + excluded >= two_thirds {
-            // An honest validator has excluded it, or too few have received it for a certificate.
+        } else if self.is_uncertified(parameters) {
             Decision::Exclude
-        } else if !has_excluded && held > third && held + open + absent >= two_thirds {
+        } else if !has_excluded
+            && self.has_honest_holder(parameters)
+            && held + open + absent >= two_thirds
+        {
             // An honest validator holds it, and no quorum has excluded it.
             Decision::AdmitWithinQuota
         } else {

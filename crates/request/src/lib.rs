@@ -9,6 +9,7 @@ mod fanout;
 pub mod format;
 pub mod methods;
 mod progress;
+pub mod seals;
 
 pub use call::{CallError, Replies, call, find_refusal, start_call, to_refusal};
 pub use fanout::Fanout;

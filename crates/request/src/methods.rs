@@ -4,7 +4,7 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    Assurance, EpochIndex, ErasureRoot, Hash, MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId,
+    Assurance, EpochIndex, ErasureRoot, MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId,
     Signature, WorkPackageHash, WorkReport, WorkReportHash, messages::*,
 };
 
@@ -57,9 +57,9 @@ define_methods! {
     SurveyKey = SURVEY_KEY: Small<SurveyRequest> => Encoded<Vec<ListPosition>, MAX_HOLDINGS_LEN>;
     ListGuarantees = LIST_GUARANTEES:
         Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
-    CompareListing = COMPARE_LISTING: Small<(ListRequest, Hash)> => Small<Option<bool>>;
-    ConfirmSpans = CONFIRM_SPANS:
-        Sequence<ListSpan, MAX_SPANS_LEN> => Encoded<Vec<bool>, MAX_SPANS_LEN>;
+    GetSeal = GET_SEAL: Encoded<SealRequest, MAX_SEAL_REQUEST_LEN> => Encoded<Seal, MAX_SEAL_LEN>;
+    GetSlotLists = GET_SLOT_LISTS:
+        Encoded<SlotListsRequest, MAX_SEAL_REQUEST_LEN> => Sequence<SlotList, MAX_SLOT_LISTS_LEN>;
     GetAssurance = GET_ASSURANCE: Small<WorkReportHash> => Small<Assurance>;
 
     PushShards = PUSH_SHARDS:

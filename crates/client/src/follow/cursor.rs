@@ -46,7 +46,7 @@ pub struct Cursor {
     pub(super) boundary: ListPosition,
     /// The finished positions from `boundary` on.
     finished: BTreeSet<ListPosition>,
-    /// Guarantees that no quorum has confirmed, but that may be certified.
+    /// Reports before `boundary` that a quorum has neither confirmed nor excluded.
     pub(super) undecided: BTreeSet<ListPosition>,
 }
 

@@ -1,16 +1,22 @@
 //! Follows cores: every certified package once, past and then live.
 //!
 //! Validators keep no certificates, so a follower lists guarantees and asks who holds their shards.
-//! A *complete* round takes a listing that misses nothing, and is the only one that moves the
-//! cursor's boundary. In between, *sampled* rounds ask a few validators, to find new packages early.
+//! A *complete* poll reads a quorum of seals, and is the only one that moves the cursor's boundary.
+//! In between, *sampled* polls ask a few validators, to find new packages early.
 
 mod cursor;
 mod order;
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use coreguard_protocol::{Slot, VerifiedGuarantee, messages::ListPosition};
-use coreguard_request::Fanout;
+use coreguard_protocol::{
+    Parameters, Slot, VerifiedGuarantee,
+    messages::{ListPosition, SealScope},
+};
+use coreguard_request::seals::{SealTally, SlotVotes};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -18,26 +24,29 @@ pub use self::cursor::{Cursor, PackageFilter};
 use self::order::OrderedPackages;
 use crate::{Client, Error, listing::Listing};
 
-const ROUNDS_PER_SLOT: u32 = 24;
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(50);
-const COMPLETE_ROUND_INTERVAL_SLOTS: Slot = 4;
+const POLLS_PER_SLOT: u32 = 24;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const COMPLETE_POLL_INTERVAL_SLOTS: Slot = 4;
 const SAMPLED_LISTER_COUNT: usize = 3;
-/// The pairs of a core and an anchor slot in one round, which bound its memory.
-const MAX_CORE_SLOTS_PER_ROUND: Slot = 16_384;
+/// Liars can list reports that do not exist, and that stay undecided while validators are down.
+/// The boundary waits rather than add more of them than this to the cursor.
+const MAX_UNDECIDED_COUNT: usize = 4_096;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 
 /// The certified packages that a [`Cursor`] selects. See [`Client::follow`].
 pub struct Follower {
     client: Client,
     cursor: Cursor,
-    /// Complete rounds have listed every certified package that is anchored before this slot.
+    /// A quorum has closed the anchor slots before this one, and their reports are known.
     listed_end: Slot,
+    /// Sampled polls leave the anchor slots before this one, which gain no pushes, to complete polls.
+    settled_end: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
-    /// A round runs only while this is empty.
+    /// A poll runs only while this is empty.
     certified: OrderedPackages,
-    next_complete_round: Instant,
-    /// Until then, a candidate may be in the middle of its scatter, so every round counts holders.
+    next_complete_poll: Instant,
+    /// Until then, a candidate may be in the middle of its scatter, so every poll counts holders.
     scatter_deadline: Instant,
 }
 
@@ -51,28 +60,13 @@ impl Client {
         Ok(Follower {
             client: self.clone(),
             listed_end: cursor.boundary.anchor_slot,
+            settled_end: 0,
             cursor,
             candidates: BTreeMap::new(),
             certified: OrderedPackages::default(),
-            next_complete_round: Instant::now(),
+            next_complete_poll: Instant::now(),
             scatter_deadline: Instant::now(),
         })
-    }
-
-    /// Returns a slot that an honest validator's clock has reached, whatever the local clock says.
-    async fn fetch_confirmed_slot(&self) -> Result<Slot, Error> {
-        let (parameters, epoch) = (self.parameters(), self.fetch_latest_epoch().await?);
-        let fetch_time =
-            async |validator| Some(self.fetch_node_status(validator).await.ok()?.time_ms);
-        let (requests, quorum) =
-            (Fanout::all(epoch.roster().validators.iter().map(fetch_time)), parameters.quorum());
-        let mut times_ms = requests.collect_answers(quorum).await;
-        if times_ms.len() < quorum {
-            return Err(Error::TooFewAnswers { quorum, actual: times_ms.len() });
-        }
-        times_ms.sort_unstable();
-        let time_ms = times_ms[quorum - parameters.confirmation_threshold()];
-        Ok(parameters.get_slot(Duration::from_millis(time_ms)))
     }
 }
 
@@ -105,13 +99,13 @@ impl Follower {
                 return Ok(guarantee);
             }
             let slot_duration = self.client.parameters().slot_duration();
-            if Instant::now() < self.next_complete_round {
-                sleep(MIN_ROUND_INTERVAL.max(slot_duration / ROUNDS_PER_SLOT)).await;
-                // The next complete round reports an error that persists.
-                let _ = self.run_sampled_round().await;
+            if Instant::now() < self.next_complete_poll {
+                sleep(MIN_POLL_INTERVAL.max(slot_duration / POLLS_PER_SLOT)).await;
+                // The next complete poll reports an error that persists.
+                let _ = self.run_sampled_poll().await;
                 continue;
             }
-            match self.run_complete_round().await {
+            match self.run_complete_poll().await {
                 Ok(()) => {}
                 Err(error @ Error::ExpiredCursor { .. }) => return Err(error),
                 Err(error) => {
@@ -132,98 +126,131 @@ impl Follower {
         guarantee
     }
 
-    async fn run_sampled_round(&mut self) -> Result<(), Error> {
-        self.list_candidates(self.listed_end..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
+    async fn run_sampled_poll(&mut self) -> Result<(), Error> {
+        let (client, is_known) = (&self.client, &|position: &_| self.is_known(position));
+        let mut listings = Vec::new();
+        for &core in &self.cursor.filter().cores {
+            let listing =
+                Listing { client, core, max_lister_count: SAMPLED_LISTER_COUNT, is_known };
+            listings.push(listing.run(self.listed_end.max(self.settled_end)..Slot::MAX));
+        }
+        let guarantees =
+            stream::iter(listings).buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().await?;
+        self.add_candidates(guarantees);
         if Instant::now() < self.scatter_deadline {
             self.check_candidates().await?;
         }
         Ok(())
     }
 
-    async fn run_complete_round(&mut self) -> Result<(), Error> {
+    async fn run_complete_poll(&mut self) -> Result<(), Error> {
         let (client, first_slot) = (self.client.clone(), self.listed_end);
-        let parameters = client.parameters();
-        let confirmed_slot = client.fetch_confirmed_slot().await?;
-        if confirmed_slot > client.get_current_slot() {
+        let (parameters, quorum) = (client.parameters(), client.parameters().quorum());
+        let oldest_retained = parameters.get_oldest_retained_anchor(client.get_current_slot());
+        // A guarantor's clock may already be in the next slot.
+        let (start, live_end) =
+            (first_slot.max(oldest_retained), client.get_current_slot().saturating_add(2));
+        let scope = SealScope::new(
+            parameters,
+            start..live_end.max(start),
+            self.cursor.filter().cores.clone(),
+        );
+        let tally =
+            client.fetch_seals(scope, quorum, |tally| is_sufficient(parameters, tally)).await?;
+        let actual = tally.count_indices();
+        let slot = tally.get_confirmed_slot().filter(|_| actual >= quorum);
+        let slot = slot.ok_or(Error::TooFewAnswers { quorum, actual })?;
+        if slot > client.get_current_slot() {
             client.sync_clock().await;
         }
-        let slot = confirmed_slot.min(client.get_current_slot());
-        let oldest_retained = parameters.get_oldest_retained_anchor(client.get_current_slot());
         if self.cursor.has_advanced && first_slot < oldest_retained {
             return Err(Error::ExpiredCursor { first_slot, oldest_retained });
         }
-        self.restore_undecided(oldest_retained).await?;
 
-        let core_count = self.cursor.filter().cores.len().max(1) as Slot;
-        let end_slot =
-            first_slot.max(oldest_retained).saturating_add(MAX_CORE_SLOTS_PER_ROUND / core_count);
-        self.list_candidates(first_slot..end_slot, usize::MAX).await?;
+        // With a very short retention, anchor slots expire before they are closed.
+        let later_slot = slot.saturating_add(2 * COMPLETE_POLL_INTERVAL_SLOTS);
+        let expired_end = parameters.get_oldest_retained_anchor(later_slot);
+        let (mut closed_end, mut attested, mut doubtful) =
+            (start, BTreeSet::new(), BTreeSet::new());
+        for anchor_slot in tally.anchor_slots() {
+            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
+            let is_closed = unlisted.is_excluded_by_quorum(parameters) || anchor_slot < expired_end;
+            closed_end += Slot::from(closed_end == anchor_slot && is_closed);
+            let is_excluded = |position: &ListPosition, _: &mut _| {
+                listed
+                    .get(&position.report_hash)
+                    .unwrap_or(&unlisted)
+                    .is_excluded_by_quorum(parameters)
+            };
+            let positions =
+                ListPosition::from_slot(anchor_slot)..ListPosition::from_slot(anchor_slot + 1);
+            self.candidates.extract_if(positions, is_excluded).for_each(drop);
+            for (report_hash, votes) in listed {
+                let position = ListPosition { anchor_slot, report_hash };
+                if !self.is_known(&position) && !votes.is_excluded_by_quorum(parameters) {
+                    let is_attested = votes.has_honest_holder(parameters);
+                    (if is_attested { &mut attested } else { &mut doubtful }).insert(position);
+                }
+            }
+        }
+        self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
+        self.restore_undecided(oldest_retained).await;
         self.check_candidates().await?;
 
-        // With a very short retention, anchor slots expire before they settle.
-        let later_slot = slot.saturating_add(2 * COMPLETE_ROUND_INTERVAL_SLOTS);
-        let settled_end = (slot.saturating_add(1).saturating_sub(parameters.get_settled_slot(0)))
-            .max(parameters.get_oldest_retained_anchor(later_slot));
-        self.listed_end = first_slot.max(end_slot.min(settled_end));
-        let settled = self.candidates.range(..ListPosition::from_slot(self.listed_end));
-        self.cursor.undecided.extend(settled.map(|(position, _)| position));
-        if end_slot >= settled_end {
-            self.next_complete_round =
-                Instant::now() + parameters.slot_duration() * COMPLETE_ROUND_INTERVAL_SLOTS;
+        // Whatever is neither certified nor excluded stays among the cursor's exceptions.
+        let room = MAX_UNDECIDED_COUNT.saturating_sub(self.cursor.undecided.len());
+        closed_end =
+            closed_end.min(doubtful.iter().nth(room).map_or(Slot::MAX, |next| next.anchor_slot));
+        let undecided = Vec::from_iter(
+            (attested.iter().chain(&doubtful).chain(self.candidates.keys()).copied())
+                .filter(|position| position.anchor_slot < closed_end)
+                .filter(|position| {
+                    !self.cursor.is_finished(position) && !self.certified.contains(position)
+                }),
+        );
+        self.cursor.undecided.extend(undecided);
+        (self.listed_end, self.settled_end) = (closed_end, parameters.get_settled_anchor_end(slot));
+        if closed_end < tally.anchor_slots().end || closed_end >= live_end {
+            self.next_complete_poll =
+                Instant::now() + parameters.slot_duration() * COMPLETE_POLL_INTERVAL_SLOTS;
         }
         Ok(())
     }
 
-    /// Makes each retained position of `cursor.undecided` a candidate.
-    async fn restore_undecided(&mut self, oldest_retained: Slot) -> Result<(), Error> {
+    /// Makes each retained position of `cursor.undecided` a candidate, if its guarantee is found.
+    async fn restore_undecided(&mut self, oldest_retained: Slot) {
         self.candidates.retain(|position, _| position.anchor_slot >= oldest_retained);
         self.cursor.undecided.retain(|position| position.anchor_slot >= oldest_retained);
         let mut positions = self.cursor.undecided.clone();
         positions.retain(|position| !self.is_known(position));
-        let guarantees = self.client.find_listed(positions).await?;
-        self.candidates.extend(guarantees.into_iter().map(|found| ((&found).into(), found)));
-        Ok(())
+        let guarantees = self.client.find_listed(positions).await;
+        self.add_candidates(guarantees.unwrap_or_default());
     }
 
     fn is_known(&self, position: &ListPosition) -> bool {
         self.cursor.is_finished(position) || self.candidates.contains_key(position)
     }
 
-    async fn list_candidates(
-        &mut self,
-        anchor_slots: Range<Slot>,
-        max_lister_count: usize,
-    ) -> Result<(), Error> {
-        let is_known = &|position: &ListPosition| self.is_known(position);
-        let mut listings = Vec::new();
-        for &core in &self.cursor.filter().cores {
-            let listing = Listing { client: &self.client, core, max_lister_count, is_known };
-            listings.push(listing.run(anchor_slots.clone()));
-        }
-        let guarantees: Vec<_> =
-            stream::iter(listings).buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().await?;
-        if !guarantees.is_empty() {
+    fn add_candidates(&mut self, guarantees: Vec<VerifiedGuarantee>) {
+        for guarantee in guarantees {
+            // Seals list unsure reports whatever their core.
+            if !self.cursor.filter().cores.contains(&guarantee.core()) {
+                self.cursor.mark_finished((&guarantee).into());
+                continue;
+            }
             self.scatter_deadline = Instant::now() + self.client.parameters().slot_duration();
+            self.candidates.insert((&guarantee).into(), guarantee);
         }
-        self.candidates.extend(guarantees.into_iter().map(|found| ((&found).into(), found)));
-        Ok(())
     }
 
-    /// Moves the candidates that a quorum holds to `certified`, and drops those that it never will:
-    /// their scatter has ended, and too few shards exist for repair.
+    /// Moves the candidates that a quorum holds to `certified`. Repair may certify the others at any
+    /// time during retention.
     async fn check_candidates(&mut self) -> Result<(), Error> {
         let guarantees = Vec::from_iter(self.candidates.values().cloned());
-        let (parameters, mut confirmed) = (self.client.parameters(), Vec::new());
-        for (position, count) in self.client.fetch_holder_counts(&guarantees).await? {
-            if count.confirmed >= parameters.quorum() {
-                confirmed.push(position);
-            } else if position.anchor_slot < self.listed_end
-                && count.possible < parameters.recovery_threshold()
-            {
-                self.candidates.remove(&position);
-                self.cursor.mark_finished(position);
-            }
-        }
+        let is_certified = self.client.check_certified(&guarantees).await?;
+        let confirmed: Vec<_> = (self.candidates.keys().zip(is_certified))
+            .filter_map(|(&position, is_certified)| is_certified.then_some(position))
+            .collect();
         let guarantees = confirmed.iter().map(|position| self.candidates[position].clone());
         let (selected, others): (Vec<_>, Vec<_>) =
             guarantees.partition(|guarantee| self.cursor.filter().is_match(guarantee));
@@ -232,4 +259,15 @@ impl Follower {
         confirmed.iter().for_each(|position| _ = self.candidates.remove(position));
         Ok(())
     }
+}
+
+/// Returns whether a quorum has answered for each slot of `tally`, and more answers would exclude
+/// nothing more.
+fn is_sufficient(parameters: &Parameters, tally: &SealTally) -> bool {
+    tally.anchor_slots().all(|slot| {
+        let SlotVotes { unlisted, listed, .. } = tally.count_votes(slot);
+        unlisted.count_all() >= parameters.quorum()
+            && unlisted.is_exclusion_known(parameters)
+            && listed.values().all(|votes| votes.is_exclusion_known(parameters))
+    })
 }

@@ -48,6 +48,10 @@ impl OrderedPackages {
         Self(Fanout::new(entries, MAX_CONCURRENT_FETCHES).collect().await)
     }
 
+    pub fn contains(&self, position: &ListPosition) -> bool {
+        self.0.contains_key(position)
+    }
+
     pub fn get_lowest_position(&self) -> Option<ListPosition> {
         self.0.keys().next().copied()
     }

@@ -85,10 +85,8 @@ pub enum Cause {
     Refused(Refusal),
     #[error("its retention has ended, so validators no longer know whether it was certified")]
     RetentionEnded,
-    #[error("no guarantee was found, but guarantors {0:?} are unreachable or not synced")]
-    UnconfirmedGuarantors(Vec<ValIndex>),
-    #[error("no guarantee was found, but fewer than a quorum of synced validators answered")]
-    TooFewDenials,
+    #[error("it has no receipt so far, but a quorum of validators has not yet excluded it")]
+    NotExcluded,
     #[error("it is certified, but its report could not be checked: {0}")]
     UncheckedReport(String),
     #[default]
@@ -104,7 +102,7 @@ impl Cause {
         match self {
             Self::Refused(Refusal { reason: StaleAnchor | NotAssigned, .. }) => 0,
             Self::NoAnswer => 1,
-            Self::RetentionEnded | Self::UnconfirmedGuarantors(_) | Self::TooFewDenials => 2,
+            Self::RetentionEnded | Self::NotExcluded => 2,
             Self::Refused(Refusal { reason: NoCosigner | NoQuorum | Timeout, .. }) => 3,
             // The retries after these reasons can themselves exceed the admission rate.
             Self::Refused(Refusal {

@@ -3,28 +3,28 @@
 //! A refusal proves nothing: an earlier attempt, group or process may have had the same bytes
 //! certified. `journal/outcomes.md` explains the evidence that each outcome needs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use coreguard_protocol::{
-    Package, Reason, Refusal, Slot, ValIndex, Validator, VerifiedGuarantee, VerifiedReceipt,
-    messages::{GuaranteeKey, GuaranteeLookup},
+    Package, Reason, Refusal, Slot, VerifiedGuarantee, VerifiedReceipt, Votes,
+    messages::{GuaranteeKey, ListPosition, SealScope},
 };
 use coreguard_refine::BuilderAuthorizer;
-use coreguard_request::{Fanout, methods::FindGuarantees};
+use coreguard_request::seals::{SealTally, SlotVotes};
 use coreguard_runtime::Clock;
-use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Cause, SubmitError, observer::Observer};
-use crate::{Client, SignedPackage};
+use crate::{Client, Error, SignedPackage};
 
 const LOOKUP_INTERVAL_SLOTS: Slot = 2;
 
-/// What one validator knows about a package.
-enum Answer {
-    Guaranteed(VerifiedGuarantee),
-    /// It is synced and has no guarantee, and by its own clock the package is settled and retained.
-    Denied,
+/// What the validators' seals say about a package.
+enum Finding {
+    /// A quorum has excluded every report of it, which binds its members.
+    Excluded,
+    Listed(VerifiedGuarantee),
+    Undecided,
 }
 
 impl Client {
@@ -64,11 +64,13 @@ impl Client {
                 let cause = observer.record_cause(Cause::RetentionEnded);
                 return Err(SubmitError::Unknown { cause, guarantee });
             }
-            if guarantee.is_none() && slot >= parameters.get_settled_slot(package.anchor_slot) {
-                match self.poll_validators(package, slot).await {
-                    Ok(Answer::Guaranteed(found)) => guarantee = Some(found),
-                    Ok(Answer::Denied) => return Err(SubmitError::Expired(cause)),
-                    Err(cause) => drop(observer.record_cause(cause)),
+            if slot >= parameters.get_settled_slot(package.anchor_slot) {
+                match self.search_seals(package).await {
+                    Ok(Finding::Excluded) => return Err(SubmitError::Expired(cause)),
+                    Ok(Finding::Listed(listed)) => guarantee = guarantee.or(Some(listed)),
+                    Ok(Finding::Undecided) | Err(_) => {
+                        drop(observer.record_cause(Cause::NotExcluded))
+                    }
                 }
             }
             if let Some(guarantee) = guarantee {
@@ -117,66 +119,35 @@ impl Client {
         Ok(result?)
     }
 
-    /// Asks every validator of `slot` about `package`. A guarantor that is cut off can hold a
-    /// guarantee and all its shards, so [`Answer::Denied`] needs each guarantor besides a quorum.
-    async fn poll_validators(&self, package: &SignedPackage, slot: Slot) -> Result<Answer, Cause> {
-        let parameters = self.parameters();
-        let fetch_epoch = async |slot| {
-            let epoch = self.fetch_epoch(parameters.get_epoch_index(slot)).await;
-            epoch.map_err(|_| Cause::TooFewDenials)
+    async fn search_seals(&self, package: &SignedPackage) -> Result<Finding, Error> {
+        let (parameters, anchor_slot) = (self.parameters(), package.anchor_slot);
+        // `package.core` is only where this upload went. Every receipt has the authorizer's.
+        let authorizer = Package::decode(&package.encoded)
+            .ok()
+            .and_then(|package| BuilderAuthorizer::parse(package.contents()).ok());
+        let cores = authorizer.map(|authorizer| authorizer.core).into_iter().collect();
+        let scope = SealScope { anchor_slots: anchor_slot..anchor_slot.saturating_add(1), cores };
+        // Validators close a slot at different times, so most tries can end after a few answers.
+        let is_conclusive = |tally: &SealTally| {
+            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
+            let is_known = |votes: &Votes| votes.is_exclusion_known(parameters);
+            is_known(&unlisted)
+                && (!unlisted.is_excluded_by_quorum(parameters) || listed.values().all(is_known))
         };
-        let mut unconfirmed = BTreeSet::<ValIndex>::new();
-        for slot in parameters.get_signing_window(package.anchor_slot) {
-            let group = fetch_epoch(slot).await?.get_guarantors(package.core, slot);
-            unconfirmed.extend(group.into_iter().flatten());
-        }
-        let epoch = fetch_epoch(slot).await?;
-        let mut answers =
-            Fanout::all((0..).zip(&epoch.roster().validators).map(|(index, validator)| {
-                self.ask_validator(validator, package).map(move |answer| (index, answer))
-            }));
-        let mut denial_count = 0;
-        while let Some((index, answer)) = answers.next().await {
-            match answer {
-                Some(Answer::Denied) => {
-                    denial_count += 1;
-                    unconfirmed.remove(&index);
-                }
-                Some(guaranteed) => return Ok(guaranteed),
-                None => {}
-            }
-        }
-        if denial_count < parameters.quorum() {
-            Err(Cause::TooFewDenials)
-        } else if unconfirmed.is_empty() {
-            Ok(Answer::Denied)
-        } else {
-            Err(Cause::UnconfirmedGuarantors(unconfirmed.into_iter().collect()))
-        }
-    }
-
-    async fn ask_validator(
-        &self,
-        validator: &Validator,
-        package: &SignedPackage,
-    ) -> Option<Answer> {
-        let (parameters, start) = (self.parameters(), Instant::now());
-        let time = Duration::from_millis(self.fetch_node_status(validator).await.ok()?.time_ms);
-        let keys = vec![GuaranteeKey::Package(package.hash())];
-        match self.call::<FindGuarantees>(validator.to_peer(), &keys).await.ok()? {
-            GuaranteeLookup::Found(guarantees) => {
-                let mut guarantees = guarantees.into_iter();
-                let guarantee = guarantees.find(|found| package.matches_report(&found.report))?;
-                self.verify_guarantee(package, guarantee).await.ok().map(Answer::Guaranteed)
-            }
-            GuaranteeLookup::Unknown => {
-                let is_settled =
-                    parameters.get_slot(time) >= parameters.get_settled_slot(package.anchor_slot);
-                let is_retained = parameters.get_slot(time + start.elapsed())
-                    < parameters.get_expiry_slot(package.anchor_slot);
-                (is_settled && is_retained).then_some(Answer::Denied)
-            }
-            GuaranteeLookup::NotSynced => None,
-        }
+        let min_count = parameters.confirmation_threshold();
+        let SlotVotes { unlisted, mut listed, .. } =
+            self.fetch_seals(scope, min_count, is_conclusive).await?.count_votes(anchor_slot);
+        // A list has only report hashes, so each one that remains must prove to be another package's.
+        listed.retain(|_, votes| !votes.is_excluded_by_quorum(parameters));
+        let positions = listed.keys().map(|&report_hash| ListPosition { anchor_slot, report_hash });
+        let guarantees = self.find_listed(positions.collect()).await?;
+        let is_excluded = unlisted.is_excluded_by_quorum(parameters)
+            && guarantees.len() == listed.len()
+            && guarantees.iter().all(|guarantee| guarantee.package_hash() != package.hash());
+        Ok(match guarantees.into_iter().find(|found| package.matches_report(found.report())) {
+            Some(guarantee) => Finding::Listed(guarantee),
+            None if is_excluded => Finding::Excluded,
+            None => Finding::Undecided,
+        })
     }
 }

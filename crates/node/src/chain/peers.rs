@@ -41,7 +41,7 @@ impl Peers {
     /// third lost their disks.
     pub fn is_connected_to_two_thirds(&self) -> bool {
         let connected_count = self.endpoint.get_stats().connected_validators + 1;
-        connected_count >= self.chain.parameters().quorum() - 1
+        connected_count >= self.chain.parameters().two_thirds()
     }
 
     /// Sends `request` to `peer`, and returns the only reply.

@@ -32,7 +32,10 @@ impl Synchronizer {
     ) -> Result<Option<VerifiedGuarantee>, RequestError> {
         let keys = [GuaranteeKey::Report(position.report_hash)];
         let found = self.recovery.find_guarantees(&keys, TrafficClass::Background).await;
-        let guarantees = found.map_err(|_| Reason::NotSynced)?.concat();
-        Ok(self.store_history(guarantees).await?.pop())
+        let mut guarantees = found.map_err(|_| Reason::NotSynced)?.concat();
+        guarantees.truncate(1);
+        // The index names it, so it was admitted before.
+        self.store_guarantees(Origin::Admitted, guarantees.clone()).await?;
+        Ok(guarantees.pop())
     }
 }

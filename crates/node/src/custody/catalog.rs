@@ -1,15 +1,15 @@
 //! The store, in the protocol's types. Every method blocks on the disk.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
-    Reason, Slot, VerifiedGuarantee, WorkReportHash,
+    CoreIndex, Reason, Slot, VerifiedGuarantee, WorkReportHash,
     messages::{
-        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, ListSpan, MAX_GUARANTEES_PER_KEY,
-        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SegmentShardsRequest,
-        ShardRequest, SurveyRequest,
+        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
+        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SealScope,
+        SegmentShardsRequest, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
@@ -110,10 +110,34 @@ impl Catalog {
             .collect())
     }
 
-    /// Returns the whole listing of one anchor slot.
-    pub(super) fn list_slot(&self, slot: Slot) -> Result<Vec<ListPosition>, RequestError> {
-        let summaries = self.store.list(slot..slot.saturating_add(1), None, None, usize::MAX)?;
-        Ok(summaries.iter().map(|entry| to_list_position((slot, entry.report_hash))).collect())
+    /// Returns the whole listing of `scope`.
+    pub(super) fn list_scope(&self, scope: &SealScope) -> Result<Vec<ListPosition>, RequestError> {
+        let mut positions = Vec::new();
+        self.visit_summaries(scope.anchor_slots.clone(), &scope.cores, |entry| {
+            positions.push(to_list_position((entry.anchor_slot, entry.report_hash)));
+            true
+        })?;
+        Ok(positions)
+    }
+
+    /// Visits the reports of `cores`, or of all if that is empty, while `visit` returns true.
+    fn visit_summaries(
+        &self,
+        anchor_slots: Range<Slot>,
+        cores: &BTreeSet<CoreIndex>,
+        mut visit: impl FnMut(&Summary) -> bool,
+    ) -> Result<(), RequestError> {
+        let (only_core, mut after) = (cores.first().copied().filter(|_| cores.len() == 1), None);
+        loop {
+            let page =
+                self.store.list(anchor_slots.clone(), only_core, after, MAX_LISTED_GUARANTEES)?;
+            let is_selected = |entry: &&Summary| cores.is_empty() || cores.contains(&entry.core);
+            let continues = page.iter().filter(is_selected).all(&mut visit);
+            match page.get(MAX_LISTED_GUARANTEES - 1) {
+                Some(last) if continues => after = Some((last.anchor_slot, last.report_hash)),
+                _ => return Ok(()),
+            }
+        }
     }
 
     pub fn read_shard(&self, record: &StoredRecord) -> Result<VerifiedShard, RequestError> {
@@ -141,37 +165,18 @@ impl Catalog {
         })
     }
 
-    /// Returns whether the listing has exactly the entries of each of `spans`.
-    pub fn check_spans(&self, spans: &[ListSpan]) -> Result<Vec<bool>, RequestError> {
-        let mut matches = Vec::with_capacity(spans.len());
-        for group in spans.chunk_by(|left, right| left.first.anchor_slot == right.first.anchor_slot)
-        {
-            let listed = self.list_slot(group[0].first.anchor_slot)?;
-            matches.extend(group.iter().map(|&span| {
-                let entries = &listed[listed.partition_point(|entry| *entry < span.first)..];
-                let count = entries.partition_point(|entry| entry.report_hash <= span.last);
-                ListSpan::new(&entries[..count]) == Some(span)
-            }));
-        }
-        Ok(matches)
-    }
-
     /// Returns whether the held shards in the range of `request` are exactly those that it names.
     pub fn check_holdings(&self, request: &HoldingsRequest) -> Result<bool, RequestError> {
         let HoldingsRequest { first, last, cores, .. } = request;
         let anchor_slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
-        let only_core = cores.first().copied().filter(|_| cores.len() == 1);
-        let (mut held, mut after) = (Vec::new(), None);
-        while held.len() <= MAX_REQUESTED_POSITIONS {
-            let page =
-                self.store.list(anchor_slots.clone(), only_core, after, MAX_LISTED_GUARANTEES)?;
-            let positions = (page.iter())
-                .filter(|entry| entry.has_shard && cores.contains(&entry.core))
-                .map(|entry| to_list_position((entry.anchor_slot, entry.report_hash)));
-            held.extend(positions.filter(|position| (first..=last).contains(&position)));
-            let Some(entry) = page.get(MAX_LISTED_GUARANTEES - 1) else { break };
-            after = Some((entry.anchor_slot, entry.report_hash));
-        }
+        let mut held = Vec::new();
+        self.visit_summaries(anchor_slots, cores, |entry| {
+            let position = to_list_position((entry.anchor_slot, entry.report_hash));
+            held.extend(
+                (entry.has_shard && (first..=last).contains(&&position)).then_some(position),
+            );
+            held.len() <= MAX_REQUESTED_POSITIONS
+        })?;
         Ok(held.len() <= MAX_REQUESTED_POSITIONS && request.is_match(&held))
     }
 

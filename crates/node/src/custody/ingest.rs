@@ -15,6 +15,7 @@ use tokio::{
 use super::{
     Catalog,
     record::{AssurableShard, build_record},
+    seals::Seals,
     verifier::{Arrival, Origin, Verdict, Verifier},
 };
 use crate::{
@@ -49,6 +50,7 @@ impl Stored {
 pub type Outcome = Result<Stored, RequestError>;
 
 struct CommitRequest {
+    origin: Origin,
     arrivals: Arrivals,
     /// Whether the request may wait for others to share its commit.
     is_deferrable: bool,
@@ -68,6 +70,7 @@ pub struct Ingest {
 impl Ingest {
     pub(super) fn start(
         catalog: Catalog,
+        seals: Arc<Seals>,
         chain: Arc<Chain>,
         load: Arc<LoadMonitor>,
         events: EventSender,
@@ -75,7 +78,7 @@ impl Ingest {
     ) -> Self {
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let verifier = Arc::new(Verifier::new(chain.clone()));
-        let committer = Committer { catalog, chain, events, verifier: verifier.clone() };
+        let committer = Committer { catalog, seals, chain, events, verifier: verifier.clone() };
         supervisor.spawn_service("ingest", committer.run(receiver, load));
         Self { requests, verifier }
     }
@@ -105,7 +108,7 @@ impl Ingest {
             Arrivals::Unverified(arrivals)
         };
         let (reply, outcomes) = oneshot::channel();
-        let request = CommitRequest { arrivals, is_deferrable, reply };
+        let request = CommitRequest { origin, arrivals, is_deferrable, reply };
         // Both channels close only at shutdown.
         self.requests.send(request).await.map_err(|_| Reason::LocalFailure)?;
         outcomes.await.map_err(|_| Reason::LocalFailure)
@@ -137,6 +140,7 @@ async fn collect_requests(
 
 struct Committer {
     catalog: Catalog,
+    seals: Arc<Seals>,
     chain: Arc<Chain>,
     events: EventSender,
     verifier: Arc<Verifier>,
@@ -152,9 +156,10 @@ impl Committer {
                 return;
             }
             limiter.force_charge(Instant::now(), interval);
+            let origins = requests.iter().map(|request| request.origin).collect();
             let (arrivals, replies): (Vec<_>, Vec<_>) =
                 requests.into_iter().map(|request| (request.arrivals, request.reply)).unzip();
-            let job = run_blocking(Pool::Short, move || (self.commit(arrivals), self));
+            let job = run_blocking(Pool::Short, move || (self.commit(origins, arrivals), self));
             let outcomes;
             (outcomes, self) = load.monitor_commit(job).await;
             for (reply, outcomes) in replies.into_iter().zip(outcomes) {
@@ -165,18 +170,28 @@ impl Committer {
     }
 
     /// Returns the outcomes of each of `requests`.
-    fn commit(&self, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
-        let mut records = Vec::new();
-        let mut add_record = |verdict: Verdict| {
+    fn commit(&self, origins: Vec<Origin>, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
+        let (verdicts, mut records) = (self.verify_requests(requests), Vec::new());
+        let (sealed_end, _commit) = self.seals.begin_commit();
+        let mut add_record = |origin, verdict: Verdict| {
             let (guarantee, shard) = verdict?;
+            if origin == Origin::Live && guarantee.anchor_slot() < sealed_end {
+                return Err(Reason::StaleAnchor.into());
+            }
             let shard_index = shard.as_ref().map(|shard| shard.index);
             records.push(build_record(self.chain.parameters(), &guarantee, shard));
             Ok(Stored { guarantee, shard_index })
         };
-        let mut outcomes: Vec<Vec<Outcome>> = (self.verify_requests(requests))
-            .map(|verdicts| verdicts.into_iter().map(&mut add_record).collect())
+        let mut outcomes: Vec<Vec<Outcome>> = (origins.into_iter().zip(verdicts))
+            .map(|(origin, verdicts)| {
+                verdicts.into_iter().map(|verdict| add_record(origin, verdict)).collect()
+            })
             .collect();
         let durability = self.catalog.store.append(&records).map_err(RequestError::from);
+        // A record with a shard follows one of its guarantee, or is a push.
+        let guarantee_records = records.iter().filter(|record| record.shard.is_none());
+        let slots = guarantee_records.map(|record| record.entry.anchor_slot);
+        self.seals.invalidate_digests(slots.filter(|&slot| slot < sealed_end));
         for outcome in outcomes.iter_mut().flatten() {
             let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
             match durability {
@@ -226,7 +241,10 @@ mod tests {
             for &(time_ms, is_deferrable) in arrivals {
                 sleep_until(start + Duration::from_millis(time_ms)).await;
                 let (arrivals, reply) = (Arrivals::Verified(Vec::new()), oneshot::channel().0);
-                sender.send(CommitRequest { arrivals, is_deferrable, reply }).await.unwrap();
+                sender
+                    .send(CommitRequest { origin: Origin::Live, arrivals, is_deferrable, reply })
+                    .await
+                    .unwrap();
             }
         };
         let collect = async {

@@ -57,6 +57,8 @@ struct State {
     total_count: usize,
     /// The anchor slots that each [`Queue`] has yet to visit.
     queues: [BTreeSet<Slot>; 2],
+    /// The anchor slots that had an unsure report before the last count, which may be stored since.
+    unsure_slots: BTreeSet<Slot>,
     /// `None` until every slot has been counted.
     summary: Option<Summary>,
 }
@@ -136,13 +138,19 @@ impl Synchronizer {
         let oldest_anchor = self.chain.parameters().get_oldest_retained_anchor(slot);
         // A pass refreshes the inventory before it publishes its progress, so that is read first.
         let (settled_end, synced_start) =
-            (progress.get_settled_end(slot), progress.get_first_synced_anchor(slot));
-        let summary = self.inventory.state.lock().summary;
+            (progress.get_settled_end(), progress.get_first_synced_anchor(slot));
+        let (summary, unsure_slots) = {
+            let state = self.inventory.state.lock();
+            (state.summary, state.unsure_slots.clone())
+        };
         let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
         let summary = summary.unwrap_or_default();
+        let first_incomplete = (unsure_slots.first().into_iter().copied())
+            .fold(settled_end.min(summary.first_missing_anchor), Slot::min);
         CustodyStatus {
-            complete_anchor_end: settled_end.min(summary.first_missing_anchor).max(oldest_anchor),
-            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor),
+            complete_anchor_end: first_incomplete.max(oldest_anchor),
+            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor)
+                + unsure_slots.range(unsynced_end..).count() as Slot,
             missing_shard_count: summary.missing_count as u64,
             unrecoverable_shard_count: summary.unrecoverable_count as u64,
             is_disk_failing: self.custody.catalog.get_stats().is_failing,
@@ -164,6 +172,7 @@ impl Synchronizer {
         let (oldest, stored) = (self.get_oldest_anchor(), store.get_anchor_slots());
         stale_slots
             .extend(oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end));
+        let closure = self.custody.seals.get_closure();
         stale_slots.extend(store.take_changed_slots());
         stale_slots.extend(mem::take(&mut inventory.verdicts.lock().new_slots));
         *stale_slots = stale_slots.split_off(&oldest);
@@ -178,6 +187,8 @@ impl Synchronizer {
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
         state.summary = Some(state.summarize(&verdicts));
+        state.unsure_slots =
+            closure.list_unsure(oldest..Slot::MAX).map(|position| position.anchor_slot).collect();
         if !state.queues[Queue::Repair as usize].is_empty() {
             inventory.slot_queued.notify_one();
         }

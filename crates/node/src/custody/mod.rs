@@ -5,16 +5,16 @@
 //! | `ingest` | The one path into the store: batches, appends and syncs |
 //! | `verifier` | Checks what ingest stores, and applies the `quota` |
 //! | `catalog` | Looks records up, and `record` defines what they hold |
+//! | `seals` | States what is held of each anchor slot, and how far that is final |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
 //! | `progress` | Records how far those tasks have come |
 
+mod admission;
 mod adoption;
 mod cache;
 mod catalog;
-mod comparison;
-mod confirmation;
 mod handover;
 mod history;
 mod ingest;
@@ -22,10 +22,12 @@ mod inventory;
 mod maintenance;
 mod progress;
 mod quota;
+mod recent;
 mod record;
 mod recoverability;
 mod repair;
 mod retirement;
+mod seals;
 mod synchronizer;
 mod transfers;
 mod verifier;
@@ -40,7 +42,11 @@ use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
-use self::{cache::PackageCache, ingest::Ingest};
+use self::{
+    cache::PackageCache,
+    ingest::Ingest,
+    seals::{Closure, Seals},
+};
 pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
@@ -57,6 +63,7 @@ pub struct DataDirectory {
     pub signing_log: Arc<SigningLog>,
     store: Arc<Store>,
     progress: SyncProgress,
+    closure: Closure,
 }
 
 /// Observes a [`DataDirectory`] without keeping it open. The store holds both parts.
@@ -81,13 +88,16 @@ impl DataDirectory {
     ) -> Result<Self, coreguard_store::Error> {
         let store = Arc::new(Store::open(file_system, config)?);
         let (files, signing_log) = (store.files().clone(), store.signing_log().clone());
-        Ok(Self { progress: SyncProgress::load(&files), files, signing_log, store })
+        let closure = Closure::load(&files);
+        let progress = SyncProgress::load(&files, closure.closed_end);
+        Ok(Self { progress, closure, files, signing_log, store })
     }
 }
 
 pub struct Custody {
     pub ingest: Ingest,
     pub catalog: Catalog,
+    pub seals: Arc<Seals>,
     pub cache: PackageCache,
     pub progress: Arc<SyncProgress>,
     chain: Arc<Chain>,
@@ -95,7 +105,7 @@ pub struct Custody {
 
 impl Custody {
     pub fn start(
-        DataDirectory { store, progress, .. }: DataDirectory,
+        DataDirectory { store, progress, closure, .. }: DataDirectory,
         cache_bytes: usize,
         chain: Arc<Chain>,
         load: Arc<LoadMonitor>,
@@ -103,9 +113,18 @@ impl Custody {
         supervisor: &Supervisor,
     ) -> Arc<Self> {
         let catalog = Catalog { store };
+        let seals = Arc::new(Seals::new(chain.clone(), catalog.clone(), closure));
         let this = Arc::new(Self {
-            ingest: Ingest::start(catalog.clone(), chain.clone(), load, events, supervisor),
+            ingest: Ingest::start(
+                catalog.clone(),
+                seals.clone(),
+                chain.clone(),
+                load,
+                events,
+                supervisor,
+            ),
             catalog,
+            seals,
             cache: PackageCache::new(cache_bytes),
             progress: Arc::new(progress),
             chain,

@@ -3,7 +3,10 @@
 //! Two guarantors can sign any number of reports, and an assurer cannot tell whether a builder sent
 //! them. So it stores no more of one group's reports than admission lets an honest group sign.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use coreguard_protocol::{
     CoreIndex, DISTRIBUTION_SLOTS, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
@@ -12,6 +15,11 @@ use coreguard_protocol::{
 /// Three guarantors admit independently, and each report needs two of them.
 const MAX_REPORTS_PER_SLOT: usize = 6;
 const MAX_REPORT_BURST: usize = 24;
+
+/// Returns the most reports of one group in `rotation`.
+pub fn get_group_quota(rotation: &Range<Slot>) -> usize {
+    MAX_REPORTS_PER_SLOT * rotation.len() + MAX_REPORT_BURST
+}
 
 /// The reports of each group that may still be distributing, by its rotation's end and its core.
 #[derive(Default)]
@@ -24,7 +32,7 @@ impl GroupQuota {
     pub fn try_charge(&mut self, parameters: &Parameters, guarantee: &VerifiedGuarantee) -> bool {
         let rotation = parameters.get_rotation(guarantee.slot());
         let reports = self.reports.entry((rotation.end, guarantee.core())).or_default();
-        if reports.len() < MAX_REPORTS_PER_SLOT * rotation.len() + MAX_REPORT_BURST {
+        if reports.len() < get_group_quota(&rotation) {
             reports.insert(guarantee.report_hash());
         }
         reports.contains(&guarantee.report_hash())

@@ -2,9 +2,9 @@
 //!
 //! | Module | Duty |
 //! |---|---|
-//! | `history` | Finds the guarantees that peers hold and this validator lacks |
-//! | `comparison` | Copies those of one page from the peers that list them |
-//! | `confirmation` | Stores them if enough validators hold them |
+//! | `recent` | Copies the newest guarantees from a few peers |
+//! | `admission` | Stores the older ones that the validators' seals admit, and closes their slots |
+//! | `history` | Schedules that |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Copies those shards in bulk from the index's earlier holders |
@@ -39,6 +39,7 @@ pub struct Synchronizer {
 impl Synchronizer {
     pub fn start(self, supervisor: &Supervisor) -> Arc<Self> {
         let this = Arc::new(self);
+        supervisor.spawn_service("recent", this.clone().follow_recent());
         supervisor.spawn_service("history", this.clone().follow_history());
         supervisor.spawn_service("repair", this.clone().repair_shards());
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());

@@ -24,8 +24,8 @@ pub struct Transfers {
     pub(super) requests: Pacer,
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PeerTurns,
-    /// Spaces the queries of confirmation polls.
-    pub(super) queries: tokio::sync::Mutex<RateLimiter>,
+    /// Held during a round of `admission`.
+    pub(super) round_lock: tokio::sync::Mutex<()>,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
     restored_bytes: AtomicU64,
@@ -127,7 +127,7 @@ impl Synchronizer {
         let arrivals =
             shards.into_iter().map(|(guarantee, shard)| Arrival::new(guarantee, Some(shard)));
         // Their guarantees are stored already.
-        let outcomes = self.custody.ingest.store_all(Origin::Confirmed, arrivals.collect()).await?;
+        let outcomes = self.custody.ingest.store_all(Origin::Admitted, arrivals.collect()).await?;
         self.refresh_inventory().await?;
         outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
         self.transfers.restored_bytes.fetch_add(len, Ordering::Relaxed);

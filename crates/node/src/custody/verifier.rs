@@ -14,8 +14,8 @@ use crate::{chain::Chain, request::RequestError};
 pub enum Origin {
     /// It arrives in its distribution window, and within its group's quota. Ingest checks both.
     Live,
-    /// An honest validator, possibly this one, has already stored it.
-    Confirmed,
+    /// The validators' seals admit it, or this validator has already stored it.
+    Admitted,
 }
 
 /// A guarantee, with this validator's shard if that came too. Ingest verifies the shard.
@@ -130,8 +130,7 @@ impl Verifier {
             return Err(Reason::Expired.into());
         }
 
-        // Its anchor is in the future if all clocks were ahead when it was signed.
-        if origin == Origin::Confirmed {
+        if origin == Origin::Admitted {
             return Ok(());
         }
 

@@ -5,11 +5,11 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        PackageRequest, ShardRequest, hash_positions,
+        PackageRequest, ShardRequest,
     },
 };
 use coreguard_request::methods::{
-    CompareListing, ConfirmSpans, FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
+    FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
@@ -80,19 +80,6 @@ impl Reads {
         read.reply(&page).await
     }
 
-    /// Serves CE 226, from the index alone.
-    pub async fn serve_span_check(
-        &self,
-        mut call: Call<'_, ConfirmSpans>,
-    ) -> Result<(), RequestError> {
-        let spans = call.receive().await?;
-        let (read, mut matches) = (self.start_read(call), Vec::new());
-        for batch in spans.chunks(LOOKUPS_PER_JOB).map(<[_]>::to_vec) {
-            matches.extend(read.run_job(move |catalog| catalog.check_spans(&batch)).await?);
-        }
-        read.reply(&matches).await
-    }
-
     /// Serves CE 208.
     pub async fn serve_list(&self, mut call: Call<'_, ListGuarantees>) -> Result<(), RequestError> {
         let list_request = call.receive().await?;
@@ -100,19 +87,6 @@ impl Reads {
         let read = self.start_read(call);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         read.reply(&ListResponse { is_synced, entries }).await
-    }
-
-    /// Serves CE 252.
-    pub async fn serve_comparison(
-        &self,
-        mut call: Call<'_, CompareListing>,
-    ) -> Result<(), RequestError> {
-        let (list_request, digest) = call.receive().await?;
-        let is_synced = self.check_list_request(list_request)?;
-        let read = self.start_read(call);
-        let own_digest =
-            read.run_job(move |catalog| Ok(hash_positions(&catalog.list(list_request)?))).await?;
-        read.reply(&(own_digest == digest).then_some(is_synced)).await
     }
 
     /// Returns whether the range of `request` is synced. Call it first: a range that becomes synced

@@ -74,6 +74,6 @@ impl HoldingsRequest {
 }
 
 /// Returns the hash of the report hashes of `positions`.
-pub fn hash_positions(positions: &[ListPosition]) -> Hash {
+fn hash_positions(positions: &[ListPosition]) -> Hash {
     hash_raw_concat(positions.iter().map(|position| &position.report_hash.0[..]))
 }

@@ -78,10 +78,10 @@ pub const QUERY_TICKET: u8 = 254;
 
 /// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;
-/// `-> [ListSpan]`, `<- len++[bool]`: whether the acceptor's listing has exactly each span.
-pub const CONFIRM_SPANS: u8 = 226;
-/// `-> ListRequest ++ Digest`, `<- Option<bool>`: whether it is synced, if its page has that digest.
-pub const COMPARE_LISTING: u8 = 252;
+/// `-> SealRequest`, `<- Seal`.
+pub const GET_SEAL: u8 = 214;
+/// `-> SlotListsRequest`, `<- [SlotList]`.
+pub const GET_SLOT_LISTS: u8 = 215;
 /// `-> PackageRequest`, `<- Work-Package`.
 pub const GET_PACKAGE: u8 = 247;
 

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use super::{ListPosition, hash_positions};
+use super::ListPosition;
 use crate::{
-    ErasureRoot, Hash, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
+    ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
     WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
     hex::to_hex,
@@ -119,29 +119,4 @@ pub enum GuaranteeLookup {
 pub struct SurveyRequest {
     pub key: GuaranteeKey,
     pub after: ListPosition,
-}
-
-/// The most spans in one CE 226 request, and the most entries in one span.
-pub const MAX_SPANS: usize = 1_024;
-
-/// A bound on an encoded CE 226 request.
-pub const MAX_SPANS_LEN: usize = MAX_SPANS * 100;
-
-/// Consecutive entries of one anchor slot's listing, named in constant space.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct ListSpan {
-    /// The first entry.
-    pub first: ListPosition,
-    /// The report hash of the last entry.
-    pub last: WorkReportHash,
-    /// The hash of all the entries' report hashes.
-    pub digest: Hash,
-}
-
-impl ListSpan {
-    /// Returns the span of `entries`, which are in ascending order, unless there are none.
-    pub fn new(entries: &[ListPosition]) -> Option<Self> {
-        let digest = hash_positions(entries);
-        Some(Self { first: *entries.first()?, last: entries.last()?.report_hash, digest })
-    }
 }

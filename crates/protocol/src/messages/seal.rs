@@ -7,8 +7,9 @@ use std::{
 
 use jam_std_common::hash_raw;
 
+use super::ListPosition;
 use crate::{
-    CoreIndex, Hash, Parameters, Slot, Statement, WorkReportHash,
+    CoreIndex, Hash, Parameters, Slot, Statement, VerifiedGuarantee, WorkReportHash,
     codec::{Decode, Encode},
 };
 
@@ -51,7 +52,11 @@ impl SealScope {
 
     /// Returns the number of selected cores.
     pub fn count_cores(&self, parameters: &Parameters) -> Slot {
-        if self.cores.is_empty() { parameters.core_count().into() } else { self.cores.len() as Slot }
+        if self.cores.is_empty() {
+            parameters.core_count().into()
+        } else {
+            self.cores.len() as Slot
+        }
     }
 
     /// Returns the limit on `anchor_slots`, which bounds the work and the memory of both sides.
@@ -64,6 +69,18 @@ impl SealScope {
     /// Returns whether a validator answers for this scope.
     pub fn is_within_limit(&self, parameters: &Parameters) -> bool {
         self.anchor_slots.len() <= self.get_max_slots(parameters) as usize
+    }
+
+    /// Returns the lists of a validator that holds `guarantees`, and is unsure of nothing.
+    pub fn build_lists<'a>(
+        &self,
+        guarantees: impl IntoIterator<Item = &'a VerifiedGuarantee>,
+    ) -> BTreeMap<Slot, SlotList> {
+        let selected = guarantees.into_iter().filter(|guarantee| {
+            self.anchor_slots.contains(&guarantee.anchor_slot())
+                && (self.cores.is_empty() || self.cores.contains(&guarantee.core()))
+        });
+        build_slot_lists(selected.map(ListPosition::from))
     }
 }
 
@@ -152,12 +169,21 @@ impl SlotListsRequest {
         let anchor_slots = first.zip(last).map(|(&first, last)| first..last.saturating_add(1));
         SealScope { anchor_slots: anchor_slots.unwrap_or_default(), cores: self.cores.clone() }
     }
+
+    /// Returns the reply of a validator that has `lists`.
+    pub fn select_lists(&self, mut lists: BTreeMap<Slot, SlotList>) -> Vec<SlotList> {
+        let (requested, mut reply_len) =
+            (self.slots.iter().filter_map(|slot| lists.remove(slot)), 0);
+        let is_within_limit = |list: &SlotList| {
+            reply_len += list.encoded_size();
+            reply_len <= MAX_SLOT_LISTS_LEN
+        };
+        requested.take_while(is_within_limit).collect()
+    }
 }
 
-/// Returns the nonempty [`SlotList`]s of `held`, which has anchor slots and report hashes.
-pub fn build_slot_lists(
-    held: impl IntoIterator<Item = super::ListPosition>,
-) -> BTreeMap<Slot, SlotList> {
+/// Returns the nonempty [`SlotList`]s of `held`.
+pub fn build_slot_lists(held: impl IntoIterator<Item = ListPosition>) -> BTreeMap<Slot, SlotList> {
     let mut lists = BTreeMap::<Slot, SlotList>::new();
     for position in held {
         lists.entry(position.anchor_slot).or_default().held.insert(position.report_hash);

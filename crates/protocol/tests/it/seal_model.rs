@@ -73,8 +73,8 @@ impl Model {
         let choices = state.validators.iter().map(|validator| match has_silence {
             false => vec![Some(validator.statement)],
             true if validator.is_recovering => {
- vec![None, Some(validator.statement), Some(Held), Some(Open)]
-}
+                vec![None, Some(validator.statement), Some(Held), Some(Open)]
+            }
             true => vec![None, Some(validator.statement)],
         });
         let mut tallies = vec![Votes::default()];
@@ -110,7 +110,8 @@ impl Model {
                 next.validators.splice(index..=index, validator);
                 next
             };
-            let change = |statement, is_recovering| replace(Some(Validator { statement, is_recovering }));
+            let change =
+                |statement, is_recovering| replace(Some(Validator { statement, is_recovering }));
             if is_recovering || state.count_liars() + recovering_count < MAX_FAULT_COUNT {
                 successors.extend([replace(Some(empty_disk)), replace(None)]);
             }
@@ -120,15 +121,20 @@ impl Model {
             }
             for votes in tallies.iter().filter(|_| statement != Held) {
                 match (self.rules.decide)(votes, &self.parameters, statement == Excluded) {
-                    Decision::Admit | Decision::AdmitWithinQuota => successors.push(change(Held, false)),
-                    Decision::Exclude if statement != Open => successors.push(change(Excluded, false)),
+                    Decision::Admit | Decision::AdmitWithinQuota => {
+                        successors.push(change(Held, false))
+                    }
+                    Decision::Exclude if statement != Open => {
+                        successors.push(change(Excluded, false))
+                    }
                     Decision::Exclude | Decision::Undecided => {}
                 }
             }
         }
         for next in &mut successors {
             next.validators.sort();
-            let holder_count = next.validators.iter().filter(|other| other.statement == Held).count();
+            let holder_count =
+                next.validators.iter().filter(|other| other.statement == Held).count();
             if holder_count + next.count_liars() >= self.parameters.quorum() {
                 next.is_certified = true;
                 next.is_certified_in_time |= !next.has_window_ended;
@@ -138,7 +144,8 @@ impl Model {
     }
 
     fn list_violations(&self, state: &State) -> impl Iterator<Item = Violation> {
-        let is_stated = |statement| state.validators.iter().any(|other| other.statement == statement);
+        let is_stated =
+            |statement| state.validators.iter().any(|other| other.statement == statement);
         let is_admitted = |votes: &Votes| {
             let decision = (self.rules.decide)(votes, &self.parameters, false);
             matches!(decision, Decision::Admit | Decision::AdmitWithinQuota)
@@ -158,7 +165,8 @@ impl Model {
 
 /// Returns the violations in all reachable states, and the number of those states.
 fn check_rules(rules: Rules) -> (BTreeSet<Violation>, usize) {
-    let model = Model { parameters: Parameters::new(VALIDATOR_COUNT as u16, Duration::ZERO), rules };
+    let model =
+        Model { parameters: Parameters::new(VALIDATOR_COUNT as u16, Duration::ZERO), rules };
     let validators = vec![Validator { statement: Open, is_recovering: false }; VALIDATOR_COUNT];
     let mut queue = vec![State { validators, ..State::default() }];
     let (mut visited, mut violations) = (BTreeSet::from_iter(queue.clone()), BTreeSet::new());

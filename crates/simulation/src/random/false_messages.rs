@@ -6,7 +6,10 @@ use bytes::{Bytes, BytesMut};
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
     Reason, codec,
-    messages::{GuaranteeLookup, ListPosition, ListResponse, NodeStatus, ShardParts, Status, kind},
+    messages::{
+        GuaranteeLookup, ListPosition, ListResponse, NodeStatus, Seal, SealBounds, ShardParts,
+        Status, kind,
+    },
 };
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -50,7 +53,13 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
             codec::encode(&Status::Refused(reason.into()))
         }
         kind::FIND_GUARANTEES => codec::encode(&GuaranteeLookup::Unknown),
-        kind::COMPARE_LISTING => codec::encode(&Some(true)),
+        kind::GET_SEAL => {
+            let Seal { bounds, digests } = codec::decode(message).ok()?;
+            let bounds = SealBounds { sealed_end: u32::MAX, closed_end: u32::MAX, ..bounds };
+            // `None` agrees with whatever the initiator has, and an empty map excludes everything.
+            let digests = [None, Some(Default::default()), digests].choose(rng)?.clone();
+            codec::encode(&Seal { bounds, digests })
+        }
         kind::LIST_GUARANTEES => {
             let ListResponse { mut entries, .. } = codec::decode(message).ok()?;
             let report_hash = rng.random::<[u8; 32]>().into();
@@ -74,7 +83,7 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
             holdings.retain(|_| rng.random());
             codec::encode(&holdings)
         }
-        kind::CHECK_SHARDS | kind::CONFIRM_SPANS => {
+        kind::CHECK_SHARDS => {
             let answers: Vec<bool> = codec::decode(message).ok()?;
             codec::encode(&vec![rng.random::<bool>(); answers.len()])
         }

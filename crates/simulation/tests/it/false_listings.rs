@@ -8,7 +8,7 @@ use coreguard_protocol::{
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
 
-use crate::support::*;
+use crate::{history_admission::stall_replies, support::*};
 
 /// Makes `host` answer every listing request with `listing`, and never answer a lookup if `is_mute`.
 fn falsify_listings(cluster: &Cluster, host: HostIndex, listing: ListResponse, is_mute: bool) {
@@ -77,16 +77,17 @@ fn empty_listings_of_a_third_do_not_make_a_backfill_skip_a_page() {
         certify_small(cluster, 0).await;
         cluster.wait_slots(30).await;
         let _peers = [6, 7, 8].map(|host| FaultyPeer::start(cluster, host));
-        // The honest listings time out, so the hedges reach all three faulty peers.
-        for host in 1..6 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (context.kind != kind::LIST_GUARANTEES).then_some(message)
-            }));
-        }
+        // The honest seals time out, so the three faulty ones are the only answers.
+        (1..6).for_each(|host| {
+            stall_replies(cluster, host, &[kind::LIST_GUARANTEES, kind::GET_SEAL])
+        });
         cluster.wipe_disk(0);
         cluster.restart([0]).await;
         assert!(!cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
+        // With one honest seal, it cannot tell the report from a forgery.
         cluster.get_host(1).behavior.lock().rewrite = None;
+        assert!(!cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
+        (2..6).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
         assert!(cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
         assert!(cluster.get_host(0).get_status().unwrap().store.record_count > 0);
     });

@@ -7,16 +7,15 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
-    ChainView, EpochIndex, ValIndex, codec,
-    messages::{CustodyStatus, ListRequest, MAX_LISTED_GUARANTEES, kind},
+    EpochIndex, Slot, ValIndex, codec,
+    messages::{CustodyStatus, SealRequest, SealScope, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route, TestPackage,
 };
-use coreguard_store::{Entry, Fault, FaultKind, Identity, Record, ShardData, Store, StoreConfig};
+use coreguard_store::{Fault, FaultKind};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -302,50 +301,23 @@ fn predecessor_that_corrupts_or_withholds_shards_does_not_keep_them_from_its_suc
 #[test]
 fn sweep_resumes_after_a_restart() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
-        cluster.wait_slots(60).await;
+        let scope_slots =
+            SealScope::new(cluster.parameters(), 0..Slot::MAX, [].into()).anchor_slots;
         cluster.kill(0..6);
-        cluster.wait_slots(1).await;
-        (0..6).for_each(|host| append_opaque_records(cluster, host, MAX_LISTED_GUARANTEES + 1));
+        cluster.wait_slots(scope_slots.end + 60).await;
         cluster.restart(0..6).await;
-        cluster.wait_slots(2).await;
+        cluster.wait_slots(1).await;
 
         let (sender, receiver) = mpsc::channel();
         cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-            if (context.kind, context.is_initiator) == (kind::LIST_GUARANTEES, true) {
-                let _ = sender.send(codec::decode::<ListRequest>(&message).unwrap());
+            if (context.kind, context.is_initiator) == (kind::GET_SEAL, true) {
+                let _ = sender.send(codec::decode::<SealRequest>(&message).unwrap().scope);
             }
             Some(message)
         }));
         cluster.restart([0]).await;
-        cluster.wait_slots(1).await;
-        assert!(receiver.try_iter().any(|request| request.after.is_some()));
+        cluster.wait_slots(5).await;
+        let mut first_slots = receiver.try_iter().map(|scope| scope.anchor_slots.start);
+        assert_eq!(first_slots.find(|&slot| slot <= scope_slots.end), Some(scope_slots.end));
     });
-}
-
-/// Gives the stopped `host` records that every listing has, and that nothing decodes.
-fn append_opaque_records(cluster: &Cluster, host: HostIndex, count: usize) {
-    let to_record = |number: usize| {
-        let mut hash = [1; 32];
-        hash[..8].copy_from_slice(&number.to_be_bytes());
-        let entry = Entry {
-            report_hash: hash,
-            package_hash: hash,
-            erasure_root: hash,
-            segments_root: hash,
-            core: 0,
-            anchor_slot: 1,
-            guarantee: Bytes::new(),
-        };
-        let [bundle_shard, segment_shards, proof] = Default::default();
-        let shard =
-            ShardData { index: host, bundle_shard, segment_shards, segment_shard_len: 0, proof };
-        Record { entry, shard: Some(shard) }
-    };
-    let (machine, network) = (cluster.get_host(host), cluster.schedule.network());
-    let identity =
-        Identity { network_id: network.id(), validator_key: machine.get_key().public().to_bytes() };
-    let retention_slots = cluster.parameters().retention_slots;
-    let config = StoreConfig { directory: "/data".into(), identity, retention_slots };
-    let store = Store::open(Arc::new(machine.disk.clone()), config).unwrap();
-    store.append(&Vec::from_iter((0..count).map(to_record))).unwrap();
 }

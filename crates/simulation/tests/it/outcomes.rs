@@ -124,20 +124,20 @@ fn only_the_schedule_proves_that_a_builder_is_unauthorized() {
 }
 
 #[test]
-fn package_expires_only_once_all_its_guarantors_deny_it() {
+fn package_expires_only_once_a_quorum_has_excluded_it() {
     run(async |cluster| {
-        let (package, [guarantor, ..]) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
         cluster.wait_slots(cluster.parameters().window_slots()).await;
-        cluster.kill([guarantor]);
-        let cause = format!("guarantors [{guarantor}]");
-        assert_failure(submit(cluster, &package.signed).await, UNKNOWN, &cause);
-        cluster.restart([guarantor]).await;
+        cluster.kill(group);
+        assert_failure(submit(cluster, &package.signed).await, UNKNOWN, "not yet excluded");
+        cluster.restart([group[0]]).await;
         assert_failure(submit(cluster, &package.signed).await, EXPIRED, "signing window");
     });
 }
 
+/// The two signers keep the guarantee and all its shards.
 #[test]
-fn guarantee_behind_a_partition_does_not_expire() {
+fn guarantee_that_expired_behind_a_partition_gets_no_receipt() {
     run(async |cluster| {
         let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
         let majority_client = cluster.create_client();
@@ -145,7 +145,19 @@ fn guarantee_behind_a_partition_does_not_expire() {
         submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap_err();
         cluster.wait_slots(cluster.parameters().window_slots()).await;
         let result = majority_client.submit(&package.signed, SubmitOptions::default()).await;
-        assert_failure(result, UNKNOWN, &format!("guarantors {:?}", &group[..2]));
+        assert_failure(result, EXPIRED, "");
+
+        cluster.isolate(&[]);
+        cluster.wait_slots(80).await;
+        let guarantee = cluster.sign_report(
+            package.report.clone(),
+            [group[0], group[1]],
+            package.signed.anchor_slot,
+        );
+        let mut assurers = cluster.list_assurers(&majority_client, &guarantee).await;
+        assurers.retain(|host| !group[..2].contains(host));
+        assert_eq!(assurers, [0; 0]);
+        assert_failure(submit(cluster, &package.signed).await, EXPIRED, "");
     });
 }
 
@@ -178,7 +190,10 @@ fn full_disks_are_named_as_the_cause() {
     run(async |cluster| {
         fill_disks(cluster, cluster.list_hosts());
         let package = prepare_small(cluster, 0);
-        assert_failure(submit(cluster, &package.signed).await, EXPIRED, "disk is full");
+        assert_failure(submit(cluster, &package.signed).await, UNKNOWN, "disk is full");
+        // An exclusion binds a validator only once it is on its disk.
+        cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
+        assert_failure(submit(cluster, &package.signed).await, EXPIRED, "");
     });
 }
 

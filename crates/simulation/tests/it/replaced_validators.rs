@@ -8,14 +8,7 @@ use coreguard_client::Source;
 use coreguard_protocol::{Signature, Slot, codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 
-use crate::support::*;
-
-/// Makes `host` never reply on streams of `stream_kind`.
-fn stall_replies(cluster: &Cluster, host: HostIndex, stream_kind: u8) {
-    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-        (context.kind != stream_kind || context.is_initiator).then_some(message)
-    }));
-}
+use crate::{history_admission::stall_replies, support::*};
 
 const PREDECESSOR: HostIndex = 2;
 
@@ -80,10 +73,10 @@ fn replaced_validator_may_not_stop_because_it_was_temporarily_down() {
 }
 
 /// Two assurers lose their disks, which is P2's bound. The predecessor is always up, and one of the
-/// two other holders does not answer CE 226 for the successor's first `stall_slots`.
+/// two other holders does not answer CE 214 for the successor's first `stall_slots`.
 fn check_handover_with_slow_confirmation(stall_slots: Slot) {
     run_replacement(async |cluster, _, successor| {
-        stall_replies(cluster, 4, kind::CONFIRM_SPANS);
+        stall_replies(cluster, 4, &[kind::GET_SEAL]);
         for host in [0, 1] {
             cluster.wipe_disk(host);
         }

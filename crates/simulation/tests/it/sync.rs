@@ -114,8 +114,9 @@ fn backfill_copies_and_confirms_a_page_once() {
         let kinds = Vec::from_iter(requests.try_iter());
         let count_requests = |kind| kinds.iter().filter(|&&other| other == kind).count();
         assert_eq!(count_requests(kind::FIND_GUARANTEES), 1);
-        // One poll asks each peer at most once.
-        assert!((1..=8).contains(&count_requests(kind::CONFIRM_SPANS)), "{kinds:?}");
+        assert_eq!(count_requests(kind::GET_SLOT_LISTS), 1, "{kinds:?}");
+        // One round asks each peer at most once, and so does the sweep's sample.
+        assert!((1..=2 * 8).contains(&count_requests(kind::GET_SEAL)), "{kinds:?}");
     });
 }
 

@@ -8,12 +8,13 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, justify_bundle_shard};
 use coreguard_network::{Incoming, PeerId, TrafficClass};
 use coreguard_protocol::{
-    Assurance, ChainView, Hash, Reason, Refusal, ValIndex, VerifiedGuarantee, WorkReportHash,
-    codec::{decode, decode_sequence, encode},
+    Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee, WorkReportHash,
+    codec::{decode, decode_sequence, encode, encode_sequence},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
-        NodeStatus, PackageRequest, ProcessInfo, SegmentShardsRequest, SegmentsRequest,
-        ShardRequest, hash_positions, kind,
+        NodeStatus, PackageRequest, ProcessInfo, Seal, SealBounds, SealRequest,
+        SegmentShardsRequest, SegmentsRequest, ShardRequest, SlotListsRequest,
+        compute_slot_digests, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -158,10 +159,18 @@ impl StandIns {
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
-            kind::COMPARE_LISTING => {
-                let (request, digest): (_, Hash) = decode(message)?;
-                let entries = self.ledger.read().list_positions(request);
-                vec![encode(&(hash_positions(&entries) == digest).then_some(true))]
+            kind::GET_SEAL => {
+                let request: SealRequest = decode(message)?;
+                let current_slot = self.layout.timebase.get_network_slot(get_timestamp());
+                let end = self.layout.schedule.parameters().get_settled_anchor_end(current_slot);
+                let bounds = SealBounds { current_slot, sealed_end: end, closed_end: end };
+                let digests = compute_slot_digests(&self.ledger.read().build_lists(&request.scope));
+                vec![encode(&Seal::new(&request, bounds, digests))]
+            }
+            kind::GET_SLOT_LISTS => {
+                let request: SlotListsRequest = decode(message)?;
+                let lists = self.ledger.read().build_lists(&request.get_scope());
+                vec![encode_sequence(request.select_lists(lists))]
             }
             kind::LIST_GUARANTEES => {
                 let entries = self.ledger.read().list_positions(decode(message)?);

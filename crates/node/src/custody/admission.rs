@@ -1,0 +1,322 @@
+//! Admits to the store what the validators' seals show to be history, and closes anchor slots.
+//!
+//! A past group can sign at any time, so a guarantee that did not arrive in its distribution window
+//! is stored only as `Votes::decide` allows. One *round* reads the seals of one scope.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Decision, Parameters, Reason, Slot, Statement, VerifiedGuarantee, Votes, list_tenures,
+    messages::{ListPosition, SealBounds, SealScope, SlotList},
+};
+use coreguard_request::{
+    Fanout,
+    seals::{SealReader, SealTally, SlotVotes},
+};
+use coreguard_runtime::{Pool, RateLimiter, run_blocking};
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use super::{Arrival, Origin, Synchronizer, quota::get_group_quota, seals::Closure};
+use crate::{
+    request::RequestError,
+    timing::{COPY_HEDGE_DELAY, QUERY_INTERVAL_PER_PAIR},
+};
+
+/// Small enough that a busy peer answers within the request's timeout, and that live shards wait
+/// for milliseconds behind the commit.
+pub const COPY_BATCH_SIZE: usize = 256;
+/// A batch is mostly round trips, but more would occupy all of `Pool::Short` with signatures.
+const CONCURRENT_BATCH_COUNT: usize = 2;
+/// Copying this many guarantees takes about as much CPU time as one small request.
+const GUARANTEES_PER_REQUEST: usize = 16;
+/// With this many unsure reports, a slot that would add more stays open.
+const MAX_UNSURE_COUNT: usize = 65_536;
+/// The sweep reads the seals of this many validators, and starts a round if most hold more.
+const SWEEP_SAMPLE_SIZE: usize = 3;
+
+/// This validator's seal at the start of a round.
+struct OwnSeal {
+    bounds: SealBounds,
+    lists: BTreeMap<Slot, SlotList>,
+}
+
+impl OwnSeal {
+    /// Returns the reports of `slot` that this validator lacks, each with its votes and whether
+    /// this validator has excluded it.
+    fn list_absent(&self, slot: Slot, mut votes: SlotVotes) -> Vec<(ListPosition, Votes, bool)> {
+        let empty_list = SlotList::default();
+        let SlotList { held, unsure } = self.lists.get(&slot).unwrap_or(&empty_list);
+        unsure.iter().for_each(|&hash| _ = votes.listed.entry(hash).or_insert(votes.unlisted));
+        (votes.listed.into_iter().filter(|(report_hash, _)| !held.contains(report_hash)))
+            .map(|(report_hash, votes)| {
+                let has_excluded = slot < self.bounds.closed_end && !unsure.contains(&report_hash);
+                (ListPosition { anchor_slot: slot, report_hash }, votes, has_excluded)
+            })
+            .collect()
+    }
+
+    /// Returns whether no further answer would change what this validator does.
+    fn is_decided(&self, parameters: &Parameters, tally: &SealTally) -> bool {
+        tally.anchor_slots().all(|slot| {
+            let (votes, is_sealed) = (tally.count_votes(slot), slot < self.bounds.sealed_end);
+            let answer_count =
+                if is_sealed { votes.sealed_count } else { votes.unlisted.count_all() };
+            answer_count >= parameters.two_thirds()
+                && self.list_absent(slot, votes).into_iter().all(|(_, votes, has_excluded)| {
+                    matches!(
+                        votes.decide(parameters, has_excluded),
+                        Decision::Admit | Decision::Exclude
+                    )
+                })
+        })
+    }
+}
+
+/// What a round does with the answers that it got.
+#[derive(Default)]
+struct Plan {
+    admitted: Vec<ListPosition>,
+    /// Admitted as far as their quota allows, each with its number of holders.
+    limited: Vec<(ListPosition, usize)>,
+    /// The reports that are unsure if their slot is closed and they are not stored.
+    unsure: BTreeSet<ListPosition>,
+    /// Two thirds have sealed the slots of the scope before this one.
+    closable_end: Slot,
+    /// Two thirds have answered for the slots of the scope before this one.
+    answered_end: Slot,
+}
+
+impl Plan {
+    fn new(parameters: &Parameters, own: &OwnSeal, tally: &SealTally) -> Self {
+        let start = tally.anchor_slots().start;
+        let mut plan = Self { closable_end: start, answered_end: start, ..Self::default() };
+        for slot in tally.anchor_slots() {
+            let votes = tally.count_votes(slot);
+            let is_closable =
+                slot < own.bounds.sealed_end && votes.sealed_count >= parameters.two_thirds();
+            plan.closable_end += Slot::from(is_closable && plan.closable_end == slot);
+            let is_answered = votes.unlisted.count_all() >= parameters.two_thirds();
+            plan.answered_end += Slot::from(is_answered && plan.answered_end == slot);
+            for (position, votes, has_excluded) in own.list_absent(slot, votes) {
+                match votes.decide(parameters, has_excluded) {
+                    Decision::Admit => plan.admitted.push(position),
+                    Decision::AdmitWithinQuota => {
+                        plan.limited.push((position, votes.get_count(Statement::Held)));
+                        plan.unsure.insert(position);
+                    }
+                    Decision::Undecided if !has_excluded => _ = plan.unsure.insert(position),
+                    Decision::Undecided | Decision::Exclude => {}
+                }
+            }
+        }
+        plan.limited.sort_by_key(|&(_, holder_count)| Reverse(holder_count));
+        plan
+    }
+
+    /// Returns `closure` after a round over `anchors`, without the slots before `oldest_anchor`.
+    fn apply(mut self, mut closure: Closure, anchors: Range<Slot>, oldest_anchor: Slot) -> Closure {
+        closure.closed_end = closure.closed_end.max(oldest_anchor);
+        if anchors.start <= closure.closed_end {
+            let room = MAX_UNSURE_COUNT.saturating_sub(closure.unsure.len());
+            let first_excess =
+                self.unsure.range(ListPosition::from_slot(closure.closed_end)..).nth(room);
+            let end = first_excess.map_or(Slot::MAX, |position| position.anchor_slot);
+            closure.closed_end = closure.closed_end.max(end.min(self.closable_end));
+        }
+        closure.unsure.retain(|position| !anchors.contains(&position.anchor_slot));
+        closure.unsure.append(&mut self.unsure);
+        let closed_slots = oldest_anchor..closure.closed_end;
+        closure.unsure.retain(|position| closed_slots.contains(&position.anchor_slot));
+        closure
+    }
+}
+
+impl Synchronizer {
+    /// Runs one round on the first slots of `anchors`, and closes them if the earlier ones are.
+    /// Returns the end of the slots for which two thirds answered.
+    pub(super) async fn run_round(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        let (parameters, seals) = (self.chain.parameters(), self.custody.seals.clone());
+        // A slot must not close between the decision to admit a report and its commit.
+        let _round = self.transfers.round_lock.lock().await;
+        if !self.peers.is_connected_to_two_thirds() {
+            return Err(Reason::NotSynced.into());
+        }
+        let is_decided = |own: &OwnSeal, tally: &SealTally| own.is_decided(parameters, tally);
+        let (own, tally) = self.read_seals(anchors, parameters.two_thirds(), is_decided).await?;
+        let mut plan = Plan::new(parameters, &own, &tally);
+
+        let mut stored = self.copy_admitted(&tally, &plan.admitted).await?;
+        let mut counts = BTreeMap::new();
+        for batch in plan.limited.chunks(COPY_BATCH_SIZE) {
+            let positions = batch.iter().map(|&(position, _)| position).collect();
+            let guarantees = self.copy_from_holders(&tally, positions).await?;
+            let guarantees = self.select_within_quota(guarantees, &mut counts).await?;
+            stored.extend(self.store_guarantees(Origin::Admitted, guarantees).await?);
+        }
+        stored.iter().for_each(|position| _ = plan.unsure.remove(position));
+
+        let (answered_end, closure) = (plan.answered_end, Closure::clone(&seals.get_closure()));
+        let closure =
+            plan.apply(closure, tally.anchor_slots(), self.chain.get_expired_anchor_end());
+        run_blocking(Pool::Short, move || seals.publish(closure)).await?;
+        Ok(answered_end)
+    }
+
+    /// Runs a round on the first slots of the closed `anchors` if a sample of the validators holds
+    /// a report that this one lacks. Returns the end of those slots.
+    pub(super) async fn sweep_slots(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        let (own, tally) = self.read_seals(anchors, SWEEP_SAMPLE_SIZE + 1, |_, _| true).await?;
+        let mut absent =
+            tally.anchor_slots().flat_map(|slot| own.list_absent(slot, tally.count_votes(slot)));
+        if absent.any(|(_, votes, _)| votes.get_count(Statement::Held) > SWEEP_SAMPLE_SIZE / 2) {
+            self.run_round(tally.anchor_slots()).await?;
+        }
+        Ok(tally.anchor_slots().end)
+    }
+
+    /// Asks the indices in random order, until `min_count` have answered and `is_sufficient` holds.
+    async fn read_seals(
+        &self,
+        anchors: Range<Slot>,
+        min_count: usize,
+        is_sufficient: impl Fn(&OwnSeal, &SealTally) -> bool,
+    ) -> Result<(OwnSeal, SealTally), RequestError> {
+        let (chain, endpoint) = (&*self.chain, &self.peers.endpoint);
+        let scope = SealScope::new(chain.parameters(), anchors, BTreeSet::new());
+        let (seals, own_scope) = (self.custody.seals.clone(), scope.clone());
+        let (bounds, lists) =
+            run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
+        let reader = SealReader::new(endpoint, TrafficClass::Background, chain.parameters(), scope)
+            .with_own_seal(bounds, &lists);
+
+        let mut validators = Vec::from_iter(0..chain.parameters().validator_count);
+        validators.shuffle(&mut chain.create_rng("seals"));
+        validators.sort_by_key(|&validator| Some(validator) != chain.get_own_index());
+        let (limiter, shared_reader) = (&tokio::sync::Mutex::default(), &reader);
+        let queries = validators.into_iter().map(|validator| async move {
+            self.wait_for_query_turn(limiter).await;
+            let tenures = list_tenures(chain, validator, chain.get_current_slot());
+            if let Some((current, predecessors)) = tenures.split_first()
+                && let peer = current.holder.to_peer()
+                && !endpoint.get_peer_state(&peer.id).is_unreachable
+            {
+                shared_reader.query_index(peer, predecessors).await;
+            }
+        });
+        let own = OwnSeal { bounds, lists };
+        reader.run(queries, min_count, |tally| is_sufficient(&own, tally)).await;
+        Ok((own, reader.into_tally()))
+    }
+
+    /// Unlike with a `Pacer`, a wait that is cancelled delays no later query.
+    async fn wait_for_query_turn(&self, limiter: &tokio::sync::Mutex<RateLimiter>) {
+        let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
+        let mut limiter = limiter.lock().await;
+        self.load.pace_background(1).await;
+        while let Err(delay) =
+            limiter.try_charge(Instant::now(), QUERY_INTERVAL_PER_PAIR * pair_count)
+        {
+            sleep(delay).await;
+        }
+    }
+
+    /// Stores the guarantees of `positions`, and returns those that have not expired.
+    async fn copy_admitted(
+        &self,
+        tally: &SealTally,
+        positions: &[ListPosition],
+    ) -> Result<Vec<ListPosition>, RequestError> {
+        let mut copies = Vec::new();
+        for batch in positions.chunks(COPY_BATCH_SIZE) {
+            copies.push(async move {
+                let guarantees = self.copy_from_holders(tally, batch.to_vec()).await?;
+                self.store_guarantees(Origin::Admitted, guarantees).await
+            });
+        }
+        stream::iter(copies).buffer_unordered(CONCURRENT_BATCH_COUNT).try_concat().await
+    }
+
+    /// Returns the guarantees of all `positions`, each of which an honest validator has listed.
+    async fn copy_from_holders(
+        &self,
+        tally: &SealTally,
+        mut positions: Vec<ListPosition>,
+    ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
+        let (mut guarantees, mut rng) = (Vec::new(), self.chain.create_rng("holders"));
+        while let Some(&first) = positions.first() {
+            self.load.pace_background(positions.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
+            let hashes = &Vec::from_iter(positions.iter().map(|position| position.report_hash));
+            let mut holders = tally.list_holders(first);
+            holders.shuffle(&mut rng);
+            // A long reply is cut short, but never before its first guarantee.
+            let copies = holders.into_iter().map(|peer| async move {
+                let reply = self.recovery.copy_guarantees(&peer, hashes, TrafficClass::Background);
+                reply
+                    .await
+                    .ok()
+                    .filter(|reply| reply.first().map(ListPosition::from) == Some(first))
+            });
+            let copies =
+                Fanout::new(copies, 1).widen_every(self.load.scale_duration(COPY_HEDGE_DELAY));
+            for guarantee in copies.collect_answers(1).await.pop().ok_or(Reason::NotSynced)? {
+                let position = ListPosition::from(&guarantee);
+                if let Some(index) = positions.iter().position(|other| *other == position) {
+                    positions.remove(index);
+                    guarantees.push(guarantee);
+                }
+            }
+        }
+        Ok(guarantees)
+    }
+
+    /// Keeps the guarantees with which their core stays within one group's quota in the rotation of
+    /// their anchor. `counts` has the number so far for each rotation's start and core.
+    async fn select_within_quota(
+        &self,
+        guarantees: Vec<VerifiedGuarantee>,
+        counts: &mut BTreeMap<(Slot, u16), usize>,
+    ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
+        let mut selected = Vec::new();
+        for guarantee in guarantees {
+            let rotation = self.chain.parameters().get_rotation(guarantee.anchor_slot());
+            let (key, quota) = ((rotation.start, guarantee.core()), get_group_quota(&rotation));
+            let count = match counts.get(&key) {
+                Some(&count) => count,
+                None => {
+                    let scope = SealScope { anchor_slots: rotation, cores: [key.1].into() };
+                    let catalog = self.custody.catalog.clone();
+                    run_blocking(Pool::Short, move || catalog.list_scope(&scope)).await?.len()
+                }
+            };
+            counts.insert(key, count + 1);
+            selected.extend((count < quota).then_some(guarantee));
+        }
+        Ok(selected)
+    }
+
+    /// Returns the positions of those that `origin` lets ingest store.
+    pub(super) async fn store_guarantees(
+        &self,
+        origin: Origin,
+        guarantees: Vec<VerifiedGuarantee>,
+    ) -> Result<Vec<ListPosition>, RequestError> {
+        let arrivals = guarantees.into_iter().map(|guarantee| Arrival::new(guarantee, None));
+        let mut positions = Vec::new();
+        for outcome in self.custody.ingest.store_all(origin, arrivals.collect()).await? {
+            use Reason::{Expired, FutureAnchor, RateLimited, StaleAnchor};
+            match outcome.map_err(|error| error.0.reason) {
+                Ok(stored) => positions.push((&stored.guarantee).into()),
+                Err(Expired | FutureAnchor | RateLimited | StaleAnchor) => {}
+                Err(reason) => return Err(reason.into()),
+            }
+        }
+        Ok(positions)
+    }
+}

@@ -1,0 +1,219 @@
+//! This validator's own seal: the anchor slots that it has sealed and closed, and their lists.
+//!
+//! A slot is *sealed* once its distribution windows have ended, and ingest then refuses its pushes.
+//! It is *closed* once `admission` has heard the seals of two thirds of the validators. Every report
+//! of a closed slot is held, unsure or excluded, and only the first two are recorded.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+};
+
+use coreguard_protocol::{
+    Hash, Slot, codec,
+    messages::{
+        ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
+        compute_slot_digests,
+    },
+};
+use coreguard_store::StateFiles;
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{Catalog, progress::load_state};
+use crate::{chain::Chain, request::RequestError};
+
+const CLOSURE_STATE: &str = "closed-slots";
+/// Earlier releases saved how far they had compared their history. Those slots count as closed.
+const SETTLED_END_STATE: &str = "settled-end";
+/// The newest digests, which every other validator asks for.
+const MAX_CACHED_DIGEST_COUNT: usize = 4_096;
+
+/// The durable part of the seal.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Closure {
+    pub closed_end: Slot,
+    /// The reports before `closed_end` that are neither stored nor excluded.
+    pub unsure: BTreeSet<ListPosition>,
+}
+
+impl Closure {
+    /// Without a saved closure, no slot is closed, as on an empty disk.
+    pub fn load(files: &StateFiles) -> Self {
+        let (closed_end, unsure) = load_state(files, CLOSURE_STATE)
+            .or_else(|| Some((load_state(files, SETTLED_END_STATE)?, BTreeSet::new())))
+            .unwrap_or_default();
+        Self { closed_end, unsure }
+    }
+
+    pub fn list_unsure(&self, anchors: Range<Slot>) -> impl Iterator<Item = &ListPosition> {
+        let unsure = self.unsure.range(ListPosition::from_slot(anchors.start)..);
+        unsure.take_while(move |position| position.anchor_slot < anchors.end)
+    }
+}
+
+pub struct Seals {
+    chain: Arc<Chain>,
+    catalog: Catalog,
+    sealed_end: AtomicU32,
+    /// Held during a commit, so that no push lands in a slot after it is sealed.
+    commit_lock: Mutex<()>,
+    state: Mutex<State>,
+}
+
+struct State {
+    closure: Arc<Closure>,
+    /// The digests of sealed slots for all cores. An empty list has none.
+    digests: BTreeMap<Slot, Option<Hash>>,
+    /// Increases whenever the list of a sealed slot changes.
+    generation: u64,
+}
+
+impl State {
+    fn invalidate(&mut self, slots: impl IntoIterator<Item = Slot>) {
+        for slot in slots {
+            self.digests.remove(&slot);
+            self.generation += 1;
+        }
+    }
+}
+
+impl Seals {
+    pub(super) fn new(chain: Arc<Chain>, catalog: Catalog, closure: Closure) -> Self {
+        Self {
+            chain,
+            catalog,
+            sealed_end: closure.closed_end.into(),
+            commit_lock: Mutex::default(),
+            state: Mutex::new(State {
+                closure: Arc::new(closure),
+                digests: BTreeMap::new(),
+                generation: 0,
+            }),
+        }
+    }
+
+    pub(super) fn get_closure(&self) -> Arc<Closure> {
+        self.state.lock().closure.clone()
+    }
+
+    /// Returns the first anchor slot that accepts pushes, which stays so while the guard lives.
+    pub(super) fn begin_commit(&self) -> (Slot, MutexGuard<'_, ()>) {
+        let guard = self.commit_lock.lock();
+        (self.advance_sealed_end(&guard), guard)
+    }
+
+    /// A minority's wrong clock seals nothing, because two thirds must have confirmed the time.
+    fn advance_sealed_end(&self, _commit_lock: &MutexGuard<'_, ()>) -> Slot {
+        let (parameters, time) = (self.chain.parameters(), self.chain.agreement.get_expiry_time());
+        let end =
+            time.map_or(0, |time| parameters.get_settled_anchor_end(parameters.get_slot(time)));
+        end.max(self.sealed_end.fetch_max(end, Ordering::SeqCst))
+    }
+
+    /// Precedes the reading of any list, which may only gain reports afterwards.
+    fn take_snapshot(&self) -> (SealBounds, Arc<Closure>) {
+        let sealed_end = match self.commit_lock.try_lock() {
+            Some(guard) => self.advance_sealed_end(&guard),
+            None => self.sealed_end.load(Ordering::SeqCst),
+        };
+        let closure = self.get_closure();
+        let current_slot = self.chain.get_current_slot();
+        (SealBounds { current_slot, sealed_end, closed_end: closure.closed_end }, closure)
+    }
+
+    /// Returns the nonempty lists of `scope`. It blocks on the disk.
+    pub fn read_lists(
+        &self,
+        scope: &SealScope,
+    ) -> Result<(SealBounds, BTreeMap<Slot, SlotList>), RequestError> {
+        let (bounds, closure) = self.take_snapshot();
+        Ok((bounds, self.build_lists(scope, &closure)?))
+    }
+
+    /// Returns the digests of those lists. It blocks on the disk.
+    pub fn read_digests(
+        &self,
+        scope: &SealScope,
+    ) -> Result<(SealBounds, SlotDigests), RequestError> {
+        let generation = self.state.lock().generation;
+        let (bounds, closure) = self.take_snapshot();
+        if !scope.cores.is_empty() {
+            return Ok((bounds, compute_slot_digests(&self.build_lists(scope, &closure)?)));
+        }
+        let (mut digests, mut uncached) = (SlotDigests::new(), None::<Range<Slot>>);
+        let state = self.state.lock();
+        for slot in scope.anchor_slots.clone() {
+            match state.digests.get(&slot) {
+                Some(digest) => digests.extend(digest.map(|digest| (slot, digest))),
+                None => uncached.get_or_insert(slot..slot).end = slot + 1,
+            }
+        }
+        drop(state);
+        let Some(anchor_slots) = uncached else { return Ok((bounds, digests)) };
+        let scope = SealScope { anchor_slots, cores: BTreeSet::new() };
+        digests.extend(compute_slot_digests(&self.build_lists(&scope, &closure)?));
+
+        let mut state = self.state.lock();
+        if state.generation == generation {
+            let sealed_slots = scope.anchor_slots.take_while(|&slot| slot < bounds.sealed_end);
+            state.digests.extend(sealed_slots.map(|slot| (slot, digests.get(&slot).copied())));
+            while state.digests.len() > MAX_CACHED_DIGEST_COUNT {
+                state.digests.pop_first();
+            }
+        }
+        Ok((bounds, digests))
+    }
+
+    fn build_lists(
+        &self,
+        scope: &SealScope,
+        closure: &Closure,
+    ) -> Result<BTreeMap<Slot, SlotList>, RequestError> {
+        let mut lists = build_slot_lists(self.catalog.list_scope(scope)?);
+        for position in closure.list_unsure(scope.anchor_slots.clone()) {
+            lists.entry(position.anchor_slot).or_default().unsure.insert(position.report_hash);
+        }
+        Ok(lists)
+    }
+
+    /// Notes that the lists of `slots` may have gained a report, other than by a push.
+    pub(super) fn invalidate_digests(&self, slots: impl IntoIterator<Item = Slot>) {
+        self.state.lock().invalidate(slots);
+    }
+
+    /// Returns whether slots are sealed that have not begun by the time of a quorum. No quorum can
+    /// have closed them, or their later time would still hold.
+    pub(super) fn is_ahead_of_network(&self) -> bool {
+        // A validator signs only at a time that a quorum keeps.
+        self.chain.agreement.get_first_signable_anchor().is_some()
+            && self.sealed_end.load(Ordering::SeqCst) > self.chain.get_current_slot()
+    }
+
+    /// Continues like an empty disk, which has sealed and closed nothing. It blocks on the disk.
+    pub(super) fn reopen(&self) -> Result<(), RequestError> {
+        self.publish(Closure::default())?;
+        let mut state = self.state.lock();
+        self.sealed_end.store(0, Ordering::SeqCst);
+        let cached_slots = Vec::from_iter(state.digests.keys().copied());
+        state.invalidate(cached_slots);
+        Ok(())
+    }
+
+    /// Makes `closure` durable, and only then states it. It blocks on the disk.
+    pub(super) fn publish(&self, closure: Closure) -> Result<(), RequestError> {
+        let old_closure = self.get_closure();
+        if closure != *old_closure {
+            let value = codec::encode(&(closure.closed_end, &closure.unsure));
+            self.catalog.store.files().write_state(CLOSURE_STATE, &value)?;
+            let changes = closure.unsure.symmetric_difference(&old_closure.unsure);
+            let mut state = self.state.lock();
+            state.invalidate(changes.map(|position| position.anchor_slot));
+            state.closure = Arc::new(closure);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! This validator's seal, for peers that close slots and clients that need a final answer.
+
+use coreguard_protocol::{Reason, messages::Seal};
+use coreguard_request::methods::{GetSeal, GetSlotLists};
+
+use super::Reads;
+use crate::request::{Call, RequestError};
+
+impl Reads {
+    /// Serves CE 214, from the index alone.
+    pub async fn serve_seal(&self, mut call: Call<'_, GetSeal>) -> Result<(), RequestError> {
+        let request = call.receive().await?;
+        if !request.scope.is_within_limit(self.chain.parameters()) {
+            return Err(Reason::Oversize.into());
+        }
+        let (read, seals) = (self.start_read(call), self.custody.seals.clone());
+        let seal = read.run_job(move |_| {
+            let (bounds, digests) = seals.read_digests(&request.scope)?;
+            Ok(Seal::new(&request, bounds, digests))
+        });
+        let seal = seal.await?;
+        read.reply(&seal).await
+    }
+
+    /// Serves CE 215, from the index alone.
+    pub async fn serve_slot_lists(
+        &self,
+        mut call: Call<'_, GetSlotLists>,
+    ) -> Result<(), RequestError> {
+        let request = call.receive().await?;
+        if !request.get_scope().is_within_limit(self.chain.parameters()) {
+            return Err(Reason::Oversize.into());
+        }
+        let (read, seals) = (self.start_read(call), self.custody.seals.clone());
+        let lists = read
+            .run_job(move |_| Ok(request.select_lists(seals.read_lists(&request.get_scope())?.1)));
+        let lists = lists.await?;
+        read.reply(&lists).await
+    }
+}

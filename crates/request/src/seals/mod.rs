@@ -1,0 +1,198 @@
+//! Reads the seals of many validators (CE 214), and each distinct list in them once (CE 215).
+
+mod tally;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_protocol::{
+    Hash, Parameters, PeerDetails, Slot, Tenure,
+    messages::{
+        Seal, SealBounds, SealRequest, SealScope, SlotList, SlotListsRequest, compute_slot_digests,
+    },
+};
+use futures::StreamExt;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout, timeout_at},
+};
+
+use self::tally::{IndexSeal, KeySeal};
+pub use self::tally::{SealTally, SlotVotes};
+use crate::{
+    Fanout, Method, ReplyOf, RequestOf, call,
+    methods::{GetSeal, GetSlotLists},
+};
+
+/// The queries in flight. It doubles at each `HEDGE_DELAY`.
+const INITIAL_QUERY_COUNT: usize = 64;
+/// How long a list is left to the peer that was asked for it.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pairs of a slot and a core whose lists one peer is asked for. Each is asked once, so any
+/// quorum supplies several times a whole scope, and a liar one reply.
+const CORE_SLOTS_PER_REQUEST: Slot = 8_192;
+/// Counting visits every list, so it is repeated at most this often after its first try.
+const MAX_RECOUNT_COUNT: usize = 8;
+
+/// One reading of a [`SealScope`].
+pub struct SealReader<'a> {
+    endpoint: &'a Endpoint,
+    class: TrafficClass,
+    parameters: &'a Parameters,
+    scope: SealScope,
+    own_seal: Option<KeySeal>,
+    state: watch::Sender<State>,
+}
+
+struct State {
+    tally: SealTally,
+    /// Until when no other peer is asked for the list with each digest.
+    claims: BTreeMap<Hash, Instant>,
+}
+
+impl<'a> SealReader<'a> {
+    /// Returns a reader that has asked nobody yet.
+    pub fn new(
+        endpoint: &'a Endpoint,
+        class: TrafficClass,
+        parameters: &'a Parameters,
+        scope: SealScope,
+    ) -> Self {
+        let tally = SealTally::new(parameters.clone(), scope.anchor_slots.clone());
+        let state = watch::Sender::new(State { tally, claims: BTreeMap::new() });
+        Self { endpoint, class, parameters, scope, own_seal: None, state }
+    }
+
+    /// Sets the seal with which a validator answers for its own key.
+    pub fn with_own_seal(mut self, bounds: SealBounds, lists: &BTreeMap<Slot, SlotList>) -> Self {
+        let digest = self.update(|State { tally, .. }| {
+            lists.values().for_each(|list| tally.add_list(list.clone()));
+            tally.add_digests(compute_slot_digests(lists))
+        });
+        self.own_seal = Some(KeySeal { bounds, digest });
+        self
+    }
+
+    /// Runs `queries`, which call [`Self::query_index`], until at least `min_count` indices have
+    /// answered and `is_sufficient` holds, or until none is left.
+    pub async fn run(
+        &self,
+        queries: impl IntoIterator<Item = impl Future<Output = ()>>,
+        mut min_count: usize,
+        is_sufficient: impl Fn(&SealTally) -> bool,
+    ) {
+        let step = self.parameters.confirmation_threshold().div_ceil(MAX_RECOUNT_COUNT);
+        let mut queries =
+            Fanout::new(queries, INITIAL_QUERY_COUNT.min(2 * min_count)).widen_every(HEDGE_DELAY);
+        while queries.next().await.is_some() {
+            let tally = &self.state.borrow().tally;
+            if tally.count_indices() >= min_count {
+                if is_sufficient(tally) {
+                    return;
+                }
+                min_count = tally.count_indices() + step;
+            }
+        }
+    }
+
+    /// Returns the answers so far.
+    pub fn into_tally(self) -> SealTally {
+        let tally = SealTally::new(self.parameters.clone(), 0..0);
+        self.state.send_replace(State { tally, claims: BTreeMap::new() }).tally
+    }
+
+    /// Asks the `current` holder of an index, and then those of its `predecessors`, newest first,
+    /// that hold slots which no later holder has decided.
+    pub async fn query_index(&self, current: PeerDetails, predecessors: &[Tenure]) {
+        let Some(current) = self.query_key(current).await else { return };
+        let mut seal = IndexSeal { current, predecessors: Vec::new() };
+        let mut answer = Some(current);
+        for Tenure { holder, end_slot } in predecessors {
+            let mut slots = self.scope.anchor_slots.clone().take_while(|slot| slot < end_slot);
+            let is_decided =
+                |slot| answer.is_some_and(|key| self.state.borrow().tally.has_decided(&key, slot));
+            if slots.all(is_decided) {
+                break;
+            }
+            answer = self.query_key(holder.to_peer()).await;
+            seal.predecessors.push((*end_slot, answer));
+        }
+        self.update(|state| state.tally.add_index(seal));
+    }
+
+    async fn query_key(&self, peer: PeerDetails) -> Option<KeySeal> {
+        if peer.id == self.endpoint.local_id() {
+            return self.own_seal;
+        }
+        let known_digest = self.update(|state| state.tally.get_commonest_digest());
+        let request = SealRequest { scope: self.scope.clone(), known_digest };
+        let Seal { bounds, digests } = self.call::<GetSeal>(&peer, &request).await?;
+        let digest = self.update(|State { tally, .. }| {
+            let digest = digests.map_or(known_digest, |digests| tally.add_digests(digests));
+            tally.add_sender(digest, peer.clone());
+            digest
+        });
+        if self.own_seal.is_none_or(|own| own.digest != digest) {
+            self.fetch_lists(&peer, digest).await;
+        }
+        Some(KeySeal { bounds, digest })
+    }
+
+    /// Asks `peer` for unknown lists of the seal with `digest`, unless other peers supply them first.
+    async fn fetch_lists(&self, peer: &PeerDetails, digest: Hash) {
+        let max_count = CORE_SLOTS_PER_REQUEST.div_ceil(self.scope.count_cores(self.parameters));
+        let mut changes = self.state.subscribe();
+        let claimed = loop {
+            let now = Instant::now();
+            let mut wake_time = None;
+            let claimed: BTreeMap<Slot, Hash> = {
+                let State { tally, claims } = &*changes.borrow_and_update();
+                (tally.get_digests(&digest).range(self.scope.anchor_slots.clone()))
+                    .filter(|(_, digest)| !tally.has_list(digest))
+                    .filter(|(_, digest)| {
+                        let claim_end = claims.get(*digest).copied().filter(|&end| end > now);
+                        wake_time = wake_time.into_iter().chain(claim_end).min();
+                        claim_end.is_none()
+                    })
+                    .take(max_count as usize)
+                    .map(|(&slot, &digest)| (slot, digest))
+                    .collect()
+            };
+            match wake_time {
+                _ if !claimed.is_empty() => break claimed,
+                Some(wake_time) => _ = timeout_at(wake_time, changes.changed()).await,
+                None => return,
+            }
+        };
+        let claim_end = Instant::now() + HEDGE_DELAY;
+        self.update(|state| state.claims.extend(claimed.values().map(|&hash| (hash, claim_end))));
+        let (cores, slots) = (self.scope.cores.clone(), claimed.keys().copied().collect());
+        let lists = self.call::<GetSlotLists>(peer, &SlotListsRequest { cores, slots }).await;
+        self.state.send_modify(|State { tally, claims }| {
+            claimed.values().for_each(|digest| _ = claims.remove(digest));
+            lists.into_iter().flatten().take(claimed.len()).for_each(|list| tally.add_list(list));
+        });
+    }
+
+    /// Changes the state without waking the queries that wait for lists.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut result = None;
+        self.state.send_if_modified(|state| {
+            result = Some(change(state));
+            false
+        });
+        result.expect("`send_if_modified` calls its closure")
+    }
+
+    async fn call<M: Method>(
+        &self,
+        peer: &PeerDetails,
+        request: &RequestOf<M>,
+    ) -> Option<ReplyOf<M>> {
+        timeout(REQUEST_TIMEOUT, call::<M>(self.endpoint, peer, self.class, request))
+            .await
+            .ok()?
+            .ok()
+    }
+}

@@ -1,0 +1,204 @@
+//! Counts the statements of seals, without I/O.
+//!
+//! Healthy validators' lists are equal, so each distinct list is kept and visited once.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use coreguard_protocol::{
+    Hash, Parameters, PeerDetails, Slot, Statement, Votes, WorkReportHash,
+    messages::{ListPosition, SealBounds, SlotDigests, SlotList, compute_digest},
+};
+
+/// One key's seal. `digest` is that of its [`SlotDigests`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct KeySeal {
+    pub bounds: SealBounds,
+    pub digest: Hash,
+}
+
+/// The seals of one validator index.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct IndexSeal {
+    pub current: KeySeal,
+    /// Each earlier holder that was asked, newest first: the end of its tenure, and its answer.
+    pub predecessors: Vec<(Slot, Option<KeySeal>)>,
+}
+
+/// What the keys of one index say about one anchor slot.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct SlotView {
+    /// About a report that no list names.
+    statement: Statement,
+    /// Whether the current holder has closed the slot. Its list is then the first, if there is any.
+    is_closed: bool,
+    has_silent_predecessor: bool,
+    digests: Vec<Hash>,
+}
+
+/// The seals of one scope that a reader has so far.
+pub struct SealTally {
+    parameters: Parameters,
+    anchor_slots: Range<Slot>,
+    /// The number of indices that gave each answer.
+    index_counts: BTreeMap<IndexSeal, usize>,
+    /// By their digest, with the peers that sent them.
+    digests: BTreeMap<Hash, (SlotDigests, Vec<PeerDetails>)>,
+    /// By their digest.
+    lists: BTreeMap<Hash, SlotList>,
+}
+
+/// The statements about one anchor slot.
+#[derive(Default)]
+pub struct SlotVotes {
+    /// The indices whose current holder refuses pushes for the slot.
+    pub sealed_count: usize,
+    /// The votes on any report that nobody lists.
+    pub unlisted: Votes,
+    /// The votes on each report that somebody lists.
+    pub listed: BTreeMap<WorkReportHash, Votes>,
+}
+
+impl SealTally {
+    pub(super) fn new(parameters: Parameters, anchor_slots: Range<Slot>) -> Self {
+        let (index_counts, digests, lists) = Default::default();
+        Self { parameters, anchor_slots, index_counts, digests, lists }
+    }
+
+    /// Returns the anchor slots of the scope.
+    pub fn anchor_slots(&self) -> Range<Slot> {
+        self.anchor_slots.clone()
+    }
+
+    /// Returns the number of indices that answered.
+    pub fn count_indices(&self) -> usize {
+        self.index_counts.values().sum()
+    }
+
+    /// Returns a slot that an honest validator has reached, if more than a third answered.
+    pub fn get_confirmed_slot(&self) -> Option<Slot> {
+        let mut slots = Vec::new();
+        for (seal, &count) in &self.index_counts {
+            slots.extend(std::iter::repeat_n(seal.current.bounds.current_slot, count));
+        }
+        slots.sort_unstable();
+        slots.into_iter().nth_back(self.parameters.confirmation_threshold() - 1)
+    }
+
+    /// Returns the peers whose list has `position` as held.
+    pub fn list_holders(&self, position: ListPosition) -> Vec<PeerDetails> {
+        let is_held = |digests: &SlotDigests| {
+            let list = digests.get(&position.anchor_slot).and_then(|digest| self.lists.get(digest));
+            list.is_some_and(|list| list.held.contains(&position.report_hash))
+        };
+        let holders = self.digests.values().filter(|(digests, _)| is_held(digests));
+        holders.flat_map(|(_, peers)| peers.iter().cloned()).collect()
+    }
+
+    /// Counts the statements about `slot`. An index whose list is not known has said nothing.
+    pub fn count_votes(&self, slot: Slot) -> SlotVotes {
+        let (mut votes, mut view_counts) = (SlotVotes::default(), BTreeMap::<_, usize>::new());
+        for (seal, &count) in &self.index_counts {
+            let Some(view) = self.build_view(seal, slot) else { continue };
+            votes.sealed_count += if slot < seal.current.bounds.sealed_end { count } else { 0 };
+            votes.unlisted.add(view.statement, count);
+            *view_counts.entry(view).or_default() += count;
+        }
+        for (view, count) in view_counts {
+            let lists = Vec::from_iter(view.digests.iter().map(|digest| &self.lists[digest]));
+            // What the current holder has excluded stays excluded, whatever a retired key says.
+            let named_count = if view.is_closed { 1 } else { lists.len() };
+            let named =
+                lists.iter().take(named_count).flat_map(|list| list.held.union(&list.unsure));
+            for report_hash in BTreeSet::from_iter(named) {
+                let statement = if lists.iter().any(|list| list.held.contains(report_hash)) {
+                    Statement::Held
+                } else if view.has_silent_predecessor {
+                    Statement::Open
+                } else {
+                    view.statement.min(Statement::Absent)
+                };
+                let report_votes = votes.listed.entry(*report_hash).or_insert(votes.unlisted);
+                report_votes.replace(view.statement, statement, count);
+            }
+        }
+        votes
+    }
+
+    /// A retired key speaks for its index only about what no later holder has decided.
+    fn build_view(&self, seal: &IndexSeal, slot: Slot) -> Option<SlotView> {
+        let (mut key, mut has_silent_predecessor) = (Some(seal.current), false);
+        let mut digests = Vec::from_iter(self.find_list(&seal.current, slot)?);
+        for &(tenure_end, predecessor) in &seal.predecessors {
+            if slot >= tenure_end || key.is_some_and(|key| self.has_decided(&key, slot)) {
+                break;
+            }
+            let list = predecessor.and_then(|predecessor| self.find_list(&predecessor, slot));
+            has_silent_predecessor |= list.is_none();
+            digests.extend(list.flatten());
+            key = predecessor;
+        }
+        let is_closed = slot < seal.current.bounds.closed_end;
+        let statement = match has_silent_predecessor && !is_closed {
+            true => Statement::Open,
+            false => seal.current.bounds.get_statement(&self.parameters, slot),
+        };
+        Some(SlotView { statement, is_closed, has_silent_predecessor, digests })
+    }
+
+    /// Returns whether `seal` is known to hold or exclude every report of `slot`.
+    pub(super) fn has_decided(&self, seal: &KeySeal, slot: Slot) -> bool {
+        let is_sure = |digest: Hash| self.lists[&digest].unsure.is_empty();
+        slot < seal.bounds.closed_end
+            && self.find_list(seal, slot).is_some_and(|digest| digest.is_none_or(is_sure))
+    }
+
+    /// Returns the digest of the list of `seal` for `slot`: `Some(None)` if that list is empty, and
+    /// `None` if it is not known.
+    fn find_list(&self, seal: &KeySeal, slot: Slot) -> Option<Option<Hash>> {
+        match self.digests[&seal.digest].0.get(&slot) {
+            Some(digest) => self.has_list(digest).then_some(Some(*digest)),
+            None => Some(None),
+        }
+    }
+
+    pub(super) fn has_list(&self, digest: &Hash) -> bool {
+        self.lists.contains_key(digest)
+    }
+
+    pub(super) fn add_list(&mut self, list: SlotList) {
+        self.lists.insert(compute_digest(&list), list);
+    }
+
+    /// Returns the digest of `digests`.
+    pub(super) fn add_digests(&mut self, digests: SlotDigests) -> Hash {
+        let digest = compute_digest(&digests);
+        self.digests.entry(digest).or_insert((digests, Vec::new()));
+        digest
+    }
+
+    pub(super) fn get_digests(&self, digest: &Hash) -> &SlotDigests {
+        &self.digests[digest].0
+    }
+
+    /// Returns the digest that the next peer most probably has.
+    pub(super) fn get_commonest_digest(&mut self) -> Hash {
+        let commonest = self.digests.iter().max_by_key(|(_, (_, peers))| peers.len());
+        commonest.map(|(digest, _)| *digest).unwrap_or_else(|| self.add_digests(SlotDigests::new()))
+    }
+
+    pub(super) fn add_sender(&mut self, digest: Hash, peer: PeerDetails) {
+        self.digests.entry(digest).and_modify(|(_, peers)| peers.push(peer));
+    }
+
+    pub(super) fn add_index(&mut self, mut seal: IndexSeal) {
+        // Bounds that differ only beyond the scope are the same answer.
+        let SealBounds { sealed_end, closed_end, .. } = &mut seal.current.bounds;
+        for end in [sealed_end, closed_end] {
+            *end = (*end).max(self.anchor_slots.start).min(self.anchor_slots.end);
+        }
+        *self.index_counts.entry(seal).or_default() += 1;
+    }
+}

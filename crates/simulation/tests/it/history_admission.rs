@@ -1,0 +1,153 @@
+//! Seals admit to history what was certified, and nothing that is late or beyond its quota.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::slice::from_ref;
+
+use coreguard_client::Source;
+use coreguard_protocol::messages::kind;
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
+};
+use futures::future::join_all;
+
+use crate::support::*;
+
+/// Makes `host` never reply on streams of `kinds`.
+pub fn stall_replies(cluster: &Cluster, host: HostIndex, kinds: &'static [u8]) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+        (!kinds.contains(&context.kind) || context.is_initiator).then_some(message)
+    }));
+}
+
+/// Replaces the first `retired_count` guarantors of one group. Their keys then sign and list a second
+/// report for a certified package. Every current validator is honest.
+fn check_late_guarantee_of_retired_keys(retired_count: usize) {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let (group, pair) = (cluster.get_guarantors(0), cluster.get_pair(0));
+        let (package, retired) = (certify_small(cluster, 0).await, &group[..retired_count]);
+        let mut successors = Vec::new();
+        for (index, &validator) in retired.iter().enumerate() {
+            let epoch_count = if index + 1 == retired_count { 100 } else { 1 };
+            successors.push(cluster.replace_validator(validator, epoch_count));
+            cluster.publish_schedule().await;
+        }
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(8)).await;
+
+        let anchor_slot = package.signed.anchor_slot;
+        let forgery = cluster.forge(&package, RepeatedKey::PackageHash, pair, anchor_slot);
+        let peers = Vec::from_iter(retired.iter().map(|&host| FaultyPeer::start(cluster, host)));
+        for peer in &peers {
+            peer.distribute(Route::Listing, from_ref(&forgery)).await;
+        }
+        cluster.wait_slots(120).await;
+
+        let client = cluster.create_client();
+        let has_receipt = client.collect_receipt(&forgery.guarantee).await.is_ok();
+        let read = package.read_back(&client, Source::Shards).await;
+        assert!(
+            !has_receipt && matches!(read, Ok(true)),
+            "late guarantee: has_receipt = {has_receipt}; certified package: read = {read:?}"
+        );
+    });
+}
+
+#[test]
+fn control_two_retired_keys_cannot_confirm_a_late_guarantee() {
+    check_late_guarantee_of_retired_keys(2);
+}
+
+/// Three is V / 3 + 1.
+#[test]
+fn three_retired_keys_cannot_confirm_a_late_guarantee() {
+    check_late_guarantee_of_retired_keys(3);
+}
+
+/// The pair pushes a different quota of reports to each of three disjoint pairs of honest validators.
+/// With its own two confirmations, each report has V / 3 + 1.
+#[test]
+fn confirmation_does_not_multiply_the_quota_of_a_guarantor_group() {
+    /// `MAX_REPORTS_PER_SLOT * rotation_slots + MAX_REPORT_BURST`.
+    const QUOTA: usize = 6 * 4 + 24;
+    run(async |cluster| {
+        let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+        let template = prepare_small(cluster, 0);
+        let forgeries: Vec<_> = (0..3 * QUOTA)
+            .map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot))
+            .collect();
+        let peers = pair.map(|host| FaultyPeer::start(cluster, host));
+        let honest_hosts = cluster.list_running_hosts();
+        for (batch, hosts) in forgeries.chunks(QUOTA).zip(honest_hosts.chunks(2)) {
+            for &host in hosts {
+                join_all(batch.iter().map(|forgery| push_shard(cluster, &peers[0], host, forgery)))
+                    .await;
+            }
+        }
+        for peer in &peers {
+            peer.distribute(Route::Listing, &forgeries).await;
+        }
+        cluster.wait_slots(60).await;
+
+        let client = cluster.create_client();
+        let mut shard_counts = vec![0; cluster.hosts.len()];
+        for forgery in &forgeries {
+            for host in cluster.list_assurers(&client, &forgery.guarantee).await {
+                shard_counts[usize::from(host)] += 1;
+            }
+        }
+        // A validator also stores the reports that a quorum has admitted without it.
+        let max_count = QUOTA * honest_hosts.len() / (cluster.parameters().quorum() - pair.len());
+        assert!(
+            shard_counts.iter().all(|&count| count <= max_count),
+            "shard_counts = {shard_counts:?}, with QUOTA = {QUOTA} and max_count = {max_count}"
+        );
+    });
+}
+
+async fn push_shard(cluster: &Cluster, peer: &FaultyPeer, host: HostIndex, forgery: &Forgery) {
+    let index = cluster.parameters().get_shard_index(forgery.guarantee.core(), host);
+    let shard = forgery.shards.as_ref().unwrap().get_shard(index).unwrap();
+    let messages =
+        [forgery.guarantee.encode(), shard.bundle_shard, shard.segment_shards, shard.justification];
+    peer.send_request(host, kind::PUSH_SHARD, messages.into()).await.unwrap();
+}
+
+/// Host 0 returns after it missed a certified package. A third of the validators claim to be synced
+/// and list nothing, and the listings of the others time out.
+fn check_backfill_with_empty_listings(validator_count: HostIndex) {
+    run_with(ClusterConfig::new(1, validator_count), async |cluster| {
+        cluster.kill([0]);
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        let first_faulty_host = validator_count - validator_count / 3;
+        let _peers: Vec<_> = (first_faulty_host..validator_count)
+            .map(|host| FaultyPeer::start(cluster, host))
+            .collect();
+        for host in 1..first_faulty_host {
+            stall_replies(cluster, host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]);
+        }
+        cluster.restart([0]).await;
+        let has_skipped_package = |cluster: &Cluster| {
+            let status = cluster.get_host(0).get_status().unwrap();
+            status.custody.is_complete_before(package.signed.anchor_slot + 1)
+                && status.store.record_count == 0
+        };
+        assert!(
+            !cluster.wait_until(12, has_skipped_package).await,
+            "host 0 lacks the package of slot {} and reports {:?}",
+            package.signed.anchor_slot,
+            cluster.get_host(0).get_status().unwrap().custody
+        );
+    });
+}
+
+#[test]
+fn control_faulty_third_of_39_validators_cannot_make_a_backfill_skip_a_page() {
+    check_backfill_with_empty_listings(39);
+}
+
+#[test]
+fn faulty_third_of_42_validators_cannot_make_a_backfill_skip_a_page() {
+    check_backfill_with_empty_listings(42);
+}
