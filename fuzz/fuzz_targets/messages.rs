@@ -51,6 +51,14 @@ fn check(data: &[u8]) -> Option<()> {
         17 => _ = decode::<Vec<(ValIndex, ShardParts)>>(data),
         18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
         19 => _ = decode::<EarlyShardHeader>(data)?.get_part_lens(schedule.parameters()),
+        20 => _ = decode::<SealRequest>(data)?.scope.is_within_limit(schedule.parameters()),
+        21 => _ = decode::<Seal>(data)?.bounds.get_statement(schedule.parameters(), 0),
+        22 => {
+            let request: SlotListsRequest = decode(data)?;
+            let lists = request.get_scope().build_lists([FIXTURE.receipt.guarantee()]);
+            assert!(request.select_lists(lists).len() <= request.slots.len());
+        }
+        23 => _ = decode::<SlotList>(data),
         _ => _ = decode::<LotteryStatus>(data),
     }
     Some(())
@@ -66,6 +74,10 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (4_u8, GroupUpdate::Guaranteed(Box::new(guarantee.clone()))).encode(),
         (5_u8, GuaranteeLookup::Found(vec![guarantee.clone()])).encode(),
         [vec![15], vec![0; 886]].concat(),
+        (20_u8, 0..8_u32, vec![0_u16], [0_u8; 32]).encode(),
+        (21_u8, [8_u32; 3], Some(vec![(1_u32, [1_u8; 32])])).encode(),
+        (22_u8, vec![0_u16], vec![0_u32, 1]).encode(),
+        (23_u8, vec![[1_u8; 32]], vec![[2_u8; 32]]).encode(),
     ]
 }
 

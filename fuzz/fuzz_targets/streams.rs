@@ -132,6 +132,8 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ),
         (&[kind::FIND_GUARANTEES], &[&GuaranteeKey::Package(package.hash()).encode()]),
         (&[kind::LIST_GUARANTEES], &[&list.encode()]),
+        (&[kind::GET_SEAL], &[&(0..8_u32, vec![0_u16], [0_u8; 32]).encode()]),
+        (&[kind::GET_SLOT_LISTS], &[&(vec![0_u16], vec![0_u32, 1]).encode()]),
         (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
         (&[kind::GET_SCHEDULE_RANGE], &[&(0_u32, 0_u32, u32::MAX).encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),

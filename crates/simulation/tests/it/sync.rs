@@ -115,8 +115,10 @@ fn backfill_copies_and_confirms_a_page_once() {
         let count_requests = |kind| kinds.iter().filter(|&&other| other == kind).count();
         assert_eq!(count_requests(kind::FIND_GUARANTEES), 1);
         assert_eq!(count_requests(kind::GET_SLOT_LISTS), 1, "{kinds:?}");
-        // One round asks each peer at most once, and so does the sweep's sample.
-        assert!((1..=2 * 8).contains(&count_requests(kind::GET_SEAL)), "{kinds:?}");
+        // The round that admits them asks each peer at most once.
+        let admission_kinds = kinds.iter().take_while(|&&kind| kind != kind::FIND_GUARANTEES);
+        let seal_count = admission_kinds.filter(|&&kind| kind == kind::GET_SEAL).count();
+        assert!((1..=8).contains(&seal_count), "{kinds:?}");
     });
 }
 
