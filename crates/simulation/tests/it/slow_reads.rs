@@ -6,7 +6,10 @@ use std::{iter::repeat, sync::Arc, time::Duration};
 
 use coreguard_client::{Client, PackageBuilder, Source};
 use coreguard_network::{TrafficClass, get_transfer_time, simulation::Link};
-use coreguard_protocol::messages::{GuaranteeKey, ShardRequest};
+use coreguard_protocol::{
+    codec,
+    messages::{GuaranteeKey, SegmentsRequest, ShardRequest, kind},
+};
 use coreguard_request::{methods::GetBundleShard, start_call};
 use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_peer};
 use futures::future::join_all;
@@ -110,6 +113,18 @@ fn reader_waits_while_slow_peers_hold_all_reply_memory() {
             }
         }
         sleep(Duration::from_secs(1)).await;
+        // With some seeds, the slow peers take longer to fill a guarantor's memory.
+        let (segments_root, prober) = (package.exports.root().into(), cluster.create_client());
+        let probe =
+            codec::encode(&SegmentsRequest { segments_root, segment_indices: (0..32).collect() });
+        for host in cluster.get_guarantors(0) {
+            while exchange(prober.endpoint(), host, kind::GET_SEGMENTS, &[&probe]).await.is_ok() {
+                assert!(
+                    cluster.get_slot() < package.signed.anchor_slot + 4,
+                    "host {host} has memory"
+                );
+            }
+        }
         let elapsed = time_read(&cluster.create_client(), &package).await;
         assert!(elapsed > Duration::from_secs(5), "the read did not have to wait: {elapsed:?}");
     });
