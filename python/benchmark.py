@@ -15,12 +15,15 @@ from coreguard import Client, Network, build_package, load_key
 RUN_COUNT = 5
 
 
-async def time_python(devnet: Path, core: int, file: Path) -> float:
+async def time_python(
+    devnet: Path, core: int, file: Path, binary: Path | None, is_checked: bool
+) -> float:
     """Returns the milliseconds from reading `file` to the verified receipt, with a new client."""
     network, key = Network.load(devnet / "network.json"), load_key(devnet / "builder.key")
-    async with Client(network) as client:
+    async with Client(network, binary=binary) as client:
         start = time.perf_counter()
-        receipt = await client.submit_package(build_package(network, key, core, file.read_bytes()))
+        package = build_package(network, key, core, file.read_bytes())
+        receipt = await client.submit_package(package, report_check=is_checked)
         elapsed_ms = 1000 * (time.perf_counter() - start)
     receipt.report.verify_file(file.read_bytes())
     return elapsed_ms
@@ -44,19 +47,24 @@ def main() -> None:
     with TemporaryDirectory() as directory:
         file = Path(directory, "data")
         for size in (1_000, 12_000_000):
-            times: dict[str, list[float]] = {"python": [], "cli": []}
+            times: dict[str, list[float]] = {
+                name: [] for name in ("unchecked", "numpy", "binary", "cli")
+            }
             for core in range(RUN_COUNT):
                 for name, values in times.items():
                     file.write_bytes(os.urandom(size))
                     time.sleep(2)  # Stays below the rate limit, and lets the last scatter finish.
+                    binary = arguments.binary if name == "binary" else None
                     values.append(
                         time_cli(arguments.binary, arguments.devnet, core, file)
                         if name == "cli"
-                        else asyncio.run(time_python(arguments.devnet, core, file))
+                        else asyncio.run(
+                            time_python(arguments.devnet, core, file, binary, name != "unchecked")
+                        )
                     )
             for name, values in times.items():
                 spread = f"{min(values):.0f}-{max(values):.0f}"
-                print(f"{size:>10} bytes  {name:<6}  median {median(values):.0f} ms ({spread})")
+                print(f"{size:>10} bytes  {name:<9}  median {median(values):.0f} ms ({spread})")
 
 
 if __name__ == "__main__":

@@ -5,12 +5,13 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from harness import generate_data, run_cli
+from harness import BINARY, generate_data, run_cli
 
 from coreguard import (
     Client,
     Description,
     Import,
+    InvalidDataError,
     Journal,
     OutcomeUnknownError,
     Program,
@@ -20,6 +21,7 @@ from coreguard import (
     ReportMismatchError,
     WorkError,
 )
+from coreguard.bundle import verify_bundle
 
 
 def load_program(name, export_count=0, **options):
@@ -95,3 +97,46 @@ async def test_oversize_program_arguments_are_rejected(devnet, client, options):
     package = devnet.build_package(0, b"", program=load_program("hello", **options))
     with pytest.raises(RejectedError, match="OVERSIZE"):
         await client.submit_package(package)
+
+
+async def test_bundle_and_input_of_a_pvm_package_are_fetched(devnet, client, receipt, tmp_path):
+    exporter, data, program = receipt.report, generate_data(9_000), load_program("hello")
+    imports = (Import(exporter.segments_root, 7), Import(exporter.package_hash, 2, True))
+    package = devnet.build_package(2, data, program=program, imports=imports)
+    guarantee = (await client.submit_package(package, report_check=False)).guarantee
+    assert await client.fetch_file(guarantee) == data
+    bundle = await client.fetch_bundle(guarantee)
+    assert bundle.extrinsics == (data, program.blob)
+    assert list(bundle.imports) == await client.fetch_segments(receipt.guarantee, [7, 2])
+    options = {"network": devnet.network_path, "package": f"0x{package.hash.hex()}"}
+    run_cli("fetch", "bundle", output=tmp_path / "bundle", **options)
+    assert bundle.encoding == (tmp_path / "bundle").read_bytes()
+    for offset in (0, len(package.encoding), -1):
+        damaged = bytearray(bundle.encoding)
+        damaged[offset] ^= 1
+        with pytest.raises(InvalidDataError):
+            verify_bundle(client.network, guarantee.report, bytes(damaged))
+
+
+async def test_import_beyond_the_exports_is_rejected(devnet, client, receipt):
+    report = receipt.report
+    for core, source in enumerate([report.segments_root, report.package_hash]):
+        imports = [Import(source, index, bool(core)) for index in (report.export_count, 0)]
+        with pytest.raises(RejectedError, match="has no segment 131"):
+            await client.submit_package(devnet.build_package(core, b"data", imports=imports))
+
+
+async def test_false_refusals_do_not_reject_an_existing_import(devnet, receipt):
+    package = devnet.build_package(1, b"data", imports=[(receipt.report.segments_root, 130)])
+    replies = {200: [bytes([3, Reason.INDEX_OUT_OF_RANGE, 0, 0, 0, 0])], 209: []}
+    async with (
+        devnet.mock_validators(devnet.get_guarantor_indices(1)[:2], replies) as (network, _),
+        Client(network) as client,
+    ):
+        with pytest.raises(OutcomeUnknownError):
+            await client.submit_package(package)
+
+
+async def test_binary_computes_the_certified_report(devnet, published_package, receipt):
+    async with Client(devnet.network, binary=BINARY) as client:
+        assert await client.compute_report(published_package) == receipt.report

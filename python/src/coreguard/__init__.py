@@ -1,5 +1,6 @@
 """A coreguard client that speaks JAMNP-S: submit data, verify receipts, fetch proven segments."""
 
+from .bundle import Bundle
 from .client import Client
 from .crypto import load_key
 from .cursor import Cursor
@@ -31,6 +32,7 @@ from .report import Report, WorkError
 __all__ = [
     "MAX_FILE_SIZE",
     "SEGMENT_SIZE",
+    "Bundle",
     "BusyError",
     "Certificate",
     "Client",

@@ -1,18 +1,61 @@
-"""Rebuilds a report's bundle from its shards."""
+"""Rebuilds a report's bundle from its shards, and verifies it."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 
-from .codec import encode_int
+from .codec import Reader, decode_exact, encode_int
 from .erasure import recover_data_shards
 from .errors import InvalidDataError
-from .merkle import compute_root_from_bundle_shard
+from .merkle import MAX_PROOF_LENGTH, SEGMENT_SIZE, Segment, compute_root_from_bundle_shard
+from .network import Network
+from .package import PackageHeader, read_bundle_header, read_extrinsics
 from .peers import Holder, Peers
 from .report import Report
 from .transport import Connection
 
 # Up to ten siblings and the root of the segment shards, each of at most 65 bytes.
 _MAX_JUSTIFICATION_SIZE = 11 * 65
+
+
+@dataclass(frozen=True)
+class Bundle:
+    """A package with its extrinsics and imports, each verified against the package."""
+
+    header: PackageHeader
+    extrinsics: tuple[bytes, ...] = field(repr=False)
+    imports: tuple[Segment, ...] = field(repr=False)
+    encoding: bytes = field(repr=False)
+
+    def get_program_input(self) -> bytes:
+        """Returns the extrinsics before the program, if the only work item runs PVM code."""
+        match self.header.items:
+            case [item] if item.is_pvm:
+                return b"".join(self.extrinsics[:-1])
+        raise InvalidDataError("the package neither published a file nor ran one PVM program")
+
+
+def verify_bundle(network: Network, report: Report, encoding: bytes) -> Bundle:
+    """Raises `InvalidDataError` unless `encoding` is the bundle of the package of `report`."""
+
+    def read_bundle(reader: Reader) -> Bundle:
+        header = read_bundle_header(reader, network, report.package_hash)
+        extrinsics, mappings = read_extrinsics(reader, header), dict(report.mappings)
+        if mappings.keys() != {each.source for each in header.imports if each.is_by_package}:
+            raise InvalidDataError("the report's mappings are not those of the imported packages")
+        imports = read_imports(reader, header.resolve_imports(mappings))
+        return Bundle(header, extrinsics, imports, encoding)
+
+    return decode_exact(encoding, read_bundle)
+
+
+def read_imports(reader: Reader, keys: Sequence[tuple[bytes, int]]) -> tuple[Segment, ...]:
+    """Reads a bundle's segments and proofs, and verifies each against its root and index."""
+    chunks, imports = [reader.read_bytes(SEGMENT_SIZE) for _ in keys], []
+    for (root, index), data in zip(keys, chunks, strict=True):
+        imports.append(segment := Segment(index, data, reader.read_hashes()))
+        segment.verify(root, 1 << min(len(segment.proof), MAX_PROOF_LENGTH))
+    return tuple(imports)
 
 
 async def fetch_bundle(peers: Peers, holders: Iterable[Holder], report: Report) -> bytes:

@@ -3,8 +3,9 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from pathlib import Path
 
-from .bundle import fetch_bundle
+from .bundle import fetch_bundle, read_imports
 from .codec import Reader
 from .errors import (
     CoreguardError,
@@ -15,18 +16,15 @@ from .errors import (
 )
 from .failover import GuaranteeCallback
 from .hedging import cancel_tasks, run_hedged
-from .lookup import KeyKind, request_lookups
-from .merkle import MAX_PROOF_LENGTH, SEGMENT_SIZE, Segment
-from .network import Validator
+from .imports import fetch_exports
+from .merkle import Segment
 from .outcome import submit_package
 from .package import Package, verify_extrinsics, verify_package
 from .peers import Peers
-from .receipt import Guarantee, Receipt
+from .receipt import Receipt
 from .refine import Refinement, can_refine, compute_report
 from .report import Report
 from .search import find_guarantee
-from .segments import fetch_segments
-from .transport import Connection
 
 ReportCheck = bool | Report | Callable[[Package], Awaitable[Report]]
 """Whether to compute the expected report, or that report, or a function that returns it."""
@@ -37,8 +35,9 @@ _logger = logging.getLogger(__name__)
 class ReportChecker:
     """Computes the report of one package, and compares it with the certified one."""
 
-    def __init__(self, peers: Peers, package: Package) -> None:
+    def __init__(self, peers: Peers, package: Package, binary: str | Path | None) -> None:
         self._peers = peers
+        self._binary = binary
         self._package = package
         self._header = verify_package(peers.network, package)
 
@@ -73,12 +72,15 @@ class ReportChecker:
         if refinements is None and not can_refine(self._header):
             raise ValueError("refinements are required for a program other than publish")
         mappings = await self._fetch_mappings()
-        keys = self._resolve_imports(mappings)
+        keys = self._header.resolve_imports(mappings)
         roots = list({root for root, _ in keys})
 
         async def fetch_root(root: bytes) -> list[tuple[tuple[bytes, int], Segment]]:
             indices = sorted({index for each, index in keys if each == root})
-            return [((root, each.index), each) for each in await self._fetch_exports(root, indices)]
+            return [
+                ((root, each.index), each)
+                for each in await fetch_exports(self._peers, root, indices)
+            ]
 
         results = await run_hedged(roots, fetch_root, len(roots))
         segments = dict(entry for entries in results for entry in entries)
@@ -107,16 +109,12 @@ class ReportChecker:
     async def _compute_from_bundle(self, report: Report) -> Report | None:
         """Uses the imports in the bundle of `report`. Returns `None` if one is not proven."""
         mappings = await self._fetch_mappings()
-        keys = self._resolve_imports(mappings)
+        keys = self._header.resolve_imports(mappings)
         holders = await self._peers.fetch_holders(report.anchor_slot)
         reader = Reader(await fetch_bundle(self._peers, holders, report))
-        imports = []
         try:
             reader.read_bytes(len(self._package.encoding) + len(self._package.extrinsic_data))
-            chunks = [reader.read_bytes(SEGMENT_SIZE) for _ in keys]
-            for (root, index), data in zip(keys, chunks, strict=True):
-                imports.append(segment := Segment(index, data, reader.read_hashes()))
-                segment.verify(root, 1 << min(len(segment.proof), MAX_PROOF_LENGTH))
+            imports = read_imports(reader, keys)
         except InvalidDataError:
             return None
         return await self._compute_in_thread(imports, mappings)
@@ -127,7 +125,7 @@ class ReportChecker:
         mappings: Mapping[bytes, bytes],
         refinements: Sequence[Refinement] | None = None,
     ) -> Report:
-        inputs = (self._package, self._header, imports, mappings, refinements)
+        inputs = (self._package, self._header, imports, mappings, refinements, self._binary)
         return await asyncio.to_thread(compute_report, self._peers.network.parameters, *inputs)
 
     async def _fetch_mappings(self) -> dict[bytes, bytes]:
@@ -135,24 +133,3 @@ class ReportChecker:
             package_hash: (await find_guarantee(self._peers, package_hash)).report.segments_root
             for package_hash in {each.source for each in self._header.imports if each.is_by_package}
         }
-
-    def _resolve_imports(self, mappings: Mapping[bytes, bytes]) -> list[tuple[bytes, int]]:
-        return [
-            (mappings[each.source] if each.is_by_package else each.source, each.segment_index)
-            for each in self._header.imports
-        ]
-
-    async def _fetch_exports(self, root: bytes, indices: Sequence[int]) -> list[Segment]:
-        """Any report of `root` will do, since each segment is proven against `root` itself."""
-        peers = self._peers
-
-        async def request_exporters(connection: Connection, _: Validator) -> list[Guarantee]:
-            [found] = await request_lookups(peers, connection, KeyKind.SEGMENTS_ROOT, [root])
-            if exporters := [each for each in found if each.report.export_count > max(indices)]:
-                return exporters
-            raise UnavailableError(f"segment {max(indices)} of root 0x{root.hex()} is unknown")
-
-        validators = peers.sort_validators(await peers.fetch_current_validators())
-        exporters = await peers.query_validators(validators, request_exporters)
-        [segments] = await run_hedged(exporters, lambda each: fetch_segments(peers, each, indices))
-        return segments

@@ -3,10 +3,12 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .bundle import Bundle, fetch_bundle, verify_bundle
 from .check import ReportCheck, ReportChecker
 from .clock import sync_clock
 from .cursor import Cursor
@@ -19,7 +21,7 @@ from .listing import ListedPackage, list_packages
 from .lookup import collect_receipt
 from .merkle import Segment
 from .network import Network
-from .package import Imports, Package, Program, build_package
+from .package import PUBLISH_CODE_HASH, Imports, Package, Program, build_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
 from .refine import Refinement
@@ -35,10 +37,12 @@ _DEFAULT_TIMEOUT_SECS = 90.0
 class Client:
     """A builder's and reader's view of a network. Use it as `async with Client(network)`.
 
-    Nothing that a validator sends is returned before it is verified.
+    Nothing that a validator sends is returned before it is verified. With `binary`, the path of the
+    `coreguard` executable, the report check runs its erasure coding there, and not in NumPy.
     """
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, *, binary: str | Path | None = None) -> None:
+        self._binary = binary
         self._peers = Peers(network)
 
     async def __aenter__(self) -> Self:
@@ -67,7 +71,7 @@ class Client:
         the expected report or an async function from the package to it. Raises `RejectedError`,
         `ExpiredError`, `OutcomeUnknownError` or `ReportMismatchError`.
         """
-        checker = ReportChecker(self._peers, package)
+        checker = ReportChecker(self._peers, package, self._binary)
         return await checker.submit_package(report_check, _get_deadline(timeout_secs), on_guarantee)
 
     async def submit_resumable(
@@ -98,7 +102,7 @@ class Client:
             )
 
         async def submit_package(package: Package) -> Receipt:
-            checker = ReportChecker(self._peers, package)
+            checker = ReportChecker(self._peers, package, self._binary)
             return await checker.submit_package(report_check, deadline, on_guarantee)
 
         packages_by_core = {}
@@ -124,7 +128,7 @@ class Client:
 
         Unless the program is `publish`, `refinements` must have the outcome of each work item.
         """
-        return await ReportChecker(self._peers, package).compute_report(refinements)
+        return await ReportChecker(self._peers, package, self._binary).compute_report(refinements)
 
     async def wait_for_receipt(
         self, package_hash: bytes, core: int, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
@@ -185,8 +189,18 @@ class Client:
         """Returns proven exports from a signer, or else from any R validators' shards."""
         return await fetch_segments(self._peers, guarantee, indices, from_shards=from_shards)
 
+    async def fetch_bundle(self, guarantee: Guarantee) -> Bundle:
+        """Rebuilds the bundle from shards (CE 138), and verifies it against the package hash."""
+        report = guarantee.report
+        await self._peers.verify_guarantee(guarantee, report.package_hash)
+        holders = await self._peers.fetch_holders(report.anchor_slot)
+        encoding = await fetch_bundle(self._peers, holders, report)
+        return await asyncio.to_thread(verify_bundle, self.network, report, encoding)
+
     async def fetch_file(self, guarantee: Guarantee, *, from_shards: bool = False) -> bytes:
-        """Returns the data that a `publish` package exported."""
+        """Returns the data that a `publish` package exported, or a PVM program's input."""
+        if guarantee.report.digests[0].code_hash != PUBLISH_CODE_HASH:
+            return (await self.fetch_bundle(guarantee)).get_program_input()
         size, indices = guarantee.report.get_file_size(), range(guarantee.report.export_count)
         segments = await self.fetch_segments(guarantee, indices, from_shards=from_shards)
         return b"".join(segment.data for segment in segments)[:size]

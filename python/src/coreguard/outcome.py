@@ -6,6 +6,7 @@ from contextlib import aclosing, suppress
 from .codec import encode_int
 from .errors import ExpiredError, OutcomeUnknownError, Reason, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback
+from .imports import find_import_beyond_exports
 from .lookup import collect_receipt, request_guarantees, request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .package import Package, PackageHeader, verify_package
@@ -60,6 +61,11 @@ class _Resolver:
 
     async def resolve_outcome(self) -> Receipt:
         failover = self._failover
+        if failover.count_refusals(Reason.INDEX_OUT_OF_RANGE) and (
+            missing := await find_import_beyond_exports(self._peers, self._header.imports)
+        ):
+            detail = f"0x{missing.source.hex()} has no segment {missing.segment_index}"
+            raise RejectedError(Reason.INDEX_OUT_OF_RANGE, detail)
         while failover.guarantee is None:
             await self._check_rosters()
             if guarantee := await self._poll_guarantee():

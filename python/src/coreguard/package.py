@@ -1,6 +1,6 @@
 """Builds work packages, and checks any package before it is sent."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple, Self
@@ -138,10 +138,14 @@ class WorkItem:
     def input_size(self) -> int:
         return len(self.payload) + self.extrinsic_size + len(self.imports) * limits.IMPORT_SIZE
 
+    @property
+    def is_pvm(self) -> bool:
+        """Whether the last extrinsic is the program."""
+        return bool(self.extrinsics) and self.extrinsics[-1][0] == self.code_hash
+
     def is_permitted(self, roster: Roster) -> bool:
-        is_pvm = bool(self.extrinsics) and self.extrinsics[-1][0] == self.code_hash
         code_hashes = roster.code_hashes
-        return self.code_hash in code_hashes or (is_pvm and _PVM_CODE_HASH in code_hashes)
+        return self.code_hash in code_hashes or (self.is_pvm and _PVM_CODE_HASH in code_hashes)
 
 
 @dataclass(frozen=True)
@@ -179,6 +183,13 @@ class PackageHeader:
     @property
     def imports(self) -> tuple[Import, ...]:
         return tuple(each for item in self.items for each in item.imports)
+
+    def resolve_imports(self, mappings: Mapping[bytes, bytes]) -> list[tuple[bytes, int]]:
+        """Returns the segments root and the index of each import."""
+        return [
+            (mappings[each.source] if each.is_by_package else each.source, each.segment_index)
+            for each in self.imports
+        ]
 
 
 def build_package(
@@ -232,22 +243,30 @@ def verify_package(network: Network, package: Package) -> PackageHeader:
 
 def decode_bundle_header(network: Network, bundle: bytes, package_hash: bytes) -> PackageHeader:
     """Raises `InvalidDataError` unless `bundle` starts with the package of `package_hash`."""
-    reader = Reader(bundle[: limits.MAX_PACKAGE_SIZE])
+    return read_bundle_header(Reader(bundle[: limits.MAX_PACKAGE_SIZE]), network, package_hash)
+
+
+def read_bundle_header(reader: Reader, network: Network, package_hash: bytes) -> PackageHeader:
+    """As `decode_bundle_header`, for a `reader` at the start of a bundle."""
     header = PackageHeader.read(reader, network)
-    if compute_hash(bundle[: reader.offset]) != package_hash:
+    if compute_hash(reader.data[: reader.offset]) != package_hash:
         raise InvalidDataError(f"bundle does not start with package 0x{package_hash.hex()}")
     return header
 
 
+def read_extrinsics(reader: Reader, header: PackageHeader) -> tuple[bytes, ...]:
+    """Raises `InvalidDataError` unless the extrinsics have the hashes in `header`."""
+    extrinsics = []
+    for digest, size in (each for item in header.items for each in item.extrinsics):
+        extrinsics.append(reader.read_bytes(size))
+        if compute_hash(extrinsics[-1]) != digest:
+            raise InvalidDataError(f"extrinsic_data lacks extrinsic 0x{digest.hex()}")
+    return tuple(extrinsics)
+
+
 def verify_extrinsics(package: Package, header: PackageHeader) -> None:
     """Raises `InvalidDataError` unless `package.extrinsic_data` has the hashes in `header`."""
-
-    def read_extrinsics(reader: Reader) -> None:
-        for digest, size in (each for item in header.items for each in item.extrinsics):
-            if compute_hash(reader.read_bytes(size)) != digest:
-                raise InvalidDataError(f"extrinsic_data lacks extrinsic 0x{digest.hex()}")
-
-    decode_exact(package.extrinsic_data, read_extrinsics)
+    decode_exact(package.extrinsic_data, partial(read_extrinsics, header=header))
 
 
 def _build_item(data: bytes, program: Program | None, imports: tuple[Import, ...]) -> WorkItem:

@@ -1,7 +1,11 @@
 """Computes the report of a bundle, as "Check a report" in docs/protocol.md defines it."""
 
+import json
+import subprocess
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 
@@ -40,8 +44,9 @@ def compute_report(
     imports: Sequence[Segment],
     mappings: Mapping[bytes, bytes],
     refinements: Sequence[Refinement] | None = None,
+    binary: str | Path | None = None,
 ) -> Report:
-    """Without `refinements`, `can_refine(header)` must hold."""
+    """Without `refinements`, `can_refine(header)` must hold. `binary` computes the roots."""
     if refinements is None:
         refinements = _refine_items(header.items, package.extrinsic_data)
     digests, output_size = [], 0
@@ -61,7 +66,10 @@ def compute_report(
 
     parts = [package.encoding, package.extrinsic_data, *(segment.data for segment in imports)]
     bundle = b"".join([*parts, *(encode_list(segment.proof) for segment in imports)])
-    erasure_root, segments_root = compute_roots(parameters, bundle, exports)
+    if binary is None:
+        erasure_root, segments_root = compute_roots(parameters, bundle, exports)
+    else:
+        erasure_root, segments_root = _run_commit(binary, parameters, bundle, exports)
     fields = [
         package.hash + encode_int(len(bundle), 4),
         erasure_root + encode_int(parameters.validator_count, 2),
@@ -92,6 +100,19 @@ def compute_roots(
         for bundle_hash, shard in zip(bundle_hashes, encode_shards(rows, shard_count), strict=True)
     ]
     return compute_tree_root(b"".join(leaves), 64), segments_root
+
+
+def _run_commit(
+    binary: str | Path, parameters: Parameters, bundle: bytes, exports: Sequence[bytes]
+) -> tuple[bytes, bytes]:
+    """Returns the result of `compute_roots` from `coreguard commit`, which holds no GIL."""
+    with TemporaryDirectory() as directory:
+        command = [str(binary), "commit", "--json", f"--validators={parameters.validator_count}"]
+        for name, data in [("bundle", bundle), ("exports", b"".join(exports))]:
+            Path(directory, name).write_bytes(data)
+            command += [f"--{name}", str(Path(directory, name))]
+        roots = json.loads(subprocess.check_output(command))
+    return bytes.fromhex(roots["erasure_root"][2:]), bytes.fromhex(roots["segments_root"][2:])
 
 
 def _refine_items(items: Sequence[WorkItem], extrinsic_data: bytes) -> list[Refinement]:

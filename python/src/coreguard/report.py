@@ -1,6 +1,7 @@
 """Work reports. Only a report that the Gray Paper permits decodes."""
 
 from collections.abc import Sequence
+from copy import copy
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple, Self
@@ -75,6 +76,8 @@ class Report:
     context: Context
     core: int
     authorizer_hash: bytes
+    mappings: tuple[tuple[bytes, bytes], ...]
+    """The hash and the segments root of each package that is imported by hash."""
     digests: tuple[Digest, ...]
     encoding: bytes = field(repr=False)
 
@@ -87,16 +90,18 @@ class Report:
         context, core = Context.read(reader), reader.read_compact()
         authorizer_hash = reader.read_hash()
         auth_gas, auth_output = reader.read_compact(), reader.read_blob()
+        mapping_reader = copy(reader)
         dependencies = context.prerequisites + reader.read_sorted_keys(value_size=32)
         digests = reader.read_list(Digest.read)
         check_limit("bundle length", bundle_length, limits.MAX_BUNDLE_SIZE, minimum=1)
         check_limit("auth gas", auth_gas, limits.MAX_AUTH_GAS)
         check_limit("dependency count", len(dependencies), limits.MAX_DEPENDENCIES)
         _check_digests(digests, export_count, auth_output)
+        mappings = mapping_reader.read_list(lambda each: (each.read_hash(), each.read_hash()))
         encoding = reader.data[start : reader.offset]
         return cls(
             *(package_hash, bundle_length, erasure_root, shard_count, segments_root, export_count),
-            *(context, core, authorizer_hash, digests, encoding),
+            *(context, core, authorizer_hash, mappings, digests, encoding),
         )
 
     @property
