@@ -73,8 +73,10 @@ async def test_report_with_imports_is_computed(
     root, package_hash = receipt.report.segments_root, receipt.report.package_hash
     imports = [(root, 130), Import(package_hash, 64, is_by_package=True), (root, 130), (root, 0)]
     package = devnet.build_package(0, bytes([is_exporter_available]), imports=imports)
-    unused_method = "_compute_from_bundle" if is_exporter_available else "_fetch_exports"
-    monkeypatch.setattr(ReportChecker, unused_method, raise_unavailable)
+    if is_exporter_available:
+        monkeypatch.setattr(ReportChecker, "_compute_from_bundle", raise_unavailable)
+    else:
+        monkeypatch.setattr("coreguard.check.fetch_exports", raise_unavailable)
     importer = await client.submit_package(package)
     async with connect_to_colluders(devnet, importer, package_hash + root) as (other_client, _):
         with pytest.raises(ReportMismatchError) as raised:

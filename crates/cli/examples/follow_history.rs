@@ -1,4 +1,5 @@
-//! Measures `coreguard follow` from a cold start over a prepared history of both cores.
+//! Measures `coreguard follow` from a cold start over a prepared history of both cores, and the
+//! peak memory of `coreguard list`.
 
 mod history;
 
@@ -56,5 +57,9 @@ async fn main() -> Result<()> {
         ensure!(lines.len() == packages as usize, "only {} lines are distinct", lines.len());
         println!("{packages} packages in {:.1} s", start_time.elapsed().as_secs_f64());
     }
+    let mut command = Command::new("time");
+    command.args(["--format=list of one core: %e s, %M KiB", "--"]).arg(&binary);
+    command.args("list --network network.json --core 0 --json".split(' '));
+    ensure!(command.current_dir(directory).stdout(Stdio::null()).status()?.success());
     Ok(())
 }

@@ -1,8 +1,9 @@
 //! How commands describe a package.
 
-use coreguard_client::authority::ProgramId;
+use coreguard_client::{Description, authority::ProgramId};
 use coreguard_protocol::{
-    Package, Parameters, Public, RootIdentifier, VerifiedGuarantee, VerifiedReceipt, hex::to_hex,
+    ImportSpec, Package, Parameters, Public, RootIdentifier, VerifiedGuarantee, VerifiedReceipt,
+    hex::to_hex,
 };
 use coreguard_refine::BuilderAuthorizer;
 use serde_json::{Value, json};
@@ -15,15 +16,15 @@ pub const TABLE_HEADER: &str = concat!(
     "package_hash                                                        ",
     "segments_root                                                       ",
     "status      core  authorizer_hash                                                     ",
-    "import_count  results"
+    "import_count  builder                                                             results"
 );
 
 /// Returns one line, with the program and the result of each work item at its end.
-pub fn format_row(guarantee: &VerifiedGuarantee, status: &str) -> String {
+pub fn format_row(guarantee: &VerifiedGuarantee, builder: Option<Public>, status: &str) -> String {
     let results = (list_programs(guarantee).into_iter().zip(guarantee.format_results()))
         .map(|(program, result)| format!("{program}:{result}"));
     format!(
-        "{:<11}  {:<12}  {}  {}  {status:10}  {:<4}  {}  {:<12}  {}",
+        "{:<11}  {:<12}  {}  {}  {status:10}  {:<4}  {}  {:<12}  {:66}  {}",
         guarantee.anchor_slot(),
         guarantee.export_count(),
         to_hex(&guarantee.package_hash()),
@@ -31,6 +32,7 @@ pub fn format_row(guarantee: &VerifiedGuarantee, status: &str) -> String {
         guarantee.core(),
         to_hex(&guarantee.report().authorizer_hash),
         guarantee.count_imports(),
+        builder.as_ref().map_or("-".into(), to_hex),
         Vec::from_iter(results).join(","),
     )
 }
@@ -69,7 +71,7 @@ impl Report {
             .with("outputs", Value::from_iter(outputs))
             .with("import_count", guarantee.count_imports())
             .with("imported_packages", Value::from_iter(imported_packages))
-            .with("imports", Value::Null)
+            .with_imports((guarantee.count_imports() == 0).then(Vec::new))
             .with("retention_end_slot", expiry_slot)
             .with("retention_end_time", format_time(parameters.get_slot_start(expiry_slot)))
     }
@@ -80,14 +82,26 @@ impl Report {
             .with("assurance_count", receipt.certificate().assurances.len())
     }
 
-    pub fn with_builder(self, builder: Option<Public>) -> Self {
+    /// Sets `builder` and `imports`.
+    pub fn with_description(self, description: Description) -> Self {
+        self.with_builder(description.builder).with_imports(description.imports)
+    }
+
+    /// Sets `builder` and `imports`, if `package` is known.
+    pub fn with_package(self, package: Option<&Package>) -> Self {
+        let Some(package) = package else { return self };
+        let authorizer = BuilderAuthorizer::parse(package.contents()).ok();
+        self.with_builder(authorizer.map(|authorizer| authorizer.builder))
+            .with_imports(Some(package.contents().import_specs().cloned().collect()))
+    }
+
+    fn with_builder(self, builder: Option<Public>) -> Self {
         self.with("builder", builder.as_ref().map(to_hex))
     }
 
-    /// Sets `builder`, and `imports` with one entry for each run of consecutive segments.
-    pub fn with_package(self, package: Option<&Package>) -> Self {
-        let Some(package) = package else { return self };
-        let specs = Vec::from_iter(package.contents().import_specs());
+    /// Sets one entry for each run of consecutive segments.
+    fn with_imports(self, specs: Option<Vec<ImportSpec>>) -> Self {
+        let Some(specs) = specs else { return self.with("imports", Value::Null) };
         let runs =
             specs.chunk_by(|left, right| left.root == right.root && left.index + 1 == right.index);
         let imports = runs.map(|run| {
@@ -97,8 +111,6 @@ impl Report {
             };
             json!({ name: hash, "first_index": run[0].index, "count": run.len() })
         });
-        let authorizer = BuilderAuthorizer::parse(package.contents()).ok();
-        self.with_builder(authorizer.map(|authorizer| authorizer.builder))
-            .with("imports", Value::from_iter(imports))
+        self.with("imports", Value::from_iter(imports))
     }
 }

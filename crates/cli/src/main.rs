@@ -3,6 +3,7 @@
 //! Results go to standard output, and progress and logs to standard error. The exit status is 0 on
 //! success, 1 on failure and 2 on a usage error.
 
+mod authority_monitor;
 mod commands;
 mod cursor_file;
 mod description;
@@ -112,7 +113,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Submit(args) => submit::run(args, is_json),
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
         Command::Verify(args) => run_interruptible(verify::run(args)),
-        Command::List(args) => run_interruptible(list::run(args)),
+        Command::List(args) => run_interruptible(list::run(args, is_json)),
         Command::Follow(args) => follow::run(args, is_json),
         Command::Gateway(args) => commands::gateway::run(args),
         Command::Receipt(args) => run_interruptible(receipt::run(args)),

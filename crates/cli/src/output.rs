@@ -83,9 +83,14 @@ pub fn print_text(text: impl Display) -> Result<()> {
         print_progress(text.to_string().trim_end());
         return Ok(());
     }
-    match write!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
+    write_stdout(&text.to_string()).map(drop)
+}
+
+/// Writes to standard output, and returns whether its reader is still there.
+pub fn write_stdout(text: &str) -> Result<bool> {
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        result => result.map(|()| true).context("cannot write to standard output"),
     }
 }
 

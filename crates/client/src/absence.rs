@@ -1,15 +1,19 @@
-//! Confirms that nothing is retained under a key, for callers to whom "not found" is final.
+//! Confirms that a key or a segment does not exist, for callers to whom "not found" is final.
 
-use std::{future::ready, time::Duration};
+use std::{collections::BTreeMap, future::ready, time::Duration};
 
+use coreguard_coding::Exports;
 use coreguard_protocol::{
-    Validator,
+    Package, Validator,
     messages::{GuaranteeKey, GuaranteeLookup},
 };
 use coreguard_request::{Fanout, methods::FindGuarantees};
-use futures::StreamExt;
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{FutureExt, StreamExt, stream};
 
-use crate::{Client, Error};
+use crate::{Client, Error, SignedPackage, Source};
+
+const MAX_CONCURRENT_LOOKUPS: usize = 16;
 
 impl Client {
     /// Succeeds once a quorum of synced validators says that it retains no guarantee for `key`.
@@ -22,6 +26,36 @@ impl Client {
         let answers = Fanout::all(validators.map(|validator| self.is_denied_by(validator, key)));
         let actual = answers.filter(|&is_denied| ready(is_denied)).take(quorum).count().await;
         if actual == quorum { Ok(()) } else { Err(Error::TooFewDenials { key, quorum, actual }) }
+    }
+
+    /// Returns whether `key` provably has no segment at `index`. Colluding guarantors can understate
+    /// a report's export count, so the exports are fetched and their root is recomputed.
+    pub async fn is_beyond_exports(&self, key: GuaranteeKey, index: u16) -> Result<bool, Error> {
+        let guarantee = self.find_guarantee(key).await?;
+        if index < guarantee.export_count() {
+            return Ok(false);
+        }
+        let indices = Vec::from_iter(0..guarantee.export_count());
+        let segments = self.fetch_segments(&guarantee, &indices, Source::Any).await?;
+        let compute_root = || Exports::new(segments).ok().map(|exports| exports.root());
+        Ok(run_blocking(Pool::Short, compute_root).await == Some(guarantee.segments_root().0))
+    }
+
+    /// Returns whether `package` provably imports a segment that does not exist.
+    pub(crate) async fn has_import_beyond_exports(&self, package: &SignedPackage) -> bool {
+        let Ok(package) = Package::decode(&package.encoded) else { return false };
+        let mut max_indices = BTreeMap::<GuaranteeKey, u16>::new();
+        for import in package.contents().import_specs() {
+            let max_index = max_indices.entry(import.root.into()).or_default();
+            *max_index = import.index.max(*max_index);
+        }
+        let checks =
+            max_indices.into_iter().map(|(key, index)| self.is_beyond_exports(key, index).boxed());
+        let checks = Vec::from_iter(checks);
+        stream::iter(checks)
+            .buffer_unordered(MAX_CONCURRENT_LOOKUPS)
+            .any(|result| ready(result.unwrap_or(false)))
+            .await
     }
 
     /// Succeeds once a quorum of synced validators answers.

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use coreguard_protocol::{AuthorizerHash, Package, Public, VerifiedGuarantee};
+use coreguard_protocol::{AuthorizerHash, ImportSpec, Package, Public, VerifiedGuarantee};
 use coreguard_recovery::Source;
 use coreguard_refine::BuilderAuthorizer;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::Client;
+use crate::{Client, authority::ProgramId};
 
 /// A description does without the package after this time.
 const PACKAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -18,8 +18,37 @@ const MAX_CACHED_BUILDERS: usize = 4_096;
 /// The builder key of each authorizer hash that was looked up.
 pub(crate) type BuilderCache = Mutex<BTreeMap<AuthorizerHash, Public>>;
 
+/// Who submitted a package, and what it ran. A field is `None` if the package did not arrive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    /// The key that signed the package.
+    pub builder: Option<Public>,
+    /// The program of each work item.
+    pub programs: Vec<ProgramId>,
+    /// The result of each work item: `Ok`, or the name of its error.
+    pub results: Vec<String>,
+    /// The imports of all work items.
+    pub imports: Option<Vec<ImportSpec>>,
+}
+
 impl Client {
-    /// Returns the work package of `guarantee` without its data, if it arrives within a few seconds.
+    /// Describes `guarantee`. It fetches the package only for imports or a builder that is new.
+    pub async fn describe_package(&self, guarantee: &VerifiedGuarantee) -> Description {
+        let imports = match guarantee.count_imports() {
+            0 => Some(Vec::new()),
+            _ => (self.find_package(guarantee).await)
+                .map(|package| package.contents().import_specs().cloned().collect()),
+        };
+        let digests = guarantee.report().results.iter();
+        Description {
+            builder: self.find_builder(guarantee).await,
+            programs: digests.map(|digest| ProgramId(digest.code_hash)).collect(),
+            results: guarantee.format_results(),
+            imports,
+        }
+    }
+
+    /// Returns the work package of `guarantee` without its data, if it arrives within 3 s.
     pub async fn find_package(&self, guarantee: &VerifiedGuarantee) -> Option<Package> {
         let options = self.prepare_read([guarantee], Source::Any).await.ok()?;
         let fetch = Box::pin(self.recovery.fetch_package_header(guarantee, options));

@@ -21,8 +21,11 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Error, RequestError, builders::BuilderCache, submit::SlowGuarantors};
+use crate::{
+    Error, RequestError, addresses::AddressFetcher, builders::BuilderCache, submit::SlowGuarantors,
+};
 
 /// The limit on one small request, including its handshake.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -92,6 +95,7 @@ pub struct Client {
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
     pub(crate) schedule_fetch_lock: Arc<tokio::sync::Mutex<()>>,
+    _address_fetcher: Arc<AbortOnDropHandle<()>>,
 }
 
 impl Client {
@@ -128,7 +132,15 @@ impl Client {
             schedule: schedule.clone(),
             class: TrafficClass::Critical,
         };
+        let address_fetcher = AddressFetcher {
+            endpoint: endpoint.clone(),
+            schedule: schedule.clone(),
+            clock: clock.clone(),
+            bootstrap_peers: bootstrap_peers.clone(),
+            rng: ChaCha8Rng::from_seed(seed.derive_random_seed(b"addresses")),
+        };
         Ok(Self {
+            _address_fetcher: Arc::new(AbortOnDropHandle::new(tokio::spawn(address_fetcher.run()))),
             recovery: Recovery::new(
                 endpoint.clone(),
                 schedule.clone(),

@@ -43,7 +43,7 @@ pub enum Error {
  check the network's status and retry"
     )]
     TooFewListings { required: usize, actual: usize },
-    #[error("package {} did not publish a file; fetch its bundle or segments", to_hex(.0))]
+    #[error("package {} neither published a file nor gave one to a PVM program; fetch its bundle or segments", to_hex(.0))]
     NotAFile(WorkPackageHash),
     #[error("the guarantors of package {} committed to an invalid bundle: {}", to_hex(.0), .1)]
     InvalidBundle(WorkPackageHash, Reason),

@@ -27,6 +27,7 @@
 //! ```
 
 mod absence;
+mod addresses;
 mod audit;
 pub mod authority;
 mod builders;
@@ -40,6 +41,7 @@ mod listing;
 mod local_report;
 mod local_run;
 mod network_time;
+mod program_input;
 mod read;
 mod seals;
 mod status;
@@ -47,12 +49,14 @@ mod submit;
 mod work;
 
 pub use audit::Audit;
+pub use builders::Description;
 pub use client::{Client, ClientConfig, LOOPBACK_MBIT};
 pub use coreguard_recovery::Source;
 pub use coreguard_request::CallError as RequestError;
 pub use error::Error;
 pub use follow::{Cursor, Follower, PackageFilter};
 pub use local_run::LocalRun;
+pub use program_input::{is_program_input, may_have_program_input};
 pub use read::is_published_file;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{

@@ -13,7 +13,10 @@ use coreguard_recovery::{FetchOptions, SegmentSelection, Source};
 use coreguard_refine::Program;
 use coreguard_runtime::{Pool, run_blocking};
 
-use crate::{Client, Error};
+use crate::{
+    Client, Error,
+    program_input::{locate_program_input, may_have_program_input},
+};
 
 /// A fetch lasts longer while bytes arrive, and ends sooner once too many peers have denied the data.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
@@ -109,13 +112,19 @@ impl Client {
     }
 
     /// Returns the file that a package from [`PackageBuilder::publish`](crate::PackageBuilder::publish)
-    /// exported.
+    /// exported, or the input of a PVM program: its extrinsics before the program, concatenated.
     pub async fn fetch_file(
         &self,
         guarantee: &VerifiedGuarantee,
         source: Source,
     ) -> Result<Bytes, Error> {
-        let file_len = get_file_len(guarantee).ok_or(Error::NotAFile(guarantee.package_hash()))?;
+        let not_a_file = || Error::NotAFile(guarantee.package_hash());
+        if may_have_program_input(guarantee) {
+            let bundle = self.fetch_bundle(guarantee, source).await?;
+            let range = locate_program_input(bundle.package()).ok_or_else(not_a_file)?;
+            return Ok(bundle.encoded().slice(range));
+        }
+        let file_len = get_file_len(guarantee).ok_or_else(not_a_file)?;
         let indices: Vec<u16> = (0..guarantee.export_count()).collect();
         Ok(self.fetch_segments(guarantee, &indices, source).await?.slice(..file_len))
     }

@@ -123,6 +123,22 @@ impl Endpoint {
         self.engine.lock().set_validators(validators);
     }
 
+    /// Makes `peer` be dialed at `address`, whichever address a caller gives. `None` undoes that.
+    pub fn override_address(&self, peer: PeerId, address: Option<SocketAddr>) {
+        self.engine.lock().override_address(peer, address);
+    }
+
+    /// Returns whether a connection to `peer` is needed, but does not work yet or any more.
+    pub fn is_awaiting_answer(&self, peer: &PeerId) -> bool {
+        self.engine.lock().is_awaiting_answer(peer)
+    }
+
+    /// Returns once a dial has started since the previous call returned.
+    pub async fn wait_for_dial(&self) {
+        let dial_started = self.engine.lock().dial_started.clone();
+        dial_started.notified().await;
+    }
+
     /// Waits until `peer` is connected, dialing it if necessary.
     pub async fn connect(&self, peer: &PeerDetails) -> Result<()> {
         let mut is_first_poll = true;

@@ -8,7 +8,7 @@ use std::{
     thread::available_parallelism,
 };
 
-use coreguard_protocol::{PeerDetails, Public, hex::Hex};
+use coreguard_protocol::{HostPort, PeerDetails, Public, hex::Hex};
 use coreguard_runtime::read_limited_text;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -26,7 +26,8 @@ pub struct Config {
     pub key_file: PathBuf,
     /// Where shards and the signing log are stored.
     pub data_directory: PathBuf,
-    /// The UDP address to bind. The default is the validator's address in `network_file`.
+    /// The UDP address to bind. The default is the port of `public_address` on all interfaces, or
+    /// else the validator's address in `network_file`.
     pub listen_address: Option<SocketAddr>,
     /// Threads of the async executor.
     pub worker_threads: Option<NonZeroUsize>,
@@ -83,6 +84,8 @@ impl Config {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
+    /// The address to announce to peers and clients, who then dial it in place of the schedule's.
+    pub public_address: Option<HostPort>,
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: NonZeroU32,
     /// The UDP payload size, from 1,200 to 16,000, if every path to a peer is known to carry it.
@@ -119,6 +122,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            public_address: None,
             link_mbit: const { NonZeroU32::new(500).expect("500 is not zero") },
             mtu: None,
             repair_mbit: const { NonZeroU32::new(100).expect("100 is not zero") },

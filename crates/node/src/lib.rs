@@ -20,6 +20,7 @@
 //!
 //! Everything that a node takes from its host comes through an [`Environment`].
 
+mod addresses;
 mod chain;
 mod config;
 mod custody;

@@ -8,7 +8,7 @@ use coreguard_protocol::{
     development,
     messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
-use coreguard_recovery::{Recovery, RecoveryConfig};
+use coreguard_recovery::{AddressBook, Recovery, RecoveryConfig};
 use coreguard_runtime::{FlooredClock, Pool, get_cpu_count, run_blocking, start_validator_pools};
 use coreguard_store::{Identity, StoreConfig};
 use rand::Rng;
@@ -16,6 +16,7 @@ use tokio::{sync::broadcast, time::sleep};
 
 use crate::{
     Environment, Event, Settings, Timeline,
+    addresses::Addresses,
     chain::{Chain, ClockChecker, FloorKeeper, Peers, ScheduleFollower, ScheduleLog, load_floor},
     custody::{Custody, DataDirectory, DirectoryWatcher, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
@@ -156,6 +157,14 @@ impl Node {
         );
         let signer = Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody));
         supervisor.spawn_service("signing log", signer.clone().prune_log());
+        let addresses = Arc::new(Addresses {
+            book: AddressBook::new(endpoint.clone(), chain.schedule.clone(), clock.clone()),
+            peers: peers.clone(),
+            signer: signer.clone(),
+            files: files.clone(),
+            public_address: settings.public_address.clone(),
+        });
+        supervisor.spawn_service("addresses", addresses.clone().run());
         let recovery_config = RecoveryConfig {
             is_hedging_enabled: settings.is_hedging_enabled,
             seed: random_seed,
@@ -243,6 +252,7 @@ impl Node {
             schedule,
             retirement,
             tickets,
+            addresses,
         });
         supervisor
             .spawn_service("server", server.clone().serve(endpoint.clone(), supervisor.clone()));

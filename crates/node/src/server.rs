@@ -12,6 +12,7 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::time::Instant;
 
 use crate::{
+    addresses::Addresses,
     chain::{Chain, ScheduleFollower},
     custody::{Custody, Retirement, Synchronizer},
     distribution::Assurer,
@@ -46,6 +47,7 @@ pub struct Server {
     pub synchronizer: Arc<Synchronizer>,
     pub retirement: Arc<Retirement>,
     pub tickets: Arc<Tickets>,
+    pub addresses: Arc<Addresses>,
     pub start_instant: Instant,
 }
 
@@ -153,7 +155,9 @@ impl Server {
     }
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
-        let Self { guarantor, reads, retirement, schedule, synchronizer, tickets, .. } = self;
+        let Self {
+            guarantor, reads, retirement, schedule, synchronizer, tickets, addresses, ..
+        } = self;
         macro_rules! route {
             ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
                 match request.kind {
@@ -197,6 +201,7 @@ impl Server {
             CheckMayStop: Anyone => retirement.serve_may_stop,
             GetProcessInfo: Anyone => self.serve_process_info,
             GetGuarantorLoad: Anyone => guarantor.serve_load,
+            ExchangeAddresses: Anyone => addresses.handle_exchange,
             GetSchedule: Anyone => schedule.serve_schedule,
             GetScheduleRange: Anyone => schedule.serve_schedule_range,
             OfferSchedule: Anyone => schedule.handle_schedule_offer,

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    Assurance, ChainView, Package, Reason, Refusal, Seed, Signature, SigningKey, Slot,
-    WorkReportHash, get_guarantee_message,
+    AddressAnnouncement, Assurance, ChainView, HostPort, Package, Reason, Refusal, Seed, Signature,
+    SigningKey, Slot, WorkReportHash, get_guarantee_message,
     messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -57,6 +57,11 @@ impl Signer {
             }
             sleep(self.chain.parameters().slot_duration()).await;
         }
+    }
+
+    /// Signs this validator's address, which no rule restricts.
+    pub fn sign_address(&self, sequence: u64, address: Option<HostPort>) -> AddressAnnouncement {
+        AddressAnnouncement::sign(&self.chain.network().id(), &self.key, sequence, address)
     }
 
     /// Returns whether the signing log has a report of `package`.

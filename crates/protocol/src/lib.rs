@@ -6,6 +6,7 @@
 //!   [`VerifiedGuarantee`] and [`VerifiedReceipt`].
 //! - [`messages`] has the wire format. Untrusted bytes are parsed by [`codec`] only.
 
+mod address;
 mod assignment;
 mod batch;
 mod bundle;
@@ -29,6 +30,7 @@ mod segment;
 mod tenure;
 mod votes;
 
+pub use address::{AddressAnnouncement, HostPort, MAX_ANNOUNCEMENT_LEN};
 pub use assignment::{Group, shuffle};
 pub use bundle::{BundlePrefix, ImportBuffer, ImportRegion, Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};

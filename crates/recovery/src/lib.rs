@@ -5,6 +5,7 @@
 //! the assurers' shards. A slower source starts on a soft timeout, and late replies still count.
 //! `docs/architecture.md` describes the policy.
 
+mod addresses;
 mod bundle;
 mod census;
 mod certificate;
@@ -27,6 +28,7 @@ mod sources;
 mod survey;
 mod types;
 
+pub use addresses::AddressBook;
 pub use coreguard_protocol::{ProvenSegment, SegmentId};
 pub use error::Error;
 pub use recovery::Recovery;

@@ -4,8 +4,9 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    Assurance, EpochIndex, ErasureRoot, MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId,
-    Signature, WorkPackageHash, WorkReport, WorkReportHash, messages::*,
+    AddressAnnouncement, Assurance, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
+    MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, Signature, WorkPackageHash, WorkReport,
+    WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};
@@ -50,6 +51,9 @@ macro_rules! define_methods {
 
 define_methods! {
     AnnounceGuarantee = ANNOUNCE_GUARANTEE: Encoded<ReportGuarantee, MAX_GUARANTEE_LEN> => ();
+    /// The reply may cover the validators of two rosters.
+    ExchangeAddresses = EXCHANGE_ADDRESSES: Small<(Option<AddressAnnouncement>, Option<Hash>)>
+        => Encoded<Vec<AddressAnnouncement>, { 2_048 * MAX_ANNOUNCEMENT_LEN }>;
     GetReport = GET_REPORT: Small<WorkReportHash> => Encoded<WorkReport, MAX_GUARANTEE_LEN>;
     /// It has one reply per key.
     FindGuarantees = FIND_GUARANTEES:

@@ -22,7 +22,7 @@ pub enum Command {
         #[arg(long = "index", value_name = "RANGE", value_delimiter = ',', value_parser = parse_index_range)]
         ranges: Vec<RangeInclusive<u16>>,
     },
-    /// The file that `submit` published
+    /// The file that `submit` published, or gave to a PVM program
     File(Args),
 }
 

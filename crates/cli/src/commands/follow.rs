@@ -1,7 +1,6 @@
 //! `coreguard follow`.
 
 use std::{
-    io::{self, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +16,7 @@ use crate::{
     cursor_file::CursorFile,
     description::{TABLE_HEADER, format_row},
     inputs::NetworkArg,
-    output::{Report, check_output, is_stream, print_progress},
+    output::{Report, check_output, is_stream, print_progress, write_stdout},
     process::run_until_shutdown,
 };
 
@@ -69,13 +68,13 @@ async fn print_packages(args: &Args, client: &Client, is_json: bool) -> Result<(
         if let Some(guarantee) = follower.advance_cursor().await? {
             let (report, status) = describe_package(args, client, &guarantee).await?;
             let line = if is_json {
+                let report = report.with_description(client.describe_package(&guarantee).await);
                 report.with("is_certified", true).into_json().to_string()
             } else {
-                format_row(&guarantee, status)
+                format_row(&guarantee, client.find_builder(&guarantee).await, status)
             };
-            match io::stdout().write_all((line + "\n").as_bytes()) {
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
-                result => result.context("cannot write to standard output")?,
+            if !write_stdout(&(line + "\n"))? {
+                return Ok(());
             }
         }
         // Nothing is awaited since the line was written, so SIGINT and SIGTERM cannot repeat it.
@@ -99,7 +98,7 @@ async fn describe_package(
 ) -> Result<(Report, &'static str)> {
     let report = Report::from_guarantee(client.parameters(), guarantee);
     if !args.audit {
-        return Ok((report.with_builder(client.find_builder(guarantee).await), "certified"));
+        return Ok((report, "certified"));
     }
     loop {
         let error = match client.audit(guarantee, Arc::new(BuiltinRefiner)).await {

@@ -1,10 +1,10 @@
 //! `coreguard keygen` and `coreguard show-key`.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use coreguard_client::{authority::prove_possession, files::SECRET_MODE};
-use coreguard_protocol::{CoreIndex, Seed, Validator, hex::to_hex};
+use coreguard_protocol::{CoreIndex, HostPort, Seed, Validator, hex::to_hex};
 use coreguard_refine::BuilderAuthorizer;
 
 use crate::{
@@ -33,8 +33,8 @@ pub struct ShowArgs {
 #[derive(clap::Args)]
 struct FormatArgs {
     /// Print a [[validators]] entry for the desired-state file, with this public address
-    #[arg(long, value_name = "IP:PORT")]
-    address: Option<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<HostPort>,
     /// Print a [[rollups]] entry for the desired-state file, with these cores
     #[arg(long, value_name = "CORE", value_delimiter = ',', conflicts_with = "address")]
     cores: Vec<CoreIndex>,
@@ -74,8 +74,9 @@ fn describe_key(seed: &Seed, format: FormatArgs) -> Report {
             .with_text(entry);
     }
     let Some(address) = address else { return report };
-    let peer = Validator::new(seed, address).to_peer();
-    report.with("address", address.to_string()).with("peer", peer.to_string()).with_text(format!(
+    let peer =
+        address.to_literal().map(|address| Validator::new(seed, address).to_peer().to_string());
+    report.with("address", address.to_string()).with("peer", peer).with_text(format!(
         "\n[[validators]]\ned25519 = \"{ed25519}\"\nbandersnatch = \"{bandersnatch}\"\naddress = \"{address}\"\n"
     ))
 }

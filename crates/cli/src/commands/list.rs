@@ -1,13 +1,22 @@
 //! `coreguard list`.
 
+use std::{mem, ops::Range};
+
 use anyhow::{Result, ensure};
-use coreguard_protocol::{CoreIndex, Slot};
+use coreguard_client::Client;
+use coreguard_protocol::{CoreIndex, Slot, VerifiedGuarantee};
+use futures::{StreamExt, stream};
 
 use crate::{
     description::{TABLE_HEADER, format_row},
     inputs::NetworkArg,
-    output::Report,
+    output::{Report, write_stdout},
 };
+
+/// The slots whose packages are in memory at once. A core admits about two packages per slot.
+const WINDOW_SLOTS: Slot = 2_048;
+/// The JSON description of a package with imports takes one request.
+const MAX_CONCURRENT_DESCRIPTIONS: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +33,7 @@ pub struct Args {
     end_slot: Option<Slot>,
 }
 
-pub async fn run(args: Args) -> Result<Report> {
+pub async fn run(args: Args, is_json: bool) -> Result<Report> {
     let slots = args.from_slot..args.end_slot.unwrap_or(Slot::MAX);
     ensure!(
         slots.start <= slots.end,
@@ -32,20 +41,55 @@ pub async fn run(args: Args) -> Result<Report> {
         slots.start,
         slots.end
     );
-    (args.network)
-        .run_with_client(async |client| {
-            let guarantees = client.list_guarantees(args.core, slots).await?;
-            let certifications = client.check_certified(&guarantees).await?;
-            let (mut packages, mut text) = (Vec::new(), format!("{TABLE_HEADER}\n"));
-            for (guarantee, is_certified) in guarantees.iter().zip(certifications) {
-                let report = Report::from_guarantee(client.parameters(), guarantee)
-                    .with_builder(client.find_builder(guarantee).await);
-                packages.push(report.with("is_certified", is_certified).into_json());
-                text +=
-                    &format_row(guarantee, if is_certified { "certified" } else { "guaranteed" });
-                text.push('\n');
-            }
-            Ok(Report::default().with("packages", packages).with_text(text))
-        })
-        .await
+    let task = async |client: &Client| print_packages(client, args.core, slots, is_json).await;
+    args.network.run_with_client(task).await.map(|()| Report::default())
+}
+
+/// Prints each window of slots before it lists the next. After an error, the JSON is incomplete.
+async fn print_packages(
+    client: &Client,
+    core: CoreIndex,
+    slots: Range<Slot>,
+    is_json: bool,
+) -> Result<()> {
+    let (parameters, slot) = (client.parameters(), client.get_current_slot());
+    let mut first_slot = slots.start.max(parameters.get_oldest_retained_anchor(slot));
+    let mut text = if is_json { r#"{"packages":["#.into() } else { format!("{TABLE_HEADER}\n") };
+    let mut separator = "";
+    loop {
+        let window_end = first_slot.saturating_add(WINDOW_SLOTS);
+        let is_last = window_end >= slots.end || window_end > slot;
+        let end_slot = if is_last { slots.end } else { window_end };
+        let guarantees = client.list_guarantees(core, first_slot..end_slot).await?;
+        let certifications = client.check_certified(&guarantees).await?;
+        let mut entries = stream::iter(guarantees.iter().zip(certifications))
+            .map(|(guarantee, is_certified)| format_entry(client, guarantee, is_certified, is_json))
+            .buffered(MAX_CONCURRENT_DESCRIPTIONS);
+        while let Some(entry) = entries.next().await {
+            text.extend([separator, &entry]);
+            separator = if is_json { "," } else { "" };
+        }
+        if is_last && is_json {
+            text += "]}\n";
+        }
+        if !write_stdout(&mem::take(&mut text))? || is_last {
+            return Ok(());
+        }
+        first_slot = end_slot;
+    }
+}
+
+async fn format_entry(
+    client: &Client,
+    guarantee: &VerifiedGuarantee,
+    is_certified: bool,
+    is_json: bool,
+) -> String {
+    if !is_json {
+        let status = if is_certified { "certified" } else { "guaranteed" };
+        return format_row(guarantee, client.find_builder(guarantee).await, status) + "\n";
+    }
+    let report = Report::from_guarantee(client.parameters(), guarantee)
+        .with_description(client.describe_package(guarantee).await);
+    report.with("is_certified", is_certified).into_json().to_string()
 }

@@ -1,6 +1,6 @@
 //! `coreguard network`.
 
-use std::{num::NonZeroU32, path::PathBuf};
+use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
@@ -14,8 +14,10 @@ use coreguard_runtime::{Clock, SystemClock};
 use serde_json::json;
 
 use crate::{
+    authority_monitor::serve_status,
+    http::bind_listener,
     inputs::{NetworkArg, NetworkFileArg, ParameterArgs, load_seed, read_text},
-    output::{Report, create_output, format_time},
+    output::{Report, create_output, format_time, print_text},
     process::{run_interruptible, run_until_shutdown},
 };
 
@@ -73,6 +75,9 @@ pub struct AuthorityArgs {
     /// Replace further validators even while earlier successors lack their shards
     #[arg(long)]
     ignore_incomplete_successors: bool,
+    /// Serve /metrics, /health and /ready at this TCP address
+    #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["once", "dry_run"])]
+    listen: Option<SocketAddr>,
 }
 
 pub fn run(command: Command) -> Result<Report> {
@@ -127,6 +132,15 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
     if args.once {
         authority.advance(&authority.load_target(&args.plan.desired_state)?).await?;
     } else {
+        if let Some(address) = args.listen {
+            let listener = bind_listener(address, "--listen").await?;
+            print_text(format_args!("ready: http://{}\n", listener.local_addr()?))?;
+            tokio::spawn(serve_status(
+                listener,
+                client.parameters().clone(),
+                authority.watch_status(),
+            ));
+        }
         authority.run(&args.plan.desired_state).await?;
         tracing::info!("the authority is handed over; run this command with the new key");
     }
@@ -141,8 +155,10 @@ async fn preview_changes(args: AuthorityArgs) -> Result<Report> {
     let (planner, state_path) = (args.plan.load_planner()?, &args.plan.desired_state);
     let preview = async |client: &Client| {
         let changes = planner.preview_changes(client, &args.get_records_path(), state_path).await?;
-        let (state, parameters) =
-            (DesiredState::from_toml(&read_text(state_path)?)?, client.parameters());
+        let (roster, parameters) =
+            (client.schedule().get_last_record().roster, client.parameters());
+        let state =
+            DesiredState::from_toml_with_fallback(&read_text(state_path)?, &roster.validators)?;
         let (mut text, mut rows) = (String::new(), Vec::new());
         for (first_epoch, change) in changes {
             let time =
@@ -191,7 +207,7 @@ fn describe_change(change: Change, state: &DesiredState) -> String {
         Change::AddProgram(program) => format!("add program {program}"),
         Change::RemoveProgram(program) => format!("remove program {program}"),
         Change::SetAuthority(key) => {
-            format!("records are signed by {}; the handover is signed at once", to_hex(&key))
+            format!("records are signed by {}; this change is signed at once", to_hex(&key))
         }
     }
 }

@@ -1,13 +1,19 @@
 //! `coreguard node`.
 
 use std::{
-    convert::Infallible, future::pending, io, net::SocketAddr, os::fd::AsFd, path::PathBuf,
-    sync::Arc, time::Duration,
+    convert::Infallible,
+    future::pending,
+    io,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::fd::AsFd,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use coreguard_node::{Config, Environment, Node};
-use coreguard_protocol::{Network, Seed, hex::to_hex};
+use coreguard_protocol::{HostPort, Network, Seed, hex::to_hex};
 use coreguard_rpc::Server;
 use tokio::{net::unix::pipe, time::sleep};
 
@@ -40,7 +46,9 @@ pub fn run(args: Args) -> Result<Report> {
 async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
     let shutdown_signal = listen_for_shutdown()?;
     let (network, seed) = (load_network(&config.network_file)?, load_seed(&config.key_file)?);
-    let address = config.listen_address.map_or_else(|| find_address(&network, &seed), Ok)?;
+    let address = (config.listen_address)
+        .or(config.settings.public_address.as_ref().map(get_wildcard_address))
+        .map_or_else(|| find_address(&network, &seed), Ok)?;
     let environment = Environment::bind(address).with_context(|| {
         format!("cannot listen on {address} (stop the process that uses the port, or set listen_address)")
     })?;
@@ -106,6 +114,13 @@ async fn log_health_changes(node: &Node) -> Infallible {
         (was_overloaded, was_disk_failing) = (status.is_overloaded, status.store.is_failing);
         sleep(HEALTH_CHECK_INTERVAL).await;
     }
+}
+
+/// Behind NAT, `public_address` itself belongs to no local interface.
+fn get_wildcard_address(public_address: &HostPort) -> SocketAddr {
+    let is_ipv6 = public_address.to_literal().is_some_and(|address| address.is_ipv6());
+    let ip = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    SocketAddr::new(ip, public_address.get_port())
 }
 
 fn find_address(network: &Network, seed: &Seed) -> Result<SocketAddr> {

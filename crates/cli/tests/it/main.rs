@@ -1,16 +1,19 @@
 //! Tests of the `coreguard` binary, with each validator in its own process.
 #![allow(clippy::unwrap_used)]
 
+mod addresses;
 mod compatibility;
 mod devnet;
 mod follow;
 mod gateway;
 mod harness;
 mod http;
+mod list;
 mod offline;
 mod operator;
 mod outcomes;
 mod process;
+mod program_inputs;
 mod programs;
 mod threads;
 mod tickets;

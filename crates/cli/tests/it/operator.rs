@@ -44,7 +44,10 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let preview_edit = dry_run.replace("desired.toml", "edited.toml");
     wait_until(|| workspace.run_command(&preview_edit).status.success());
     let changes = workspace.run_text(&preview_edit);
-    assert!(changes.contains("authorize builder") && changes.contains("handover"), "{changes}");
+    assert!(
+        changes.contains("authorize builder") && changes.contains("records are signed by"),
+        "{changes}"
+    );
     assert_eq!(workspace.run_json(&dry_run)["changes"], json!([]));
     workspace.write_file("desired.toml", &desired_state);
 
@@ -87,12 +90,12 @@ fn replace_last_validator(workspace: &Workspace, desired_state: &str, old_entry:
 }
 
 /// Binds a port below the ephemeral range. A client could take an ephemeral one before its node starts.
-fn bind_fixed_port() -> UdpSocket {
+pub fn bind_fixed_port() -> UdpSocket {
     let mut ports = repeat_with(|| rand::random_range(2_000..10_000)).take(100);
     ports.find_map(|port| UdpSocket::bind(("127.0.0.1", port)).ok()).unwrap()
 }
 
-fn format_config(index: usize) -> String {
+pub fn format_config(index: usize) -> String {
     format!(
         "network_file = 'network.json'\nkey_file = '{index}.key'\ndata_directory = '{index}.data'\n"
     )

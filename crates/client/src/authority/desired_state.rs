@@ -1,15 +1,16 @@
 //! The desired-state file: what the authority moves the schedule towards.
 
-use std::{collections::BTreeMap, fmt, net::SocketAddr, str::FromStr, sync::Arc};
+use std::{collections::BTreeMap, fmt, io, net::SocketAddr, str::FromStr, sync::Arc};
 
 use coreguard_protocol::{
-    CodeHash, CoreIndex, Parameters, Public, Roster, RosterError, Signature, Validator,
+    CodeHash, CoreIndex, HostPort, Parameters, Public, Roster, RosterError, Signature, Validator,
     codec::Encode,
     hex::{Hex, parse_hex, to_hex},
     is_weak_key,
     messages::MAX_RECORD_LIST_LEN,
 };
 use coreguard_refine::{BuilderAuthorizer, Program, get_pvm_code_hash};
+use jam_std_common::bandersnatch;
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay, serde_as};
 
@@ -22,7 +23,7 @@ const MAX_ROSTER_LEN: usize = MAX_RECORD_LIST_LEN / 8;
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct DesiredState {
+pub struct DesiredState<V = Validator> {
     /// The active programs. The default is the built-in ones and `pvm`.
     #[serde(default = "ProgramId::get_builtins")]
     pub programs: Vec<ProgramId>,
@@ -36,7 +37,19 @@ pub struct DesiredState {
     #[serde(default)]
     pub rollups: Vec<Rollup>,
     /// The validators, by index.
-    pub validators: Vec<Validator>,
+    pub validators: Vec<V>,
+}
+
+/// A [`Validator`] as the file has it, whose address may be a DNS name.
+#[serde_as]
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ValidatorEntry {
+    #[serde_as(as = "Hex")]
+    ed25519: Public,
+    #[serde_as(as = "Hex")]
+    bandersnatch: bandersnatch::Public,
+    address: HostPort,
 }
 
 /// One builder key and the cores that accept it.
@@ -67,6 +80,8 @@ pub enum DesiredStateError {
         "validator {index} has address {address}, but needs an IP and port that peers can dial"
     )]
     UnspecifiedAddress { index: usize, address: SocketAddr },
+    #[error("validator {index} has address {address}, which does not resolve: {error}")]
+    UnresolvedAddress { index: usize, address: HostPort, error: io::Error },
     #[error("validators {first_index} and {index} both have address {address}")]
     DuplicateAddress { first_index: usize, index: usize, address: SocketAddr },
     #[error("anyone can sign for key {}; use a key from `coreguard keygen`", to_hex(.0))]
@@ -80,9 +95,38 @@ pub enum DesiredStateError {
 }
 
 impl DesiredState {
-    /// Parses the text of a desired-state file.
+    /// Parses the text of a desired-state file. It blocks while it resolves DNS names.
     pub fn from_toml(text: &str) -> Result<Self, DesiredStateError> {
-        Ok(toml::from_str(text)?)
+        Self::from_toml_with_fallback(text, &[])
+    }
+
+    /// As [`Self::from_toml`]. A validator of `scheduled` whose name does not resolve keeps its
+    /// address, so that one expired domain cannot stop the authority.
+    pub fn from_toml_with_fallback(
+        text: &str,
+        scheduled: &[Validator],
+    ) -> Result<Self, DesiredStateError> {
+        let DesiredState { programs, next_authority, next_authority_proof, rollups, validators } =
+            toml::from_str::<DesiredState<ValidatorEntry>>(text)?;
+        let resolve_entry = |(index, ValidatorEntry { ed25519, bandersnatch, address })| {
+            let address = match (
+                address.resolve(),
+                scheduled.iter().find(|old| old.ed25519 == ed25519),
+            ) {
+                (Ok(resolved), _) => resolved.into(),
+                (Err(error), Some(old)) => {
+                    tracing::warn!(index, %address, %error, "cannot resolve a validator's address");
+                    old.address
+                }
+                (Err(error), None) => {
+                    return Err(DesiredStateError::UnresolvedAddress { index, address, error });
+                }
+            };
+            Ok(Validator { ed25519, bandersnatch, address })
+        };
+        let validators =
+            validators.into_iter().enumerate().map(resolve_entry).collect::<Result<_, _>>()?;
+        Ok(Self { programs, next_authority, next_authority_proof, rollups, validators })
     }
 
     /// Returns the text of a desired-state file.
@@ -90,7 +134,7 @@ impl DesiredState {
         toml::to_string(self).expect("every field has a TOML representation")
     }
 
-    /// Returns the roster and the handover that the state describes.
+    /// Returns the roster and the next authority that the state describes.
     pub fn to_target(&self, parameters: &Parameters) -> Result<Target, DesiredStateError> {
         let Self { next_authority, next_authority_proof, .. } = *self;
         let roster = Arc::new(self.to_roster(parameters)?);

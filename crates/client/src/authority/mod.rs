@@ -31,7 +31,7 @@ pub use plan::Planner;
 pub use preview::Change;
 use replacements::{Holders, list_replaced};
 pub use target::{Target, prove_possession};
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{Client, files};
 
@@ -78,6 +78,17 @@ pub enum AuthorityError {
     Schedule(#[from] ScheduleError),
 }
 
+/// What a running [`Authority`] reports about itself.
+#[derive(Clone, Debug, Default)]
+pub struct AuthorityStatus {
+    /// The epoch at which the records end that a quorum of validators is known to hold.
+    pub published_end_epoch: Option<EpochIndex>,
+    /// Why the desired-state file is unusable, so that its last valid version is followed.
+    pub desired_state_error: Option<String>,
+    /// Why the latest attempt to sign or publish records failed.
+    pub publication_error: Option<String>,
+}
+
 /// Signs schedule records and hands them to the validators.
 pub struct Authority {
     client: Client,
@@ -87,6 +98,7 @@ pub struct Authority {
     /// Whether a quorum is known to hold every record.
     is_published: bool,
     ignores_incomplete_successors: bool,
+    status: watch::Sender<AuthorityStatus>,
     _lock: File,
 }
 
@@ -114,6 +126,7 @@ impl Authority {
             records_path,
             is_published: false,
             ignores_incomplete_successors: false,
+            status: watch::Sender::default(),
             _lock: lock,
         })
     }
@@ -122,6 +135,11 @@ impl Authority {
     /// safe only as long as the replaced validators keep running.
     pub fn ignore_incomplete_successors(&mut self) {
         self.ignores_incomplete_successors = true;
+    }
+
+    /// Returns a receiver of the status that [`Self::run`] keeps current.
+    pub fn watch_status(&self) -> watch::Receiver<AuthorityStatus> {
+        self.status.subscribe()
     }
 
     /// Reads a desired-state file, and checks that the schedule can move towards it.
@@ -136,17 +154,24 @@ impl Authority {
     pub async fn run(&mut self, desired_state_path: &Path) -> Result<(), AuthorityError> {
         let mut target = self.load_target(desired_state_path)?;
         let slot_duration = self.client.parameters().slot_duration();
-        let mut logged_errors = Vec::new();
+        let mut loaded_version = None;
         loop {
-            let mut errors = Vec::new();
-            match self.load_target(desired_state_path) {
-                Ok(new_target) if new_target != target => {
-                    let first_epoch = self.client.schedule.end_epoch();
-                    tracing::info!(first_epoch, "the desired state changed");
-                    target = new_target;
+            let mut status = AuthorityStatus::default();
+            // Loading resolves DNS names, so an unchanged file is loaded once per epoch.
+            let version =
+                Some((fs::read(desired_state_path).ok(), self.client.get_current_epoch_index()));
+            if version != loaded_version {
+                loaded_version = None;
+                match self.load_target(desired_state_path) {
+                    Ok(new_target) => {
+                        if new_target != target {
+                            let first_epoch = self.client.schedule.end_epoch();
+                            tracing::info!(first_epoch, "the desired state changed");
+                        }
+                        (target, loaded_version) = (new_target, version);
+                    }
+                    Err(error) => status.desired_state_error = Some(format_error(&error)),
                 }
-                Ok(_) => {}
-                Err(error) => errors.push(format_error(&error)),
             }
             // By a clock that is behind, no record would be due.
             self.client.sync_clock().await;
@@ -154,16 +179,30 @@ impl Authority {
                 Ok(()) if check_key(&self.client.schedule, self.key.public()).is_err() => {
                     return Ok(());
                 }
-                Ok(()) => {}
+                Ok(()) => status.published_end_epoch = Some(self.client.schedule.end_epoch()),
                 Err(error @ AuthorityError::WrongKey { .. }) => return Err(error),
-                Err(error) => errors.push(format_error(&error)),
+                Err(error) => status.publication_error = Some(format_error(&error)),
             }
-            for error in errors.iter().filter(|error| !logged_errors.contains(*error)) {
-                tracing::warn!("{error}; retrying");
-            }
-            logged_errors = errors;
+            self.report_status(status);
             sleep(slot_duration.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
         }
+    }
+
+    /// Replaces the status, and logs its errors that are new.
+    fn report_status(&self, mut status: AuthorityStatus) {
+        let old = self.status.borrow().clone();
+        for (error, old_error) in [
+            (&status.desired_state_error, old.desired_state_error),
+            (&status.publication_error, old.publication_error),
+        ] {
+            if let Some(message) = error
+                && *error != old_error
+            {
+                tracing::warn!("{message}; retrying");
+            }
+        }
+        status.published_end_epoch = status.published_end_epoch.or(old.published_end_epoch);
+        self.status.send_replace(status);
     }
 
     /// Signs the records that are due, and returns once a quorum of validators holds all records.
@@ -272,7 +311,7 @@ fn check_answers(
     if target.next_authority != Some(client.schedule.get_authority()) {
         check_key(&client.schedule, own_key)?;
     }
-    target.check_handover(&client.schedule, own_key)?;
+    target.check_next_authority(&client.schedule, own_key)?;
     Ok(parameters.get_epoch_index(parameters.get_slot(time)))
 }
 

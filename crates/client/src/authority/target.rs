@@ -41,18 +41,20 @@ impl Target {
             .and_then(read_limited_text)
             .map_err(|source| AuthorityError::File { path: path.into(), source })?;
         let parse = || {
-            let target = DesiredState::from_toml(&text)?.to_target(schedule.parameters())?;
-            step_roster(&schedule.get_last_record().roster, &target.roster)?;
+            let roster = schedule.get_last_record().roster;
+            let state = DesiredState::from_toml_with_fallback(&text, &roster.validators)?;
+            let target = state.to_target(schedule.parameters())?;
+            step_roster(&roster, &target.roster)?;
             Ok(target)
         };
         let target =
             parse().map_err(|source| AuthorityError::DesiredState { path: path.into(), source })?;
-        target.check_handover(schedule, own_key)?;
+        target.check_next_authority(schedule, own_key)?;
         Ok(target)
     }
 
-    /// A handover cannot be undone, so it must go to a key that someone still holds.
-    pub(super) fn check_handover(
+    /// A change of authority cannot be undone, so it must go to a key that someone still holds.
+    pub(super) fn check_next_authority(
         &self,
         schedule: &Schedule,
         own_key: Public,

@@ -35,6 +35,11 @@ impl Client {
         refusal: Refusal,
     ) -> Result<VerifiedReceipt, SubmitError> {
         self.check_signable(package).await.map_err(SubmitError::Rejected)?;
+        if refusal.reason == Reason::IndexOutOfRange
+            && self.has_import_beyond_exports(package).await
+        {
+            return Err(SubmitError::Rejected(refusal));
+        }
         let Some(guarantee) = self.look_up_package(package).await else {
             return Err(SubmitError::Unknown { cause: Cause::Refused(refusal), guarantee: None });
         };

@@ -58,7 +58,7 @@ async fn desired_state_round_trips_and_names_its_errors() {
     for (old, new, expected) in [
         (&*builder, &*zero_key, "anyone can sign for key 0x0000"),
         (&*second_address, &*first_address, "validators 0 and 1 both have address"),
-        ("127.0.0.1", "0.0.0.0", "validator 0 has address 0.0.0.0"),
+        ("127.0.0.1", "0.0.0.0", "needs an IP and port that peers can dial"),
         ("cores = [0, 1]", "cores = [2]", "lists core 2, but the core count is 2"),
         ("cores =", "core =", "unknown field `core`"),
         ("\"publish\"", "\"publsh\"", "program \"publsh\" is not"),

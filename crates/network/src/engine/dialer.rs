@@ -92,7 +92,8 @@ impl Engine {
     pub(super) fn dial(&mut self, id: PeerId, now: Instant) {
         let Some(peer) = self.peers.get_mut(&id.0) else { return };
         peer.dialed_at = Some(now);
-        let address = peer.get_destination(self.is_ipv6);
+        self.dial_started.notify_one();
+        let address = peer.get_destination(self.address_overrides.get(&id.0), self.is_ipv6);
         let path = Path::new(self.uplink.get_link_rate(), now);
         let filter = PacketFilter::default();
         let config = self.settings.build_client(address, &path, &filter);

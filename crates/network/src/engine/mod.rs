@@ -64,6 +64,10 @@ pub(crate) struct Engine {
     deadlines: Deadlines,
     /// Validators and dialed peers.
     peers: BTreeMap<ed25519::Public, Peer>,
+    /// Addresses that are dialed in place of those in `peers`.
+    address_overrides: BTreeMap<ed25519::Public, SocketAddr>,
+    /// Holds a permit from the start of any dial.
+    pub dial_started: Arc<tokio::sync::Notify>,
     dialer: Dialer,
     prober: Prober,
     outsiders: BTreeSet<ConnectionKey>,
@@ -98,6 +102,8 @@ impl Engine {
             dirty_connections: VecDeque::new(),
             deadlines: Deadlines::default(),
             peers: BTreeMap::new(),
+            address_overrides: BTreeMap::new(),
+            dial_started: Arc::default(),
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
             prober: Prober::new(settings.get_local_id(), now),
             outsiders: BTreeSet::new(),

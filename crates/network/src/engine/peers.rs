@@ -54,9 +54,13 @@ impl Peer {
         }
     }
 
-    /// Returns `address` in the form that the endpoint's socket uses.
-    pub fn get_destination(&self, is_socket_ipv6: bool) -> SocketAddr {
-        match self.address {
+    /// Returns `address_override`, or else `address`, in the form that the endpoint's socket uses.
+    pub fn get_destination(
+        &self,
+        address_override: Option<&SocketAddr>,
+        is_socket_ipv6: bool,
+    ) -> SocketAddr {
+        match *address_override.unwrap_or(&self.address) {
             SocketAddr::V4(v4) if is_socket_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
             address => address,
         }
@@ -105,6 +109,32 @@ impl Engine {
         if std::mem::replace(&mut peer.address, address) == address {
             return false;
         }
+        self.abandon_old_address(id, now);
+        true
+    }
+
+    pub fn override_address(&mut self, id: PeerId, address: Option<SocketAddr>) {
+        let previous = match address {
+            Some(address) => self.address_overrides.insert(id.0, address),
+            None => self.address_overrides.remove(&id.0),
+        };
+        if previous != address && !self.is_closed {
+            let now = get_now();
+            self.abandon_old_address(id, now);
+            if self.is_validator(&id) {
+                self.queue_mesh_dials(vec![id], now);
+            }
+            self.wake_driver();
+        }
+    }
+
+    /// Returns whether `id` was dialed or is a validator, and has no working connection.
+    pub fn is_awaiting_answer(&self, id: &PeerId) -> bool {
+        self.peers.get(&id.0).is_some_and(|peer| !self.describe_peer(peer).is_connected)
+    }
+
+    fn abandon_old_address(&mut self, id: PeerId, now: Instant) {
+        let Some(peer) = self.peers.get_mut(&id.0) else { return };
         let was_unreachable = std::mem::take(&mut peer.is_unreachable);
         peer.dialed_at = None;
         if let Some(key) = peer.connection
@@ -112,7 +142,6 @@ impl Engine {
         {
             self.close_connection(key, CloseReason::Replaced, now);
         }
-        true
     }
 
     /// Returns the established connection to `details`, or starts a dial and waits for it.

@@ -44,8 +44,9 @@ impl Engine {
     /// A rebound dialer no longer receives at its former source address. A copy of a ping to the
     /// published address draws an acknowledgement from the new one, and the connection migrates.
     pub(super) fn find_fallback_address(&self, key: ConnectionKey) -> Option<SocketAddr> {
-        let peer = self.peers.get(&self.get_primary_peer(key)?.0)?;
-        let (connection, address) = (&self.connections[key], peer.get_destination(self.is_ipv6));
+        let (connection, id) = (&self.connections[key], self.get_primary_peer(key)?.0);
+        let address =
+            self.peers.get(&id)?.get_destination(self.address_overrides.get(&id), self.is_ipv6);
         (!connection.is_dialed() && address != connection.quic.remote_address()).then_some(address)
     }
 }

@@ -76,6 +76,9 @@ pub const FETCH_TICKETS: u8 = 223;
 /// `-> TicketQuery`, `<- Ed25519 Signature` once a ticket that the acceptor already has is durable.
 pub const QUERY_TICKET: u8 = 254;
 
+/// `-> Option<AddressAnnouncement> ++ Option<Digest>`, then `<- len++[AddressAnnouncement]`: all
+/// of the acceptor's, if a digest was sent and theirs differs.
+pub const EXCHANGE_ADDRESSES: u8 = 224;
 /// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;
 /// `-> SealRequest`, `<- Seal`.

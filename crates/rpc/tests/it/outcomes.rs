@@ -28,7 +28,11 @@ async fn submission_reports_a_failed_program_an_unknown_outcome_and_a_late_recei
     let root: SegmentTreeRoot = serde_json::from_value(guarantee["segments_root"].clone()).unwrap();
     let error = expect_call_error(submit(PackageBuilder::compute(1).import(root, 1)).await);
     let failure: Value = serde_json::from_str(error.data().unwrap().get()).unwrap();
-    assert_eq!((&failure["outcome"], &failure["reason_code"]), (&json!("unknown"), &json!(14)));
+    assert_eq!((&failure["outcome"], &failure["reason_code"]), (&json!("rejected"), &json!(14)));
+    let unknown_root = SegmentTreeRoot::from([7; 32]);
+    let error = expect_call_error(submit(PackageBuilder::compute(1).import(unknown_root, 0)).await);
+    let failure: Value = serde_json::from_str(error.data().unwrap().get()).unwrap();
+    assert_eq!((&failure["outcome"], &failure["reason_code"]), (&json!("unknown"), &json!(13)));
 
     client.wait_for_slot(parameters.get_signing_window(anchor_slot).end).await;
     let resubmitted = submit(out_of_gas).await.unwrap();

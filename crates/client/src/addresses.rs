@@ -1,0 +1,62 @@
+//! Fetches announced addresses, but only once a dial has gone unanswered.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_network::Endpoint;
+use coreguard_protocol::{ChainView, PeerDetails, Schedule, Validator};
+use coreguard_recovery::AddressBook;
+use coreguard_request::Fanout;
+use coreguard_runtime::Clock;
+use futures::StreamExt;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+/// The transport fails a dial's callers after 1.2 s, which leaves time to fetch and dial again.
+const DIAL_ANSWER_DELAY: Duration = Duration::from_millis(300);
+const MIN_FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// One validator may lack or withhold an announcement.
+const ANSWER_COUNT: usize = 3;
+
+pub(crate) struct AddressFetcher {
+    pub endpoint: Endpoint,
+    pub schedule: Arc<Schedule>,
+    pub clock: Arc<dyn Clock>,
+    pub bootstrap_peers: Vec<PeerDetails>,
+    pub rng: ChaCha8Rng,
+}
+
+impl AddressFetcher {
+    pub async fn run(self) {
+        let Self { endpoint, schedule, clock, bootstrap_peers, mut rng } = self;
+        let book = AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone());
+        let parameters = schedule.parameters();
+        loop {
+            endpoint.wait_for_dial().await;
+            sleep(DIAL_ANSWER_DELAY).await;
+            let epoch = schedule
+                .get_latest_epoch(parameters.get_epoch_index(parameters.get_slot(clock.now())));
+            let mut peers =
+                Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+            if !peers.iter().any(|peer| endpoint.is_awaiting_answer(&peer.id)) {
+                continue;
+            }
+            peers.retain(|peer| bootstrap_peers.iter().all(|other| other.id != peer.id));
+            peers.shuffle(&mut rng);
+            peers.splice(..0, bootstrap_peers.iter().cloned());
+            peers.sort_by_cached_key(|peer| {
+                (
+                    !endpoint.get_peer_state(&peer.id).is_connected,
+                    endpoint.is_awaiting_answer(&peer.id),
+                )
+            });
+            peers.truncate(ANSWER_COUNT);
+            let mut answers =
+                Fanout::all(peers.iter().map(|peer| book.exchange_with(peer, None, true)));
+            while answers.next().await.is_some() {
+                book.resolve_names().await;
+            }
+            sleep(MIN_FETCH_INTERVAL).await;
+        }
+    }
+}

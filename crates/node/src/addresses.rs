@@ -1,0 +1,119 @@
+//! Announces `public_address`, and stores and serves every validator's announcement (CE 224).
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    AddressAnnouncement, ChainView, Hash, HostPort, Validator,
+    codec::{self, Encode},
+};
+use coreguard_recovery::AddressBook;
+use coreguard_request::methods::ExchangeAddresses;
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_store::StateFiles;
+use futures::{StreamExt, stream};
+use rand::seq::IndexedRandom;
+use tokio::time::sleep;
+
+use crate::{
+    chain::Peers,
+    request::{Call, RequestError},
+    signer::Signer,
+};
+
+const STATE_NAME: &str = "addresses";
+/// The announcer tells every peer itself, so polling only repairs what a validator has missed.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_PUSHES: usize = 64;
+
+pub struct Addresses {
+    pub book: AddressBook,
+    pub peers: Peers,
+    pub signer: Arc<Signer>,
+    pub files: Arc<StateFiles>,
+    pub public_address: Option<HostPort>,
+}
+
+impl Addresses {
+    pub async fn run(self: Arc<Self>) {
+        let mut rng = self.peers.chain.create_rng("addresses");
+        self.book.add_announcements(self.load_announcements().await).await;
+        let mut saved_digest = self.book.compute_digest();
+        loop {
+            let renewed = self.renew_announcement().await;
+            self.save_announcements(&mut saved_digest).await;
+            self.book.resolve_names().await;
+            if let Some(announcement) = renewed {
+                self.push_announcement(announcement).await;
+            }
+            sleep(POLL_INTERVAL).await;
+            // A network without announcements sends nothing. A peer that has none gets one here,
+            // and then polls too.
+            let offer = self.book.list_announcements().choose(&mut rng).cloned();
+            let peer = offer.as_ref().and_then(|_| self.peers.sample(&mut rng).next());
+            if let Some(peer) = peer {
+                self.book.exchange_with(&peer, offer, true).await;
+                self.book.remove_retired();
+            }
+        }
+    }
+
+    /// Serves CE 224. Anyone may pass an announcement on, since its signature is what counts.
+    pub async fn handle_exchange(
+        &self,
+        mut call: Call<'_, ExchangeAddresses>,
+    ) -> Result<(), RequestError> {
+        let (announcement, digest) = call.receive().await?;
+        self.book.add_announcements(Vec::from_iter(announcement)).await;
+        let is_different = digest.is_some_and(|digest| digest != self.book.compute_digest());
+        call.reply(&if is_different { self.book.list_announcements() } else { Vec::new() }).await
+    }
+
+    /// Signs `public_address` if the newest known announcement differs. That may have come from a
+    /// peer, after this validator lost its disk or its clock went back.
+    async fn renew_announcement(&self) -> Option<AddressAnnouncement> {
+        let chain = &self.peers.chain;
+        let known = self.book.get_announcement(&chain.own_key);
+        if known.as_ref().and_then(|known| known.address.as_ref()) == self.public_address.as_ref() {
+            return None;
+        }
+        let min_sequence = known.map_or(0, |known| known.sequence.saturating_add(1));
+        let sequence = min_sequence.max(chain.now().as_millis() as u64);
+        let announcement = self.signer.sign_address(sequence, self.public_address.clone());
+        self.book.add_announcements(vec![announcement.clone()]).await;
+        // The book refuses it until this validator is in the schedule.
+        self.book.get_announcement(&chain.own_key).filter(|added| *added == announcement)
+    }
+
+    async fn push_announcement(&self, announcement: AddressAnnouncement) {
+        let address = announcement.address.as_ref().map(HostPort::to_string);
+        tracing::info!(address, "announcing a changed public_address");
+        let chain = &self.peers.chain;
+        let epoch =
+            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        let mut peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+        peers.retain(|peer| peer.id.0 != chain.own_key);
+        let announcement = &announcement;
+        let push = |peer| async move {
+            self.book.exchange_with(&peer, Some(announcement.clone()), false).await;
+        };
+        stream::iter(peers).for_each_concurrent(MAX_CONCURRENT_PUSHES, push).await;
+    }
+
+    /// Peers supply whatever is missing or damaged.
+    async fn load_announcements(&self) -> Vec<AddressAnnouncement> {
+        let files = self.files.clone();
+        let state = run_blocking(Pool::Short, move || files.read_state(STATE_NAME)).await;
+        state.ok().flatten().and_then(|state| codec::decode(&state).ok()).unwrap_or_default()
+    }
+
+    async fn save_announcements(&self, saved_digest: &mut Hash) {
+        let digest = self.book.compute_digest();
+        if digest != *saved_digest {
+            let (files, state) = (self.files.clone(), self.book.list_announcements().encode());
+            match run_blocking(Pool::Short, move || files.write_state(STATE_NAME, &state)).await {
+                Ok(()) => *saved_digest = digest,
+                Err(error) => tracing::warn!(%error, "cannot save the announced addresses"),
+            }
+        }
+    }
+}
