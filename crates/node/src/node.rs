@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
-    EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Refusal, Schedule, Seed, Slot, ValIndex,
+    EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Public, Refusal, Schedule, Seed, Slot, ValIndex,
     development,
     messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
@@ -281,6 +281,11 @@ impl Node {
     /// Returns the schedule as far as this node knows it.
     pub fn schedule(&self) -> &Arc<Schedule> {
         &self.server.chain.schedule
+    }
+
+    /// Returns the validator's Ed25519 key.
+    pub fn public_key(&self) -> Public {
+        self.server.chain.own_key
     }
 
     /// Returns a snapshot of the node's state.

@@ -78,7 +78,7 @@ impl History {
 
     /// Records that this validator may have missed packages up to `slot`.
     pub fn mark_unobserved(&mut self, slot: Slot) {
-        self.first_observed_slot = slot + 1;
+        self.first_observed_slot = self.first_observed_slot.max(slot + 1);
     }
 
     pub fn is_observed(&self, slot: Slot) -> bool {

@@ -12,7 +12,7 @@ mod stalls;
 use std::{sync::Arc, time::Duration};
 
 use coreguard_node::{Event, Node};
-use coreguard_protocol::ChainView;
+use coreguard_protocol::{ChainView, Public, Schedule};
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{
@@ -34,6 +34,8 @@ const MAX_QUEUED_EVENTS: usize = 16_384;
 pub struct Monitor {
     /// The events that `history` and `metrics` do not include yet, each with its time.
     queued_events: Arc<Mutex<Vec<(Duration, Event)>>>,
+    schedule: Arc<Schedule>,
+    own_key: Public,
     history: Arc<Mutex<History>>,
     metrics: Arc<EventMetrics>,
     lookup_permits: Arc<Semaphore>,
@@ -46,6 +48,8 @@ impl Monitor {
         let history = History::new(node.schedule().parameters().clone(), status.slot);
         Self {
             queued_events: Arc::default(),
+            schedule: node.schedule().clone(),
+            own_key: node.public_key(),
             history: Arc::new(Mutex::new(history)),
             metrics: Arc::default(),
             lookup_permits: Arc::new(Semaphore::new(MAX_RUNNING_LOOKUPS)),
@@ -79,6 +83,13 @@ impl Monitor {
     fn record_event(&self, history: &mut History, time: Duration, event: Event) {
         match event {
             Event::Stored { guarantee, has_shard } => {
+                // Nobody pushes to a validator before or after its term, so it gets each guarantee
+                // from the history sync, which says nothing about the guarantors' speed.
+                let is_assurer = (self.schedule.get_epoch_at(guarantee.slot()))
+                    .is_some_and(|epoch| epoch.find_validator(&self.own_key).is_some());
+                if !is_assurer {
+                    history.mark_unobserved(guarantee.slot());
+                }
                 if let Some(arrival) = history.add_arrival(time, &guarantee, has_shard)
                     && !arrival.is_backfilled
                 {

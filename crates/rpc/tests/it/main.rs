@@ -8,3 +8,4 @@ mod limits;
 mod methods;
 mod outcomes;
 mod readiness;
+mod replacement;
