@@ -128,7 +128,7 @@ impl Endpoint {
         self.engine.lock().override_address(peer, address);
     }
 
-    /// Returns whether a connection to `peer` is needed, but does not work yet or any more.
+    /// Returns whether a connection to `peer` is needed, but `peer` has not answered or is unreachable.
     pub fn is_awaiting_answer(&self, peer: &PeerId) -> bool {
         self.engine.lock().is_awaiting_answer(peer)
     }

@@ -128,9 +128,11 @@ impl Engine {
         }
     }
 
-    /// Returns whether `id` was dialed or is a validator, and has no working connection.
+    /// Returns whether `id` was dialed or is a validator, and is silent. A slow handshake is not.
     pub fn is_awaiting_answer(&self, id: &PeerId) -> bool {
-        self.peers.get(&id.0).is_some_and(|peer| !self.describe_peer(peer).is_connected)
+        let is_silent = |key| self.connections[key].quic.stats().frame_rx.crypto == 0;
+        (self.peers.get(&id.0))
+            .is_some_and(|peer| peer.is_unreachable || peer.connection.is_none_or(is_silent))
     }
 
     fn abandon_old_address(&mut self, id: PeerId, now: Instant) {
