@@ -17,8 +17,6 @@ const WIDTH: usize = ETHERNET_MTU as usize;
 const HALF_WIDTH: usize = WIDTH / 2;
 /// An upper bound on the bytes that the two frames take in packets.
 pub(crate) const PARITY_LEN: usize = WIDTH + 48;
-/// Earlier bytes are not in the sums, so short streams allocate none.
-const START_OFFSET: u64 = 3 * WIDTH as u64;
 /// The least data between two sums while more is queued, and before the first. It exceeds a shard
 /// of the full network, whose quorum does not wait for a retransmission.
 const INTERVAL_BYTES: u64 = 96 << 10;
@@ -35,6 +33,7 @@ pub(crate) fn is_parity_useful(min_rtt: Duration, mtu: u16) -> bool {
 /// The XOR of a stream's rows up to `end`.
 #[derive(Default)]
 pub(crate) struct RowSum {
+    /// As long as the stream, up to `WIDTH`.
     columns: Vec<u8>,
     end: u64,
 }
@@ -42,16 +41,12 @@ pub(crate) struct RowSum {
 impl RowSum {
     /// Adds the stream's next bytes.
     pub fn append(&mut self, data: &[u8]) {
-        let skipped_len = (START_OFFSET.saturating_sub(self.end) as usize).min(data.len());
-        if skipped_len < data.len() {
-            self.columns.resize(WIDTH, 0);
-            let column = get_column(self.end + skipped_len as u64);
-            let data = &data[skipped_len..];
-            let (head, rows) = data.split_at(data.len().min(WIDTH - column));
-            xor_into(&mut self.columns[column..], head);
-            rows.chunks(WIDTH).for_each(|row| xor_into(&mut self.columns, row));
-        }
+        let column = get_column(self.end);
         self.end += data.len() as u64;
+        self.columns.resize(self.end.min(WIDTH as u64) as usize, 0);
+        let (head, rows) = data.split_at(data.len().min(WIDTH - column));
+        xor_into(&mut self.columns[column..], head);
+        rows.chunks(WIDTH).for_each(|row| xor_into(&mut self.columns, row));
     }
 
     /// Returns missing bytes that start at `self.end`, if `frame` and the `later_chunks` determine
@@ -62,7 +57,7 @@ impl RowSum {
         later_chunks: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Option<Bytes> {
         let (column, columns) = (get_column(self.end), frame.get_columns());
-        if self.end < START_OFFSET || self.end >= frame.end || !columns.contains(&column) {
+        if self.end >= frame.end || !columns.contains(&column) {
             return None;
         }
         let later_chunks = later_chunks.take_while(|(offset, _)| *offset < frame.end);
@@ -191,7 +186,7 @@ mod tests {
 
     #[test]
     fn gap_is_recovered_only_if_no_other_missing_byte_shares_its_columns() {
-        for start in (START_OFFSET as usize..LEN - 2 * WIDTH).step_by(97) {
+        for start in (0..LEN - 2 * WIDTH).step_by(97) {
             let create_gap = |offset, len| start + offset..start + offset + len;
             assert!(recover_first_gap(&[create_gap(0, 1)]));
             assert!(recover_first_gap(&[create_gap(0, WIDTH)]));
@@ -199,9 +194,7 @@ mod tests {
             assert!(!recover_first_gap(&[create_gap(0, WIDTH + 1)]));
             assert!(!recover_first_gap(&[create_gap(0, 100), create_gap(WIDTH, 100)]));
         }
-        for (gap, is_recovered) in [(LEN - WIDTH..LEN, true), (4_000..5_000, false)] {
-            assert_eq!(recover_first_gap(&[gap]), is_recovered);
-        }
+        assert!(recover_first_gap(&[LEN - WIDTH..LEN - 100, LEN - 1..LEN]));
     }
 
     #[test]

@@ -117,7 +117,7 @@ impl Engine {
             && state.outcome.is_none()
         {
             state.reassembly.insert_parity(frame);
-            wake(&mut state.waker);
+            self.notify_reader(key);
         }
     }
 

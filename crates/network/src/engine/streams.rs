@@ -213,10 +213,7 @@ impl Engine {
         };
         let Some(key) = self.connections[connection_key].find_stream(id) else { return };
         match event {
-            StreamEvent::Readable { .. } if self.streams[key].is_awaiting_kind => {
-                self.read_kind(key);
-            }
-            StreamEvent::Readable { .. } => wake(&mut self.streams[key].receive.waker),
+            StreamEvent::Readable { .. } => self.notify_reader(key),
             StreamEvent::Writable { .. } => self.resume_sending(key),
             StreamEvent::Stopped { error_code, .. } => {
                 self.abort_sending(key, error_code.into(), Error::Stopped(error_code.into()));
@@ -226,6 +223,14 @@ impl Engine {
                 self.complete_sending(key, Error::StreamClosed);
                 self.remove_if_unused(key);
             }
+        }
+    }
+
+    pub(super) fn notify_reader(&mut self, key: StreamKey) {
+        if self.streams[key].is_awaiting_kind {
+            self.read_kind(key);
+        } else {
+            wake(&mut self.streams[key].receive.waker);
         }
     }
 
