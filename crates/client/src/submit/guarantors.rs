@@ -157,6 +157,25 @@ impl Client {
         Ok(guarantors)
     }
 
+    /// As [`Self::fetch_guarantors`], for an upload. A client without a connection to any of them
+    /// dials all three, so that the nearest is known by the time that it can be used.
+    pub(super) async fn fetch_leads(
+        &self,
+        core: CoreIndex,
+        slot: Slot,
+    ) -> Result<Vec<Guarantor>, Error> {
+        let guarantors = self.fetch_guarantors(core, slot).await?;
+        if guarantors.iter().any(|guarantor| self.get_round_trip_time(guarantor).is_some()) {
+            return Ok(guarantors);
+        }
+        let connect = |guarantor: Guarantor| async move {
+            self.endpoint.connect(&guarantor.validator.to_peer()).await.ok()
+        };
+        let handshakes = Fanout::all(guarantors.into_iter().map(connect));
+        let _ = timeout(UNKNOWN_ROUND_TRIP, handshakes.collect_answers(1)).await;
+        self.fetch_guarantors(core, slot).await
+    }
+
     pub(crate) fn check_core(&self, core: CoreIndex) -> Result<(), Error> {
         let core_count = self.parameters().core_count();
         if core < core_count { Ok(()) } else { Err(Error::UnknownCore { core, core_count }) }

@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{PackageBuilder, SubmitOptions};
+use coreguard_client::{PackageBuilder, SubmitEvent, SubmitOptions};
 use coreguard_node::ImportPath;
 use coreguard_protocol::SegmentTreeRoot;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, simulate};
@@ -123,6 +123,23 @@ fn builder_uploads_to_the_nearest_guarantor() {
         let arrivals = measure_arrivals(seed, placement, Load::Extrinsic);
         assert!(arrivals[0] < 250, "seed {seed}: {arrivals:?}");
     }
+}
+
+#[test]
+fn builder_without_connections_uploads_to_the_nearest_guarantor() {
+    run(async |cluster| {
+        for nearest in cluster.get_guarantors(0) {
+            let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+            let builder = *cluster.list_clients().end();
+            for host in cluster.get_guarantors(0).into_iter().filter(|&host| host != nearest) {
+                cluster.network.set_path_delay(builder, host, Duration::from_millis(100));
+            }
+            let on_event = move |event: SubmitEvent<'_>| assert_eq!(event.validator, nearest);
+            let options =
+                SubmitOptions { on_event: Some(Arc::new(on_event)), ..Default::default() };
+            client.submit(&package.signed, options).await.unwrap();
+        }
+    });
 }
 
 #[test]

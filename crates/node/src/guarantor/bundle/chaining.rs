@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{
     BundleTransfer,
-    feed::{Feed, FeedWriter, receive_part},
+    buffer::{BundleReader, BundleWriter, receive_part},
     sharing::{CHAIN_CLASS, is_still_read, wait_until_supplied},
 };
 use crate::{
@@ -35,17 +35,17 @@ const MAX_PROBED_PART_COUNT: usize = 8;
 
 /// The parts that the middle of a chain forwards, and `None` after the last.
 pub type ChainedParts = mpsc::Receiver<Option<Bytes>>;
-/// The lead's feed for the end of a chain. The lock admits one request at a time.
-pub type DirectFeed = Mutex<Feed>;
+/// The lead's reader for the end of a chain. The lock admits one request at a time.
+pub type DirectReader = Mutex<BundleReader>;
 
 /// The offset of one of two streams that deliver the same bytes to `writer`.
 struct Cursor<'a> {
-    writer: &'a FeedWriter<'a>,
+    writer: &'a BundleWriter<'a>,
     offset: usize,
 }
 
 impl<'a> Cursor<'a> {
-    fn new(writer: &'a FeedWriter<'a>) -> Self {
+    fn new(writer: &'a BundleWriter<'a>) -> Self {
         Self { writer, offset: writer.len() }
     }
 
@@ -66,8 +66,13 @@ impl<'a> Cursor<'a> {
 }
 
 impl BundleTransfer {
-    /// Sends `feed`, which comes from `lead`, to the end of the chain, in the background.
-    pub(super) fn spawn_forwarding(self: &Arc<Self>, job: &Arc<Job>, lead: ValIndex, feed: Feed) {
+    /// Sends the bytes of `reader`, which come from `lead`, to the end of the chain, in the background.
+    pub(super) fn spawn_forwarding(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        lead: ValIndex,
+        reader: BundleReader,
+    ) {
         let (transfer, job) = (self.clone(), job.clone());
         self.supervisor.spawn("share forwarding", async move {
             let receiver = get_third(&job, lead);
@@ -77,7 +82,7 @@ impl BundleTransfer {
                     endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
                 let (mut sender, _replies) = stream.split();
                 sender.send(codec::encode(&job.package.hash())).await?;
-                transfer.send_parts(&mut sender, feed, CHAIN_CLASS).await
+                transfer.send_parts(&mut sender, reader, CHAIN_CLASS).await
             };
             tokio::select! {
                 biased;
@@ -124,13 +129,13 @@ impl BundleTransfer {
         sender: &mut SendHalf,
     ) -> Result<(), RequestError> {
         let direct =
-            job.assembly.direct_feeds.lock().get(&receiver).and_then(|weak| weak.upgrade());
+            job.assembly.direct_readers.lock().get(&receiver).and_then(|weak| weak.upgrade());
         let direct = direct.ok_or(Reason::NotFound)?;
         let send = async {
-            let mut feed = direct.lock().await;
-            feed.offset = offset;
+            let mut reader = direct.lock().await;
+            reader.offset = offset;
             // It passes the share to the middle, which may read everything and forward nothing.
-            self.send_parts(sender, feed.clone(), TrafficClass::Critical).await
+            self.send_parts(sender, reader.clone(), TrafficClass::Critical).await
         };
         timeout_at(job.release_deadline, send).await?
     }
@@ -140,7 +145,7 @@ impl BundleTransfer {
         &self,
         job: &Job,
         lead: ValIndex,
-        writer: &FeedWriter<'_>,
+        writer: &BundleWriter<'_>,
         lens: &mut ReceiveHalf,
     ) -> Result<(), RequestError> {
         let (middle, start_len) = (get_third(job, lead), writer.len());
@@ -184,7 +189,7 @@ impl BundleTransfer {
         &self,
         job: &Job,
         lead: ValIndex,
-        writer: &FeedWriter<'_>,
+        writer: &BundleWriter<'_>,
     ) -> Result<(), RequestError> {
         let direct = self.resume_share(job, lead, writer.len()).await?;
         Cursor::new(writer).append_all(direct).await
@@ -204,17 +209,17 @@ impl BundleTransfer {
     }
 }
 
-/// Tells `receiver`, the end of a chain, how far `feed` has arrived. It returns only an error, and
+/// Tells `receiver`, the end of a chain, how many bytes `reader` has. It returns only an error, and
 /// until it is dropped, `receiver` can ask for the bytes.
 pub async fn announce_lens(
     job: &Job,
     receiver: ValIndex,
     sender: &mut SendHalf,
-    mut feed: Feed,
+    mut reader: BundleReader,
 ) -> Result<(), RequestError> {
-    let direct = Arc::new(DirectFeed::new(feed.clone()));
-    job.assembly.direct_feeds.lock().insert(receiver, Arc::downgrade(&direct));
-    while let Some(len) = feed.skip_arrived().await?
+    let direct = Arc::new(DirectReader::new(reader.clone()));
+    job.assembly.direct_readers.lock().insert(receiver, Arc::downgrade(&direct));
+    while let Some(len) = reader.skip_arrived().await?
         && is_still_read(sender.send(codec::encode(&(len as u32))).await)?
     {
         sleep(LEN_ANNOUNCEMENT_INTERVAL).await;
@@ -240,7 +245,7 @@ async fn receive_from_middle(
 
 /// Returns when `writer` lags the lengths on `lens` by `interval`, and is falling behind quickly or
 /// the lead's upload has ended. A slow builder causes neither.
-async fn wait_for_lag(writer: &FeedWriter<'_>, lens: &mut ReceiveHalf, interval: Duration) {
+async fn wait_for_lag(writer: &BundleWriter<'_>, lens: &mut ReceiveHalf, interval: Duration) {
     let mut receive_len = async || {
         let message = lens.receive(size_of::<u32>()).await.ok()?;
         Some(codec::decode::<u32>(&message).ok()? as usize)

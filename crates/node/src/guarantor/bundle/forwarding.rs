@@ -13,7 +13,7 @@ use tokio::time::{sleep_until, timeout, timeout_at};
 
 use super::{
     BundleTransfer,
-    feed::{Feed, PART_LEN},
+    buffer::{BundleReader, PART_LEN},
 };
 use crate::{
     guarantor::handle::Job,
@@ -27,14 +27,14 @@ impl BundleTransfer {
     pub(super) async fn prepare_forwarding(
         &self,
         job: &Job,
-        extrinsics: &Mutex<Option<Feed>>,
-    ) -> Option<(Stream, Feed)> {
+        extrinsics: &Mutex<Option<BundleReader>>,
+    ) -> Option<(Stream, BundleReader)> {
         let slot = self.chain.timing.slot;
         // A fast upload that starts at the end of the term can still be signed in the slot of grace.
         sleep_until((job.release_deadline - slot).max(job.admission_instant + slot / 3)).await;
-        let get_partial_feed = || extrinsics.lock().clone().filter(Feed::is_partial);
-        get_partial_feed()?;
-        Some((self.find_next_lead(job).await?, get_partial_feed()?))
+        let get_partial_reader = || extrinsics.lock().clone().filter(BundleReader::is_partial);
+        get_partial_reader()?;
+        Some((self.find_next_lead(job).await?, get_partial_reader()?))
     }
 
     /// Returns a stream on which a current guarantor has admitted the job's package.
@@ -67,7 +67,7 @@ impl BundleTransfer {
         job: &Job,
         request: &mut Request,
         next_lead: Stream,
-        mut received: Feed,
+        mut received: BundleReader,
     ) -> Result<(), RequestError> {
         let Request { peer, sender: builder_sender, receiver: builder_receiver, .. } = request;
         let (mut sender, receiver) = next_lead.split();
@@ -75,7 +75,7 @@ impl BundleTransfer {
             let memory = self.reserve_memory(job, *peer).await?;
             let mut remaining_len = job.package.extrinsics_len();
             sender.begin_message(remaining_len).await?;
-            // The feed fails after its last byte, because its writer is gone.
+            // The reader fails after its last byte, because its writer is gone.
             while let Ok(Some(part)) = received.read_part().await {
                 remaining_len -= part.len();
                 sender.write(part).await?;

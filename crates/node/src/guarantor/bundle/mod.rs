@@ -12,13 +12,13 @@
 //! | `shares` | Reads such a share |
 //! | `chaining` | Passes a long share from one co-guarantor to the other |
 //! | `source` | Lets uploads and shares of one package race |
-//! | `feed` | Holds the bytes of one source, which are forwarded while they arrive |
+//! | `buffer` | Holds the bytes of one source, which are forwarded while they arrive |
 //! | `resolution` | Matches the imports to guarantees |
 //! | `imports` | Holds the imported segments of a job |
 //! | `stripes` | Fetches them, together with the co-guarantors |
 
+mod buffer;
 mod chaining;
-mod feed;
 mod forwarding;
 mod imports;
 mod resolution;
@@ -42,7 +42,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{
-    chaining::{ChainedParts, DirectFeed},
+    chaining::{ChainedParts, DirectReader},
     imports::Imports,
 };
 use super::handle::Job;
@@ -75,7 +75,7 @@ pub struct Assembly {
     /// Counts the uploads that were shared. A failed share of an earlier one is ignored.
     share_generation: AtomicU32,
     /// By the co-guarantor that may ask for it.
-    direct_feeds: Mutex<BTreeMap<ValIndex, Weak<DirectFeed>>>,
+    direct_readers: Mutex<BTreeMap<ValIndex, Weak<DirectReader>>>,
 }
 
 impl BundleTransfer {

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::{
     BundleTransfer,
-    feed::{FeedWriter, receive_part},
+    buffer::{BundleWriter, receive_part},
     source::ImportOrigin,
 };
 use crate::{Milestone, guarantor::handle::Job, request::RequestError, timing::MESSAGE_TIMEOUT};
@@ -72,7 +72,8 @@ impl BundleTransfer {
         let bundle = match completion.finish(writer).await {
             // The middle of the chain may have altered the bytes.
             Err(_) if route == ShareRoute::ChainEnd => {
-                let writer = FeedWriter::new(job, BundlePrefix::new(job.package.clone()), max_len);
+                let writer =
+                    BundleWriter::new(job, BundlePrefix::new(job.package.clone()), max_len);
                 self.receive_from_lead(job, lead, &writer).await?;
                 completion.finish(writer).await?
             }

@@ -14,7 +14,7 @@ use coreguard_protocol::{
 };
 use tokio::time::{sleep, timeout_at};
 
-use super::{BundleTransfer, chaining::announce_lens, feed::Feed};
+use super::{BundleTransfer, buffer::BundleReader, chaining::announce_lens};
 use crate::{
     guarantor::{
         handle::Job,
@@ -32,20 +32,20 @@ pub const CHAIN_CLASS: TrafficClass = TrafficClass::Shards;
 /// What follows the first messages of a share.
 enum Body {
     Empty,
-    Parts(Feed),
-    /// Only how far the feed has arrived.
-    Lens(Feed),
+    Parts(BundleReader),
+    /// Only how many bytes have arrived.
+    Lens(BundleReader),
 }
 
 impl BundleTransfer {
-    /// Sends the package and `feed` to both co-guarantors, in the background.
-    pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, feed: Feed) {
+    /// Sends the package and the bytes of `reader` to both co-guarantors, in the background.
+    pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, reader: BundleReader) {
         let mut co_guarantors = job.term.get_co_guarantors();
         co_guarantors.sort_by_key(|&index| {
             self.endpoint.get_peer_state(&job.term.get_peer(index).id).rtt.unwrap_or(Duration::MAX)
         });
         let is_chained =
-            is_long(&feed) && co_guarantors.iter().all(|&index| self.is_reachable(job, index));
+            is_long(&reader) && co_guarantors.iter().all(|&index| self.is_reachable(job, index));
         let routes = match is_chained {
             true => [ShareRoute::ChainMiddle, ShareRoute::ChainEnd],
             false => [ShareRoute::Direct; 2],
@@ -53,12 +53,12 @@ impl BundleTransfer {
         // The shares of earlier uploads say nothing about this one, even if they have yet to fail.
         job.assembly.share_generation.fetch_add(1, Relaxed);
         job.update(JobState::clear_shares);
-        let has_imports = feed.max_end > job.package.imports_offset();
+        let has_imports = reader.max_end > job.package.imports_offset();
         for (receiver, route) in co_guarantors.into_iter().zip(routes) {
             let plan = codec::encode(&SharePlan { core: job.core, route, has_imports });
             let messages = vec![plan, job.package.encoded().clone()];
             let to_body = if route == ShareRoute::ChainEnd { Body::Lens } else { Body::Parts };
-            self.spawn_share(job, receiver, kind::SHARE_PACKAGE, messages, to_body(feed.clone()));
+            self.spawn_share(job, receiver, kind::SHARE_PACKAGE, messages, to_body(reader.clone()));
         }
     }
 
@@ -96,17 +96,17 @@ impl BundleTransfer {
         Arc::strong_count(&self.long_share_token) > 1
     }
 
-    /// Sends each part of `feed` as a message, and finishes the stream. A long feed has
+    /// Sends each part of `reader` as a message, and finishes the stream. A long share has
     /// `arriving_class` until all of it has arrived, and then passes the shards of its own package.
     pub(super) async fn send_parts(
         &self,
         sender: &mut SendHalf,
-        mut feed: Feed,
+        mut reader: BundleReader,
         arriving_class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let token = is_long(&feed).then(|| self.long_share_token.clone());
-        while let Some(part) = feed.read_part().await? {
-            let is_yielding = token.is_some() && feed.is_arriving();
+        let token = is_long(&reader).then(|| self.long_share_token.clone());
+        while let Some(part) = reader.read_part().await? {
+            let is_yielding = token.is_some() && reader.is_arriving();
             sender.set_class(if is_yielding { arriving_class } else { TrafficClass::Critical });
             if !is_still_read(sender.send(part).await)? {
                 return Ok(());
@@ -165,8 +165,8 @@ impl BundleTransfer {
             }
             match body {
                 Body::Empty => sender.finish(),
-                Body::Parts(feed) => self.send_parts(&mut sender, feed, CHAIN_CLASS).await?,
-                Body::Lens(feed) => announce_lens(job, receiver, &mut sender, feed).await?,
+                Body::Parts(reader) => self.send_parts(&mut sender, reader, CHAIN_CLASS).await?,
+                Body::Lens(reader) => announce_lens(job, receiver, &mut sender, reader).await?,
             }
             Ok::<_, RequestError>(())
         };
@@ -198,6 +198,6 @@ pub fn is_still_read(send_result: coreguard_network::Result<()>) -> Result<bool,
     }
 }
 
-fn is_long(feed: &Feed) -> bool {
-    feed.max_end >= MIN_CHAINED_LEN
+fn is_long(reader: &BundleReader) -> bool {
+    reader.max_end >= MIN_CHAINED_LEN
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coreguard_protocol::{BundlePrefix, Mappings, PeerId, Reason, Refusal, VerifiedBundle};
 use tokio::time::sleep_until;
 
-use super::{BundleTransfer, feed::FeedWriter, imports::Imports, resolution::ResolvedImports};
+use super::{BundleTransfer, buffer::BundleWriter, imports::Imports, resolution::ResolvedImports};
 use crate::{
     guarantor::{handle::Job, job::JobState},
     limits::MemoryPermit,
@@ -31,7 +31,7 @@ pub enum Completion {
 
 impl Completion {
     /// Returns the bundle that `writer` has, or starts.
-    pub async fn finish(&self, writer: FeedWriter<'_>) -> Result<VerifiedBundle, RequestError> {
+    pub async fn finish(&self, writer: BundleWriter<'_>) -> Result<VerifiedBundle, RequestError> {
         let this = self.clone();
         let complete = move |prefix: BundlePrefix| match this {
             Self::Verify(mappings) => prefix.verify(mappings),
@@ -83,7 +83,7 @@ impl BundleTransfer {
         self: &'a Arc<Self>,
         job: &'a Arc<Job>,
         origin: ImportOrigin,
-    ) -> (FeedWriter<'a>, impl Future<Output = Result<Completion, RequestError>>) {
+    ) -> (BundleWriter<'a>, impl Future<Output = Result<Completion, RequestError>>) {
         let mut prefix = BundlePrefix::new(job.package.clone());
         let (imports, claimed_mappings, max_len) = match origin {
             ImportOrigin::Network => {
@@ -106,6 +106,6 @@ impl BundleTransfer {
             }
             Ok(Completion::Verify(mappings))
         };
-        (FeedWriter::new(job, prefix, max_len), completion)
+        (BundleWriter::new(job, prefix, max_len), completion)
     }
 }

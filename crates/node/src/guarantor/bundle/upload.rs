@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::{
     BundleTransfer,
-    feed::{Feed, FeedWriter},
+    buffer::{BundleReader, BundleWriter},
     source::ImportOrigin,
 };
 use crate::{
@@ -29,7 +29,7 @@ impl BundleTransfer {
         sender: PeerId,
         receiver: &mut ReceiveHalf,
         mappings: Option<Mappings>,
-        extrinsics: &Mutex<Option<Feed>>,
+        extrinsics: &Mutex<Option<BundleReader>>,
     ) -> Result<(), RequestError> {
         let source_count = job.read(JobState::get_source_count);
         if source_count >= MAX_SOURCE_COUNT {
@@ -37,7 +37,7 @@ impl BundleTransfer {
                 .retry_after(self.chain.timing.overload_retry_delay)
                 .into());
         }
-        // The feed must not keep the bundle allocated.
+        // The reader must not keep the bundle allocated.
         let _guard = scopeguard::guard((), |()| *extrinsics.lock() = None);
         let bundle = self.build_bundle(job, receiver, mappings, source_count == 0, extrinsics);
         if !self.race_source(job, sender, bundle).await? {
@@ -47,14 +47,14 @@ impl BundleTransfer {
     }
 
     /// `builder_mappings` is present if the builder sends the imports too (CE 146). It sets
-    /// `extrinsics` to the feed of this upload.
+    /// `extrinsics` to the reader of this upload.
     async fn build_bundle(
         self: &Arc<Self>,
         job: &Arc<Job>,
         receiver: &mut ReceiveHalf,
         builder_mappings: Option<Mappings>,
         is_only_source: bool,
-        extrinsics: &Mutex<Option<Feed>>,
+        extrinsics: &Mutex<Option<BundleReader>>,
     ) -> Result<(), RequestError> {
         let has_imports = builder_mappings.is_some();
         let origin = match has_imports {
@@ -76,7 +76,7 @@ impl BundleTransfer {
         let bundle = completion.finish(writer).await?;
         self.retain_imports(job);
         if job.set_bundle(bundle.clone()) && !is_only_source {
-            self.share(job, Feed::from_bundle(&bundle));
+            self.share(job, BundleReader::from_bundle(&bundle));
         }
         Ok(())
     }
@@ -85,7 +85,7 @@ impl BundleTransfer {
 /// Appends the extrinsics and, if `has_imports`, the imported segments and their proofs.
 async fn receive_messages(
     job: &Job,
-    writer: &FeedWriter<'_>,
+    writer: &BundleWriter<'_>,
     receiver: &mut ReceiveHalf,
     has_imports: bool,
 ) -> Result<(), RequestError> {
@@ -106,7 +106,7 @@ async fn receive_messages(
 
 /// Appends the next message, or refuses with `mismatch` if its length is outside `valid_lens`.
 async fn receive_message(
-    writer: &FeedWriter<'_>,
+    writer: &BundleWriter<'_>,
     receiver: &mut ReceiveHalf,
     valid_lens: RangeInclusive<usize>,
     mismatch: Reason,

@@ -20,7 +20,7 @@ enum Content {
 }
 
 /// Collects one source's bytes. Dropping it early fails its readers.
-pub struct FeedWriter<'a> {
+pub struct BundleWriter<'a> {
     job: &'a Job,
     content: watch::Sender<Content>,
     pub max_len: usize,
@@ -28,11 +28,11 @@ pub struct FeedWriter<'a> {
 
 /// Reads a range of a bundle at its own pace.
 #[derive(Clone)]
-pub struct Feed {
+pub struct BundleReader {
     content: watch::Receiver<Content>,
     /// The offset in the bundle of the next byte to read.
     pub offset: usize,
-    /// The feed ends here, or with the bundle.
+    /// The reader ends here, or with the bundle.
     pub max_end: usize,
 }
 
@@ -46,15 +46,15 @@ impl Content {
     }
 }
 
-impl<'a> FeedWriter<'a> {
+impl<'a> BundleWriter<'a> {
     /// Continues `prefix` up to a total of `max_len` bytes.
     pub fn new(job: &'a Job, prefix: BundlePrefix, max_len: usize) -> Self {
         Self { job, content: watch::Sender::new(Content::Arriving(Box::new(prefix))), max_len }
     }
 
-    /// Returns a feed of the bytes between the package and `max_end`.
-    pub fn subscribe(&self, max_end: usize) -> Feed {
-        Feed {
+    /// Returns a reader of the bytes between the package and `max_end`.
+    pub fn subscribe(&self, max_end: usize) -> BundleReader {
+        BundleReader {
             content: self.content.subscribe(),
             offset: self.job.package.encoded().len(),
             max_end,
@@ -100,7 +100,7 @@ impl<'a> FeedWriter<'a> {
     ) -> Result<VerifiedBundle, Refusal> {
         let (is_short, content) = (self.len() <= MAX_INLINE_VERIFIED_LEN, self.content);
         let verify = move || {
-            // Feeds continue during this, the longer step.
+            // Readers continue during this, the longer step.
             if let Content::Arriving(prefix) = &*content.borrow() {
                 prefix.check_extrinsics()?;
             }
@@ -115,14 +115,14 @@ impl<'a> FeedWriter<'a> {
     }
 }
 
-impl Feed {
-    /// Returns a feed of all that follows the package in `bundle`.
+impl BundleReader {
+    /// Returns a reader of all that follows the package in `bundle`.
     pub fn from_bundle(bundle: &VerifiedBundle) -> Self {
         let (_, content) = watch::channel(Content::Verified(bundle.encoded().clone()));
         Self { content, offset: bundle.package().encoded().len(), max_end: bundle.encoded().len() }
     }
 
-    /// Returns whether the source has yet to deliver bytes of this feed.
+    /// Returns whether the source has yet to deliver bytes before `max_end`.
     pub fn is_arriving(&self) -> bool {
         matches!(&*self.content.borrow(), Content::Arriving(prefix) if prefix.bytes().len() < self.max_end)
     }
@@ -164,7 +164,7 @@ impl Feed {
     }
 }
 
-/// Receives the next message of a stream that carries a feed.
+/// Receives the next message of a stream that carries a bundle in parts.
 pub async fn receive_part(receiver: &mut ReceiveHalf) -> Result<Option<Bytes>, RequestError> {
     Ok(timeout(MESSAGE_TIMEOUT, receiver.receive_optional(PART_LEN)).await??)
 }
