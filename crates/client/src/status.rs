@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use coreguard_protocol::{
     AuthorizerHash, CoreIndex, Epoch, EpochIndex, Group, MAX_CLOCK_SKEW, Slot, Tenure, ValIndex,
     Validator, list_tenures,
-    messages::{CustodyStatus, LotteryStatus, NodeStatus},
+    messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus},
 };
 use coreguard_request::methods::{
-    CheckMayStop, GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
+    CheckMayStop, GetCoreQueue, GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
 };
 use coreguard_runtime::Clock;
 use futures::future::join_all;
@@ -160,8 +160,8 @@ impl Client {
             records.iter().map(|signed| (Some(signed.record.first_epoch), &signed.record.roster));
         let mut rollups = Vec::<RollupStatus>::new();
         for (epoch, roster) in [(None, current.roster())].into_iter().chain(later) {
-            let mut added: BTreeSet<_> = ((0..).zip(&roster.authorizers))
-                .flat_map(|(core, hashes)| hashes.iter().map(move |&hash| (core, hash)))
+            let mut added: BTreeSet<_> = (0..self.parameters().core_count())
+                .flat_map(|core| roster.iterate_authorizers(core).map(move |hash| (core, hash)))
                 .collect();
             for rollup in rollups.iter_mut().filter(|rollup| rollup.end_epoch.is_none()) {
                 if !added.remove(&(rollup.core, rollup.authorizer_hash)) {
@@ -176,6 +176,29 @@ impl Client {
             }));
         }
         Ok(rollups)
+    }
+
+    /// Returns the queue of each core in `status`. Each field is the largest that a current guarantor
+    /// reports, unverified.
+    pub async fn fetch_core_queues(&self, status: &NetworkStatus) -> Vec<CoreQueue> {
+        let fetch_group_queue = async |(core, group): (CoreIndex, Group)| {
+            let live =
+                group.into_iter().filter(|&index| status.validators[usize::from(index)].is_ok());
+            let requests = live.map(|index| {
+                self.call::<GetCoreQueue>(status.epoch.get_validator(index).to_peer(), &core)
+            });
+            join_all(requests).await.into_iter().flatten().fold(
+                CoreQueue::default(),
+                |left, right| CoreQueue {
+                    running_count: left.running_count.max(right.running_count),
+                    waiting_count: left.waiting_count.max(right.waiting_count),
+                    cancelled_count: left.cancelled_count.max(right.cancelled_count),
+                    overloaded_count: left.overloaded_count.max(right.overloaded_count),
+                    rate_limited_count: left.rate_limited_count.max(right.rate_limited_count),
+                },
+            )
+        };
+        join_all((0..).zip(status.get_groups()).map(fetch_group_queue)).await
     }
 
     /// Asks one validator for its status.

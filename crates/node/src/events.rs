@@ -45,6 +45,9 @@ pub enum Event {
     /// One of this validator's own tickets has its outcome.
     #[allow(missing_docs)]
     TicketDecided { epoch: EpochIndex, ticket: OwnTicket },
+    /// This validator could not prove and submit `count` of its own tickets for `epoch`.
+    #[allow(missing_docs)]
+    TicketsDropped { epoch: EpochIndex, count: usize },
 }
 
 /// A point on a package's path through one guarantor.

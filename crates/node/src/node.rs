@@ -1,15 +1,15 @@
 //! Starting, inspecting and stopping a validator.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
-    EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Public, Refusal, Schedule, Seed, Slot, ValIndex,
-    development,
-    messages::{CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
+    CoreIndex, EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Public, Refusal, Schedule, Seed, Slot,
+    ValIndex, development,
+    messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
 };
 use coreguard_recovery::{AddressBook, Recovery, RecoveryConfig};
-use coreguard_runtime::{FlooredClock, Pool, get_cpu_count, run_blocking, start_validator_pools};
+use coreguard_runtime::{FlooredClock, Pool, run_blocking, start_validator_pools};
 use coreguard_store::{Identity, StoreConfig};
 use rand::Rng;
 use tokio::{sync::broadcast, time::sleep};
@@ -21,8 +21,8 @@ use crate::{
     custody::{Custody, DataDirectory, DirectoryWatcher, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
-    guarantor::{BundleTransfer, Guarantor, GuarantorState},
-    limits::{CpuQueue, LoadMonitor},
+    guarantor::{self, Guarantor},
+    limits::LoadMonitor,
     reads::Reads,
     relay::Relay,
     server::Server,
@@ -70,6 +70,8 @@ pub struct Status {
     pub is_overloaded: bool,
     /// How much longer a ready task waits than on a healthy node.
     pub queueing_delay: Duration,
+    /// The cores that have a package in its queue, or have had a refusal or a cancellation.
+    pub core_queues: BTreeMap<CoreIndex, CoreQueue>,
     /// What it tells peers about itself.
     pub sync: NodeStatus,
     /// How complete its shards are.
@@ -190,35 +192,29 @@ impl Node {
         };
 
         let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
-        let guarantor = Guarantor {
+        let distributor = Distributor {
+            chain: chain.clone(),
+            endpoint: endpoint.clone(),
+            assurer: assurer.clone(),
+            load: load.clone(),
+            supervisor: supervisor.clone(),
+            shard_relay: settings.shard_relay,
+            link_mbit: settings.link_mbit.get(),
+        };
+        let handles = guarantor::Handles {
             chain: chain.clone(),
             custody: custody.clone(),
             signer: signer.clone(),
-            distributor: Distributor {
-                chain: chain.clone(),
-                endpoint: endpoint.clone(),
-                assurer: assurer.clone(),
-                load: load.clone(),
-                supervisor: supervisor.clone(),
-                shard_relay: settings.shard_relay,
-                link_mbit: settings.link_mbit.get(),
-            },
             endpoint: endpoint.clone(),
-            bundles: Arc::new(BundleTransfer::new(
-                chain.clone(),
-                endpoint.clone(),
-                recovery.clone(),
-                supervisor.clone(),
-                &settings,
-            )),
+            recovery: recovery.clone(),
             refiner,
-            cpu_queue: CpuQueue::new(get_cpu_count(), chain.timing),
             load: load.clone(),
-            settings: settings.clone(),
             events: events.clone(),
             supervisor: supervisor.clone(),
-            state: GuarantorState::new(chain.parameters()),
         };
+        let guarantor = Guarantor::start(handles, distributor, &settings)
+            .inspect_err(|_| supervisor.cancel())
+            .map_err(StartError::Threads)?;
         let tickets = Tickets::start(Arc::new(tickets::Handles {
             chain: chain.clone(),
             signer: signer.clone(),
@@ -299,6 +295,7 @@ impl Node {
             is_syncing: sync.first_signable_anchor.is_none(),
             is_overloaded: !self.load.has_capacity(1),
             queueing_delay: self.load.get_queueing_delay(),
+            core_queues: self.server.guarantor.list_core_queues(),
             sync,
             custody: custody_status,
             missing_shard_count: custody_status.missing_shard_count as usize,

@@ -106,7 +106,7 @@ impl Server {
 
     /// Serves CE 240. Each byte of a reply would delay a share that fills the uplink.
     async fn serve_segments_if_idle(&self, request: &mut Request) -> Result<(), RequestError> {
-        if self.guarantor.bundles.is_sending_long_share() {
+        if self.guarantor.is_sending_long_share() {
             return Err(Reason::Overloaded.into());
         }
         self.reads.serve_segments(Call::new(request)).await
@@ -200,6 +200,7 @@ impl Server {
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
             GetProcessInfo: Anyone => self.serve_process_info,
+            GetCoreQueue: Anyone => guarantor.serve_queue,
             GetGuarantorLoad: Anyone => guarantor.serve_load,
             ExchangeAddresses: Anyone => addresses.handle_exchange,
             GetSchedule: Anyone => schedule.serve_schedule,

@@ -127,13 +127,6 @@ pub struct Timing {
     /// The first delay after a failed stream of group updates.
     pub group_retry_delay: Duration,
 
-    /// How long a refine keeps a CPU to itself. The next package then starts beside it.
-    pub max_cpu_turn: Duration,
-    /// The age at which a package that newer ones overtake counts as starved.
-    pub max_cpu_wait: Duration,
-    /// How long a guarantor that has not begun to refine leaves a guaranteed package to its signers.
-    pub standby_delay: Duration,
-
     /// The longest time between the start of refine and the first early shard.
     pub max_early_delay: Duration,
     /// How long an assurer keeps early bytes without their guarantee.
@@ -173,10 +166,6 @@ impl Timing {
             share_repeat_delay: slot / 12,
             group_retry_delay: slot / 24,
 
-            max_cpu_turn: slot / 2,
-            max_cpu_wait: slot * 2,
-            standby_delay: slot / 3,
-
             max_early_delay: slot / 12,
             early_shard_timeout: MIN_PUSH_TIMEOUT.max(slot),
             forward_interval,
@@ -204,8 +193,6 @@ impl Timing {
         assert!(BACKLOG_DELAY < OVERLOAD_DELAY && HEALTHY_LAG + OVERLOAD_DELAY < MAX_SAMPLED_LAG);
         // A relay gives up on a member before the guarantor gives up on the relay.
         assert!(RELAY_BATCH_TIMEOUT < self.push_timeout);
-        // Early bytes outlast a refine that fits one turn.
-        assert!(self.max_cpu_turn < self.early_shard_timeout);
         assert!(self.forward_interval < self.forward_delay);
         // The second backup pushes, and retries through another relay, before the scatter ends.
         assert!(2 * self.backup_delay + 4 * self.relay_retry_delay < self.scatter_linger);

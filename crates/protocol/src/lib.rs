@@ -22,6 +22,7 @@ pub mod messages;
 mod network;
 mod package;
 mod parameters;
+mod quota;
 mod receipt;
 mod record;
 mod refusal;
@@ -51,6 +52,7 @@ pub use jam_types::{
 pub use network::{Network, NetworkError, NetworkId, NetworkSpec};
 pub use package::{MAX_PACKAGE_LEN, Package, PackageError};
 pub use parameters::{MAX_CLOCK_SKEW, Parameters};
+pub use quota::Quota;
 pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{Record, RecordList, Roster, RosterError, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};

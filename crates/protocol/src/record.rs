@@ -52,7 +52,7 @@ impl Validator {
 pub struct Roster {
     /// The validators, by index.
     pub validators: Vec<Validator>,
-    /// The authorizers that each core accepts, by core index.
+    /// The authorizers that each core accepts, and their [quotas](crate::Quota), by core index.
     #[serde_as(as = "Vec<Vec<Hex>>")]
     pub authorizers: Vec<Vec<AuthorizerHash>>,
     /// The refine programs that packages may use.

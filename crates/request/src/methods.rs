@@ -4,7 +4,7 @@
 //! message, or reserves its memory, before the next arrives.
 
 use coreguard_protocol::{
-    AddressAnnouncement, Assurance, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
+    AddressAnnouncement, Assurance, CoreIndex, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
     MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, Signature, WorkPackageHash, WorkReport,
     WorkReportHash, messages::*,
 };
@@ -95,6 +95,7 @@ define_methods! {
         Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<Option<Signature>>;
     CheckMayStop = CHECK_MAY_STOP: () => Small<bool>;
     GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
+    GetCoreQueue = GET_CORE_QUEUE: Small<CoreIndex> => Small<CoreQueue>;
     GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;
     GetScheduleRange = GET_SCHEDULE_RANGE: Small<ScheduleRequest> => Records;

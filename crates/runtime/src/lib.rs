@@ -18,6 +18,6 @@ pub use executor::{EXECUTOR_THREAD_NAME, build_executor};
 pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
 pub use workers::{
-    LatencyModel, Pool, enable_inline_execution, enable_inline_execution_with_latency,
-    get_cpu_count, run_blocking, start_validator_pools,
+    LatencyModel, PausablePool, Pool, enable_inline_execution,
+    enable_inline_execution_with_latency, get_cpu_count, run_blocking, start_validator_pools,
 };

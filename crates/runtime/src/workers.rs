@@ -9,6 +9,11 @@ use std::{
     time::Duration,
 };
 
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
 use crate::thread_pool::ThreadPool;
 
 /// Each pool has its own threads, so a long job never queues ahead of a short one.
@@ -26,8 +31,8 @@ pub enum Pool {
 
 /// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
 const SHORT_THREAD_COUNT: usize = 8;
-/// Constant, because 1,023 validators on one host have 32 process IDs each.
-const VALIDATOR_LONG_THREAD_COUNT: usize = 4;
+/// A validator refines on a [`PausablePool`], and uses [`Pool::Long`] only to encode bundles.
+const VALIDATOR_LONG_THREAD_COUNT: usize = 1;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -83,6 +88,50 @@ pub async fn run_blocking<T: Send + 'static>(
     }
     let threads = pool.get_or_create(get_cpu_count());
     threads.run(matches!(pool, Pool::Short | Pool::Long), job).await
+}
+
+/// Threads for long jobs that block while their caller has paused them. Each caller needs its own
+/// pool, since a paused job keeps its thread.
+pub struct PausablePool {
+    /// Absent under inline execution.
+    threads: Option<ThreadPool>,
+}
+
+impl PausablePool {
+    /// Starts `thread_count` threads called `name`.
+    pub fn start(name: &str, thread_count: usize) -> io::Result<Self> {
+        if INLINE_LATENCY.get().is_some() {
+            return Ok(Self { threads: None });
+        }
+        let threads = ThreadPool::new(name, thread_count, || ());
+        threads.start_threads(usize::MAX)?;
+        Ok(Self { threads: Some(threads) })
+    }
+
+    /// As [`run_blocking`], once `is_running` is true. The caller must pause `job` itself. Under inline
+    /// execution, the latency of [`Pool::Long`] passes only while `is_running` is true.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        mut is_running: watch::Receiver<bool>,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let mut wait_until = async |expected: bool| {
+            drop(is_running.wait_for(|&is_running| is_running == expected).await);
+        };
+        wait_until(true).await;
+        if let Some(threads) = &self.threads {
+            return threads.run(true, job).await;
+        }
+        let output = job();
+        let mut latency = INLINE_LATENCY.get().map_or(Duration::ZERO, |model| model(Pool::Long));
+        while !latency.is_zero() {
+            wait_until(true).await;
+            let start = Instant::now();
+            let _ = timeout(latency, wait_until(false)).await;
+            latency = latency.saturating_sub(start.elapsed());
+        }
+        output
+    }
 }
 
 /// Returns the number of CPUs that this process may use. It is 1 under inline execution, so that a

@@ -24,7 +24,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Behavior, HostIndex, TestPackage, Violation, executor::MAX_SHORT_JOB_MS,
+    Behavior, HostIndex, TestPackage, Violation,
+    executor::{MAX_SHORT_JOB_MS, delay_current_job},
     samples::MessageSamples,
 };
 
@@ -41,6 +42,7 @@ struct State {
     packages_by_report: BTreeMap<WorkReportHash, Arc<TestPackage>>,
     /// The process number of each refine.
     refines: BTreeMap<(HostIndex, WorkPackageHash), Vec<u32>>,
+    refine_times: BTreeMap<WorkPackageHash, Duration>,
     signatures: BTreeSet<(HostIndex, WorkPackageHash)>,
     /// The packages of which a guarantee has left a host.
     guaranteed: BTreeSet<WorkPackageHash>,
@@ -67,6 +69,11 @@ impl Observer {
         state.packages.insert(package.hash(), package.clone());
         state.packages_by_report.insert(package.report.hash(), package.clone());
         package
+    }
+
+    /// Makes each refine of `package` take `refine_time` longer in virtual time.
+    pub fn set_refine_time(&self, package: &TestPackage, refine_time: Duration) {
+        self.state.lock().refine_times.insert(package.hash(), refine_time);
     }
 
     /// Records `violation`.
@@ -300,6 +307,7 @@ impl Refiner for Probe {
                 expected.bundle.imports() == input.imports
                     && expected.signed.extrinsics == input.extrinsics
             });
+            delay_current_job(state.refine_times.get(&package).copied().unwrap_or_default());
             let process_numbers = state.refines.entry((host, package)).or_default();
             process_numbers.push(self.process_number);
             (is_committed, process_numbers[0] != self.process_number)

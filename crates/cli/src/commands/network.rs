@@ -204,6 +204,12 @@ fn describe_change(change: Change, state: &DesiredState) -> String {
         Change::RemoveAuthorizer { core, authorizer } => {
             format!("revoke {}", describe_builder(core, authorizer))
         }
+        Change::SetQuota { core, authorizer, quota } => {
+            let [packages, bytes] = [quota.packages_per_slot, quota.bytes_per_slot]
+                .map(|limit| limit.map_or("any".into(), |limit| limit.to_string()));
+            let builder = describe_builder(core, authorizer);
+            format!("limit {builder} to {packages} packages and {bytes} bytes per slot")
+        }
         Change::AddProgram(program) => format!("add program {program}"),
         Change::RemoveProgram(program) => format!("remove program {program}"),
         Change::SetAuthority(key) => {

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use coreguard_client::{NetworkStatus, RollupStatus, ValidatorStatus};
-use coreguard_protocol::{Group, MAX_CLOCK_SKEW, Parameters, ValIndex, messages::CustodyStatus};
+use coreguard_protocol::{
+    Group, MAX_CLOCK_SKEW, Parameters, ValIndex,
+    messages::{CoreQueue, CustodyStatus},
+};
 use serde_json::Value;
 
 use crate::{
@@ -88,6 +91,7 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("rollups", describe_rollups(parameters, &rollups, false))
                 .with("pending_rollups", describe_rollups(parameters, &rollups, true))
                 .with("cores_without_pair", status.get_cores_without_pair())
+                .with("overloaded_cores", describe_queues(&client.fetch_core_queues(&status).await))
                 .with("next_rotation_slot", next_rotation_slot)
                 .with("next_rotation_time", format_slot(next_rotation_slot))
                 .with("has_schedule_ended", parameters.get_epoch_index(status.slot) >= end_epoch)
@@ -146,6 +150,23 @@ fn describe_rollups(parameters: &Parameters, rollups: &[RollupStatus], is_pendin
         .iter()
         .filter(|rollup| rollup.start_epoch.is_some() == is_pending)
         .map(describe_rollup)
+        .collect()
+}
+
+/// Describes the cores that have a waiting package, or have had a refusal or a cancellation.
+fn describe_queues(queues: &[CoreQueue]) -> Value {
+    (queues.iter().enumerate())
+        .filter(|(_, queue)| CoreQueue { running_count: 0, ..**queue } != CoreQueue::default())
+        .map(|(core, queue)| {
+            Report::default()
+                .with("core", core)
+                .with("running_count", queue.running_count)
+                .with("waiting_count", queue.waiting_count)
+                .with("cancelled_count", queue.cancelled_count)
+                .with("overloaded_count", queue.overloaded_count)
+                .with("rate_limited_count", queue.rate_limited_count)
+                .into_json()
+        })
         .collect()
 }
 

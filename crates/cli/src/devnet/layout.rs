@@ -146,7 +146,8 @@ impl Layout {
         let builder_seed = Seed::generate();
         create_output(&self.get_builder_key_path(), &builder_seed.to_key_file(), SECRET_MODE)?;
         let builder = builder_seed.derive_signing_key().public();
-        let rollups = vec![Rollup { builder, cores: (0..parameters.core_count()).collect() }];
+        let rollups =
+            vec![Rollup { builder, cores: (0..parameters.core_count()).collect(), quota: None }];
         let state = DesiredState {
             programs: ProgramId::get_builtins(),
             next_authority: None,

@@ -6,8 +6,8 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::harness::Workspace;
 
-/// 1,023 validators then leave a fifth of Linux's 32,768 process IDs free.
-const MAX_THREAD_COUNT: usize = 25;
+/// 1,023 validators then leave 6,000 of Linux's 32,768 process IDs free.
+const MAX_THREAD_COUNT: usize = 26;
 
 fn list_thread_ids(pid: Pid) -> BTreeSet<OsString> {
     let tasks = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap();

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fmt, io, net::SocketAddr, str::FromStr, sync::Arc};
 
 use coreguard_protocol::{
-    CodeHash, CoreIndex, HostPort, Parameters, Public, Roster, RosterError, Signature, Validator,
+    CodeHash, CoreIndex, HostPort, Parameters, Public, Quota, Roster, RosterError, Signature,
+    Validator,
     codec::Encode,
     hex::{Hex, parse_hex, to_hex},
     is_weak_key,
@@ -62,6 +63,8 @@ pub struct Rollup {
     pub builder: Public,
     /// Its own core and any fallback cores.
     pub cores: Vec<CoreIndex>,
+    /// Its limit on each of `cores`.
+    pub quota: Option<Quota>,
 }
 
 /// A code hash, written as hexadecimal text or as the name of a built-in program.
@@ -76,6 +79,8 @@ pub enum DesiredStateError {
     Toml(#[from] toml::de::Error),
     #[error("builder {} lists core {core}, but the core count is {core_count}", to_hex(.builder))]
     UnknownCore { builder: Public, core: CoreIndex, core_count: CoreIndex },
+    #[error("builder {} lists core {core} twice, with different quotas", to_hex(.builder))]
+    ConflictingQuotas { builder: Public, core: CoreIndex },
     #[error(
         "validator {index} has address {address}, but needs an IP and port that peers can dial"
     )]
@@ -145,11 +150,16 @@ impl DesiredState {
     pub fn to_roster(&self, parameters: &Parameters) -> Result<Roster, DesiredStateError> {
         let core_count = parameters.core_count();
         let mut authorizers = vec![Vec::new(); core_count.into()];
-        for &Rollup { builder, ref cores } in &self.rollups {
+        let mut quotas = BTreeMap::new();
+        for &Rollup { builder, ref cores, quota } in &self.rollups {
             for &core in cores {
+                let hash = BuilderAuthorizer { core, builder }.hash();
+                if quotas.insert(hash, quota).is_some_and(|other| other != quota) {
+                    return Err(DesiredStateError::ConflictingQuotas { builder, core });
+                }
                 (authorizers.get_mut(usize::from(core)))
                     .ok_or(DesiredStateError::UnknownCore { builder, core, core_count })?
-                    .push(BuilderAuthorizer { core, builder }.hash());
+                    .extend([hash].into_iter().chain(quota.unwrap_or_default().to_entry(hash)));
             }
         }
         let roster = Roster {

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::Path};
 
 use coreguard_protocol::{
-    AuthorizerHash, CoreIndex, EpochIndex, Public, Record, Roster, ValIndex, Validator,
+    AuthorizerHash, CoreIndex, EpochIndex, Public, Quota, Record, Roster, ValIndex, Validator,
 };
 
 use super::{
@@ -37,6 +37,11 @@ pub enum Change {
     RemoveAuthorizer {
         core: CoreIndex,
         authorizer: AuthorizerHash,
+    },
+    SetQuota {
+        core: CoreIndex,
+        authorizer: AuthorizerHash,
+        quota: Quota,
     },
     AddProgram(ProgramId),
     RemoveProgram(ProgramId),
@@ -113,14 +118,25 @@ fn list_changes(old: &Roster, new: &Roster, has_answered: impl Fn(Public) -> boo
             changes.push(Change::SetBandersnatchKey { index });
         }
     }
-    for (core, (old, new)) in (0..).zip(old.authorizers.iter().zip(&new.authorizers)) {
+    for core in (0..).take(new.authorizers.len()) {
+        let [old_hashes, new_hashes] =
+            [old, new].map(|roster| Vec::from_iter(roster.iterate_authorizers(core)));
         changes.extend(
-            subtract_items(new, old).map(|authorizer| Change::AddAuthorizer { core, authorizer }),
+            subtract_items(&new_hashes, &old_hashes)
+                .map(|authorizer| Change::AddAuthorizer { core, authorizer }),
         );
         changes.extend(
-            subtract_items(old, new)
+            subtract_items(&old_hashes, &new_hashes)
                 .map(|authorizer| Change::RemoveAuthorizer { core, authorizer }),
         );
+        changes.extend(new_hashes.into_iter().filter_map(|authorizer| {
+            let quota = new.get_quota(core, authorizer);
+            (quota != old.get_quota(core, authorizer)).then_some(Change::SetQuota {
+                core,
+                authorizer,
+                quota,
+            })
+        }));
     }
     let (old, new) = (&old.code_hashes, &new.code_hashes);
     changes.extend(subtract_items(new, old).map(ProgramId).map(Change::AddProgram));

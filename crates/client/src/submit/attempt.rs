@@ -6,12 +6,12 @@ use coreguard_network::{ReceiveHalf, SendHalf, TrafficClass};
 use coreguard_protocol::{
     Certificate, ChainView, Reason, Refusal, ReportGuarantee, Validator, VerifiedGuarantee,
     VerifiedReceipt, codec,
-    messages::{MAX_STATUS_LEN, Progress, Status, kind},
+    messages::{MAX_STATUS_LEN, Progress, Stage, Status, kind},
 };
 use coreguard_request::methods::GetProcessInfo;
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, Notify},
     time::{Instant, timeout},
 };
 
@@ -37,10 +37,14 @@ impl Client {
     /// Sends `package` to `guarantor` and follows it to its receipt. Dropping the future cancels
     /// an unfinished upload. Attempts that share `verification_lock` verify one certificate at a time,
     /// since the first valid one ends them all.
+    ///
+    /// If `is_repeat`, the extrinsics leave only once the guarantor has admitted the package and lacks
+    /// its bundle.
     pub(super) async fn run_attempt<F: Future<Output = ()>>(
         &self,
         guarantor: &Validator,
         package: &SignedPackage,
+        is_repeat: bool,
         verification_lock: &Mutex<()>,
         report_update: impl Fn(Update) -> F,
     ) -> Result<VerifiedReceipt, AttemptError> {
@@ -50,10 +54,19 @@ impl Client {
         let round_trip_time = self.endpoint.get_peer_state(&peer.id).rtt.unwrap_or_default();
         report_update(Update::Connected { open_time: Instant::now(), round_trip_time }).await;
         let (mut sender, receiver) = stream.split();
+        let upload_request = Notify::new();
+        let report_update = |update| {
+            if matches!(update, Update::Progress(Progress { stage, .. }) if stage < Stage::Refining)
+            {
+                upload_request.notify_one();
+            }
+            report_update(update)
+        };
         let upload = async {
             // A guarantor that has the bundle stops the upload. Any real failure also ends the
             // other direction, which carries the reason.
-            let _ = upload_package(&mut sender, package).await;
+            let _ =
+                upload_package(&mut sender, package, is_repeat.then_some(&upload_request)).await;
             pending().await
         };
         let result = tokio::select! {
@@ -162,8 +175,12 @@ impl Client {
 async fn upload_package(
     sender: &mut SendHalf,
     package: &SignedPackage,
+    upload_request: Option<&Notify>,
 ) -> coreguard_network::Result<()> {
     sender.send([&package.core.to_le_bytes()[..], &package.encoded].concat()).await?;
+    if let Some(upload_request) = upload_request {
+        upload_request.notified().await;
+    }
     sender.begin_message(package.upload_len() - package.encoded.len()).await?;
     for extrinsic in &package.extrinsics {
         sender.write(extrinsic.clone()).await?;

@@ -184,10 +184,16 @@ impl<'a> Submission<'a> {
         let (client, package, sender) = (self.client, self.package, self.update_sender.clone());
         let validator = self.guarantors[&key].validator.clone();
         let verification_lock = &self.observer.verification_lock;
+        let is_repeat = !self.abort_handles.is_empty();
         let (attempt, abort_handle) = abortable(async move {
             // The receiver outlives every attempt, so sending cannot fail.
             let report_update = |update| sender.send((key, update)).map(drop);
-            (key, client.run_attempt(&validator, package, verification_lock, report_update).await)
+            (
+                key,
+                client
+                    .run_attempt(&validator, package, is_repeat, verification_lock, report_update)
+                    .await,
+            )
         });
         self.attempts.push(attempt.boxed());
         self.abort_handles.insert(key, abort_handle);
@@ -288,7 +294,7 @@ impl Client {
                 to_event_kind(update).into_iter().for_each(report_event);
                 ready(())
             };
-            self.run_attempt(guarantor, package, &observer.verification_lock, report_update)
+            self.run_attempt(guarantor, package, false, &observer.verification_lock, report_update)
                 .await
                 .map_err(|error| {
                     report_event(EventKind::Failed(error.clone()));

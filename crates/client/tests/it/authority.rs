@@ -95,7 +95,7 @@ async fn authority_that_lost_its_file_continues_and_hands_over() {
     };
     let mut state = cluster.genesis.state.clone();
     let first_builder = development::get_seed(777).derive_signing_key();
-    state.rollups.push(Rollup { builder: first_builder.public(), cores: vec![1] });
+    state.rollups.push(Rollup { builder: first_builder.public(), cores: vec![1], quota: None });
     let mut authority = open(get_planner(), "first").unwrap();
     assert!(matches!(open(get_planner(), "first"), Err(AuthorityError::Locked(_))));
     cluster.client.wait_for_slot(parameters.get_epoch_start(1)).await;

@@ -116,6 +116,7 @@ impl Genesis {
             Validator::new(&development::get_seed(id), socket.local_addr().unwrap())
         });
         let rollup = Rollup {
+            quota: None,
             builder: get_builder_key().public(),
             cores: (0..parameters.core_count()).collect(),
         };

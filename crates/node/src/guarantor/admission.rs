@@ -1,14 +1,26 @@
 //! Admission: every check that needs only the package, made before any bulk data is read.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_protocol::{
-    ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Reason, Refusal, Slot,
+    ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Quota, Reason, Refusal, SEGMENT_LEN,
+    Slot, WorkPackageHash,
 };
-use coreguard_refine::{BuilderAuthorizer, can_refine};
+use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Guarantor, handle::Job, job::JobState, rate_limit::Arrival, term::Term};
+use super::{
+    Handles,
+    handle::Job,
+    job::JobState,
+    overload::OverloadCounters,
+    rate_limit::{Arrival, RateLimiter},
+    scheduler::{Claim, Scheduler},
+    table::Jobs,
+    term::Term,
+};
+use crate::{Settings, chain::Chain, limits::LoadMonitor, signer::Signer};
 
 /// An overloaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
@@ -20,14 +32,58 @@ pub enum Origin {
     CoGuarantor(Public),
 }
 
-impl Guarantor {
-    /// Checks `package` and returns its job. Admitting the same package again costs nothing.
-    pub(super) async fn admit(
-        self: &Arc<Self>,
+pub struct Admission {
+    chain: Arc<Chain>,
+    signer: Arc<Signer>,
+    refiner: Arc<dyn Refiner>,
+    load: Arc<LoadMonitor>,
+    scheduler: Arc<Scheduler>,
+    overload: Arc<OverloadCounters>,
+    denied_builders: BTreeSet<Public>,
+    rate_limiter: Mutex<RateLimiter>,
+}
+
+/// A package that this validator may sign, if it has the capacity.
+pub struct CheckedPackage {
+    package: Package,
+    authorizer: BuilderAuthorizer,
+    quota: Quota,
+    term: Term,
+    origin: Origin,
+}
+
+impl CheckedPackage {
+    pub fn get_job_key(&self) -> (WorkPackageHash, Slot) {
+        (self.package.hash(), self.term.guarantee_slot())
+    }
+}
+
+impl Admission {
+    pub fn new(
+        handles: &Handles,
+        settings: &Settings,
+        scheduler: Arc<Scheduler>,
+        overload: Arc<OverloadCounters>,
+    ) -> Self {
+        Self {
+            chain: handles.chain.clone(),
+            signer: handles.signer.clone(),
+            refiner: handles.refiner.clone(),
+            load: handles.load.clone(),
+            scheduler,
+            overload,
+            denied_builders: settings.denied_builders.iter().copied().collect(),
+            rate_limiter: Mutex::new(RateLimiter::new(handles.chain.timing.slot, Instant::now())),
+        }
+    }
+
+    /// Makes the checks that do not depend on the load.
+    pub async fn check_package(
+        &self,
         core: CoreIndex,
         package: Package,
         origin: Origin,
-    ) -> Result<Arc<Job>, Refusal> {
+    ) -> Result<CheckedPackage, Refusal> {
         if package.contents().context.anchor.0 != self.chain.network().id() {
             return Err(Reason::WrongNetwork.into());
         }
@@ -41,7 +97,21 @@ impl Guarantor {
         if package.anchor_slot() < first_signable_anchor && !self.signer.has_signed(&package) {
             return Err(Reason::AnchoredBeforeStart.into());
         }
-        self.get_or_create_job(core, package, term, origin)
+        let quota = term.epoch.roster().get_quota(core, authorizer.hash());
+        // Each rotation's guarantors would admit one such package, however small the quota.
+        if quota.bytes_per_slot.is_some_and(|limit| get_data_len(&package) > limit.get() as usize) {
+            return Err(Reason::Oversize.into());
+        }
+        Ok(CheckedPackage { package, authorizer, quota, term, origin })
+    }
+
+    /// Returns a job for `checked`, if there is capacity for it beside `jobs`.
+    pub fn create_job(&self, checked: CheckedPackage, jobs: &Jobs) -> Result<Job, Refusal> {
+        let (claim, is_lead) = (self.build_claim(&checked), checked.origin == Origin::Builder);
+        self.check_capacity(&checked, &claim, jobs)
+            .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
+        let was_signed = self.signer.has_signed(&checked.package);
+        Ok(Job::new(&self.chain, claim, checked.package, checked.term, is_lead, was_signed))
     }
 
     /// Finds the term. A package that is early by less than the allowed skew is held, not refused.
@@ -83,7 +153,7 @@ impl Guarantor {
         authorizer: BuilderAuthorizer,
         package: &Package,
     ) -> Result<(), Reason> {
-        if self.settings.denied_builders.contains(&authorizer.builder) {
+        if self.denied_builders.contains(&authorizer.builder) {
             return Err(Reason::Unauthorized);
         }
         let contents = package.contents();
@@ -95,36 +165,53 @@ impl Guarantor {
         Ok(())
     }
 
-    fn get_or_create_job(
-        self: &Arc<Self>,
-        core: CoreIndex,
-        package: Package,
-        term: Term,
-        origin: Origin,
-    ) -> Result<Arc<Job>, Refusal> {
-        let (now, key) = (Instant::now(), (package.hash(), term.guarantee_slot()));
-        let mut jobs = self.state.jobs.lock();
-        jobs.retain(|_, job| job.deadline > now && job.read(JobState::get_failure).is_none());
-        if let Some(job) = jobs.get(&key) {
-            return Ok(job.clone());
+    fn build_claim(&self, checked: &CheckedPackage) -> Claim {
+        let CheckedPackage { package, authorizer, term, .. } = checked;
+        let code = self.chain.parameters().code();
+        let data_len = get_data_len(package);
+        Claim {
+            account: (authorizer.core, authorizer.builder),
+            anchor_slot: package.anchor_slot(),
+            package_hash: package.hash(),
+            term_end_slot: term.end_slot(),
+            release_deadline: self.chain.get_instant(term.release_end_slot()),
+            memory_len: data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())),
         }
-        let is_lead = origin == Origin::Builder;
-        let (anchor_slot, current_slot) = (package.anchor_slot(), self.chain.get_current_slot());
-        let arrival = Arrival { core, origin, anchor_slot, current_slot };
-        if is_lead {
+    }
+
+    /// Only the lead judges the load, so that the three guarantors have the same packages.
+    fn check_capacity(
+        &self,
+        checked: &CheckedPackage,
+        claim: &Claim,
+        jobs: &Jobs,
+    ) -> Result<(), Refusal> {
+        let Claim { account, anchor_slot, .. } = *claim;
+        let current_slot = self.chain.get_current_slot();
+        let (is_share, data_len) =
+            (checked.origin != Origin::Builder, get_data_len(&checked.package));
+        let arrival = Arrival {
+            account,
+            is_share,
+            anchor_slot,
+            current_slot,
+            data_len,
+            quota: checked.quota,
+        };
+        let mut rate_limiter = self.rate_limiter.lock();
+        (rate_limiter.check(arrival, Instant::now()))
+            .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
+        if !is_share {
+            let receiving_jobs = jobs.values().filter(|job| {
+                job.claim.account == account
+                    && job.claim.anchor_slot >= anchor_slot
+                    && job.read(JobState::get_source_count) > 0
+            });
+            self.scheduler.check_admission(claim, receiving_jobs.count() as u32)?;
             self.check_load(arrival, jobs.values())?;
         }
-        self.state
-            .rate_limiter
-            .lock()
-            .admit(arrival, now)
-            .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
-        let was_signed = self.signer.has_signed(&package);
-        let job = Arc::new(Job::new(&self.chain, core, package, term, is_lead, was_signed));
-        jobs.insert(key, job.clone());
-        self.state.job_created.notify_waiters();
-        self.supervisor.spawn("package", self.clone().run_job(job.clone()));
-        Ok(job)
+        rate_limiter.charge(arrival);
+        Ok(())
     }
 
     /// The queueing delay limits the packages in progress, and old ones the most. Serving a backlog
@@ -147,4 +234,9 @@ impl Guarantor {
         }
         Ok(())
     }
+}
+
+/// Returns a bound on the bytes that are erasure-coded for `package`.
+fn get_data_len(package: &Package) -> usize {
+    package.max_bundle_len() + package.export_count() * SEGMENT_LEN
 }

@@ -4,48 +4,36 @@ use std::{future::pending, sync::Arc};
 
 use coreguard_coding::{BundleShards, EncodedPackage, SegmentShards};
 use coreguard_protocol::VerifiedBundle;
-use coreguard_refine::{ComputedReport, RefineControl, ReportError, refine_bundle};
+use coreguard_refine::{ComputedReport, Refiner, ReportError, refine_bundle};
 use coreguard_runtime::{Pool, get_thread_cpu_time, run_blocking};
 use futures::FutureExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{Guarantor, handle::Job, job::JobState};
+use super::{handle::Job, job::JobState, scheduler::Reservation};
 use crate::{
     Milestone,
-    distribution::{EarlyShards, ScatterTask},
-    limits::CpuClaim,
+    chain::Chain,
+    distribution::{Distributor, EarlyShards, ScatterTask},
     request::RequestError,
 };
 
-impl Guarantor {
-    /// Waits for the job's turn on a CPU. Returns `None` if the co-guarantors have meanwhile made
-    /// the package available.
-    pub(super) async fn acquire_cpu(&self, job: &Job) -> Option<impl Drop + use<'_>> {
-        let claim = CpuClaim {
-            anchor_slot: job.package.anchor_slot(),
-            package_hash: job.package.hash(),
-            admission_instant: job.admission_instant,
-        };
-        tokio::select! {
-            biased;
-            () = job.wait_until(|state| state.guarantee().is_some()) => {}
-            turn = self.cpu_queue.acquire(claim) => return Some(turn),
-        }
-        // A third report is of use only if the two signers' scatter fails.
-        let _ = timeout(self.chain.timing.standby_delay, job.collector.wait_until_settled()).await;
-        tokio::select! {
-            biased;
-            () = job.collector.wait_until_settled() => None,
-            turn = self.cpu_queue.acquire(claim) => Some(turn),
-        }
-    }
+/// What one job's computation uses.
+pub struct Computation<'a> {
+    pub chain: &'a Chain,
+    pub refiner: &'a Arc<dyn Refiner>,
+    pub distributor: &'a Distributor,
+    pub reservation: &'a Reservation<'a>,
+}
 
-    pub(super) async fn compute_report(
+impl Computation<'_> {
+    /// Each step of the encoding starts only while the reservation has a CPU.
+    pub async fn compute_report(
         &self,
         job: &Arc<Job>,
         bundle: &VerifiedBundle,
         scatter_task: &mut ScatterTask<'_, JobState>,
     ) -> Result<ComputedReport, RequestError> {
+        self.reservation.wait_until_running().await;
         let (code, encoded_bundle) = (self.chain.parameters().code(), bundle.encoded().clone());
         let bundle_shards = run_blocking(Pool::Long, move || {
             let shards = BundleShards::encode(code, &encoded_bundle);
@@ -53,12 +41,13 @@ impl Guarantor {
             shards
         })
         .shared();
-        let refine = run_blocking(Pool::Long, {
+        let refine = self.reservation.run({
             let (refiner, job, bundle) = (self.refiner.clone(), job.clone(), bundle.clone());
-            move || {
+            move |control| {
                 let start = get_thread_cpu_time();
-                let refined = refine_bundle(&*refiner, &bundle, &RefineControl::default())?;
-                job.record_refine(get_thread_cpu_time() - start);
+                let refined = refine_bundle(&*refiner, &bundle, control)?;
+                job.record_refine(get_thread_cpu_time() - start + control.get_worker_cpu_time());
+                control.checkpoint()?;
                 Ok::<_, ReportError>(job.measure_encoding(|| {
                     let exports = refined.hash_exports();
                     (refined, SegmentShards::encode(code, &exports), exports)
@@ -69,7 +58,7 @@ impl Guarantor {
             // Assurers receive their own cores' bundles at about this time, and for about as long.
             let delay = job.get_age().min(self.chain.timing.max_early_delay);
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
-            let has_spare_cpu = self.cpu_queue.has_spare_cpu();
+            let has_spare_cpu = self.reservation.has_spare_cpu();
             let shards = EarlyShards::DuringRefine { bundle_shards: &shards, has_spare_cpu };
             self.distributor.send_early(scatter_task, shards);
             pending().await
@@ -84,12 +73,12 @@ impl Guarantor {
         self.distributor.send_early(scatter_task, shards);
 
         let job = job.clone();
-        let commit = move || {
+        let commit = move |_: &_| {
             let shards =
                 job.measure_encoding(|| EncodedPackage::commit(bundle_shards, segment_shards));
             job.record(Milestone::Encoded);
             refined.build_report(exports, shards)
         };
-        Ok(run_blocking(Pool::Long, commit).await)
+        Ok(self.reservation.run(commit).await)
     }
 }

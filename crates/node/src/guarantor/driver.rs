@@ -4,22 +4,78 @@ use std::sync::Arc;
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
-    Reason, ReportGuarantee, SEGMENT_LEN, VerifiedGuarantee, WorkReport, WorkReportHash,
-    hex::to_hex, messages::ReportSignature,
+    Reason, Refusal, ReportGuarantee, VerifiedGuarantee, WorkReport, WorkReportHash, hex::to_hex,
+    messages::ReportSignature,
 };
-use coreguard_refine::ComputedReport;
-use tokio::time::timeout_at;
+use coreguard_refine::{ComputedReport, Refiner};
+use tokio::time::{sleep_until, timeout_at};
 
-use super::{Guarantor, handle::Job, job::JobState};
-use crate::{Event, Milestone, request::RequestError};
+use super::{
+    Handles,
+    bundle::BundleTransfer,
+    compute::Computation,
+    group::GroupUpdates,
+    handle::Job,
+    job::JobState,
+    overload::OverloadCounters,
+    scheduler::{Reservation, Scheduler},
+};
+use crate::{
+    Event, Milestone, chain::Chain, custody::Custody, distribution::Distributor,
+    events::EventSender, limits::LoadMonitor, request::RequestError, signer::Signer,
+    supervisor::Supervisor,
+};
 
-impl Guarantor {
-    pub(super) async fn run_job(self: Arc<Self>, job: Arc<Job>) {
+pub struct Driver {
+    chain: Arc<Chain>,
+    custody: Arc<Custody>,
+    signer: Arc<Signer>,
+    refiner: Arc<dyn Refiner>,
+    load: Arc<LoadMonitor>,
+    events: EventSender,
+    supervisor: Supervisor,
+    distributor: Distributor,
+    bundles: Arc<BundleTransfer>,
+    scheduler: Arc<Scheduler>,
+    group: Arc<GroupUpdates>,
+    overload: Arc<OverloadCounters>,
+}
+
+impl Driver {
+    pub fn new(
+        handles: &Handles,
+        distributor: Distributor,
+        bundles: Arc<BundleTransfer>,
+        scheduler: Arc<Scheduler>,
+        group: Arc<GroupUpdates>,
+        overload: Arc<OverloadCounters>,
+    ) -> Self {
+        Self {
+            chain: handles.chain.clone(),
+            custody: handles.custody.clone(),
+            signer: handles.signer.clone(),
+            refiner: handles.refiner.clone(),
+            load: handles.load.clone(),
+            events: handles.events.clone(),
+            supervisor: handles.supervisor.clone(),
+            distributor,
+            bundles,
+            scheduler,
+            group,
+            overload,
+        }
+    }
+
+    pub fn spawn_job(self: &Arc<Self>, job: Arc<Job>) {
+        self.supervisor.spawn("package", self.clone().run_job(job));
+    }
+
+    async fn run_job(self: Arc<Self>, job: Arc<Job>) {
         let (package_hash, core) = (to_hex(&job.package.hash()), job.core);
         let result = tokio::select! {
             biased;
             result = self.run_stages(&job) => result.map_err(|error| error.0),
-            never = self.audit_assurances(&job) => match never {},
+            never = self.group.audit_assurances(&job) => match never {},
         };
         job.update(|state| state.handle_end(result));
         if let Err(refusal) = result {
@@ -38,25 +94,29 @@ impl Guarantor {
         self.events.emit(Event::PackageFinished(Box::new(timeline)));
     }
 
-    async fn run_stages(self: &Arc<Self>, job: &Arc<Job>) -> Result<(), RequestError> {
+    async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
         let bundle = job.update(JobState::begin_computation);
 
-        let code = self.chain.parameters().code();
-        let data_len = bundle.encoded().len() + job.package.export_count() * SEGMENT_LEN;
-        let _memory = self
-            .bundles
-            .memory
-            .acquire_local(data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())))
-            .await;
-        let cpu_turn = timeout_at(job.release_deadline, self.acquire_cpu(job)).await;
-        let Some(cpu_turn) = cpu_turn.map_err(|_| Reason::NotAssigned)? else {
-            return Ok(());
-        };
+        let reservation = self.scheduler.reserve(job.claim);
         let mut scatter_task = job.to_scatter_task(&bundle);
-        let ComputedReport { report, exports, shards } =
-            self.compute_report(job, &bundle, &mut scatter_task).await?;
-        drop(cpu_turn);
+        let computation = Computation {
+            chain: &self.chain,
+            refiner: &self.refiner,
+            distributor: &self.distributor,
+            reservation: &reservation,
+        };
+        let ComputedReport { report, exports, shards } = tokio::select! {
+            biased;
+            // The co-guarantors have made the package available.
+            () = job.collector.wait_until_settled() => return Ok(()),
+            refusal = self.wait_for_cancellation(job, &reservation) => {
+                self.overload.record_cancellation(job.core);
+                return Err(refusal.into());
+            }
+            computed = computation.compute_report(job, &bundle, &mut scatter_task) => computed?,
+        };
+        reservation.finish();
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         let report_hash = report.hash();
         let signed = self.sign_report(job, report_hash).await?;
@@ -78,7 +138,23 @@ impl Guarantor {
             }
             Ok(self.distributor.scatter(scatter_task, guarantee, shards).await?)
         };
-        self.inform_group_during(job, signed, guarantee_and_scatter).await
+        self.group.inform_group_during(job, signed, guarantee_and_scatter).await
+    }
+
+    /// Applies the scheduler's decisions to `job`, until its report would be late or of no use.
+    async fn wait_for_cancellation(&self, job: &Job, reservation: &Reservation<'_>) -> Refusal {
+        let get_group_refusal = |state: &JobState| {
+            let refusal = state.get_guarantee_outcome()?.err()?;
+            matches!(refusal.reason, Reason::Overloaded | Reason::RateLimited).then_some(refusal)
+        };
+        tokio::select! {
+            biased;
+            () = sleep_until(job.release_deadline) => Reason::NotAssigned.into(),
+            refusal = job.wait_for(get_group_refusal) => refusal,
+            () = reservation.follow_queue(|has_cpu| job.update(|state| state.set_has_cpu(has_cpu))) => {
+                Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay)
+            }
+        }
     }
 
     async fn sign_report(

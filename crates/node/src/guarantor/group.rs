@@ -4,32 +4,44 @@
 
 use std::{convert::Infallible, future::pending, sync::Arc};
 
-use coreguard_network::TrafficClass;
+use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     Reason, ValIndex, VerifiedGuarantee, codec,
-    messages::{GroupUpdate, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ReportSignature, kind},
+    messages::{GroupUpdate, MAX_STATUS_LEN, ReportSignature, kind},
 };
 use coreguard_refine::is_report_of;
 use coreguard_runtime::Backoff;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::{Guarantor, handle::Job};
+use super::{Handles, handle::Job};
 use crate::{
+    chain::Chain,
     distribution::Provenance,
     request::{Request, RequestError},
+    supervisor::Supervisor,
 };
 
-impl Guarantor {
+pub struct GroupUpdates {
+    chain: Arc<Chain>,
+    endpoint: Endpoint,
+    supervisor: Supervisor,
+}
+
+impl GroupUpdates {
+    pub fn new(Handles { chain, endpoint, supervisor, .. }: &Handles) -> Self {
+        Self { chain: chain.clone(), endpoint: endpoint.clone(), supervisor: supervisor.clone() }
+    }
+
     /// Runs beside every stage, since forwarded assurances can also excuse `job` from its refine.
-    pub(super) async fn audit_assurances(&self, job: &Job) -> Infallible {
+    pub async fn audit_assurances(&self, job: &Job) -> Infallible {
         let guarantee = job.wait_for(|state| state.guarantee().cloned()).await;
         job.collector.audit(&self.chain, &guarantee).await;
         pending().await
     }
 
     /// Sends `signed` and later updates to both co-guarantors until `work` ends.
-    pub(super) async fn inform_group_during<T>(
+    pub async fn inform_group_during<T>(
         self: &Arc<Self>,
         job: &Arc<Job>,
         signed: ReportSignature,
@@ -37,18 +49,16 @@ impl Guarantor {
     ) -> T {
         let finished = CancellationToken::new();
         for receiver in job.term.get_co_guarantors() {
-            let (guarantor, job, finished) = (self.clone(), job.clone(), finished.clone());
+            let (this, job, finished) = (self.clone(), job.clone(), finished.clone());
             self.supervisor.spawn("group updates", async move {
-                let (chain, mut retry_index) = (&guarantor.chain, 0);
+                let (chain, mut retry_index) = (&this.chain, 0);
                 let backoff = Backoff::new(
                     chain.timing.group_retry_delay,
                     chain.parameters().slot_duration(),
                 );
-                while let Ok(Err(error)) = timeout_at(
-                    job.deadline,
-                    guarantor.send_updates(&job, signed, receiver, &finished),
-                )
-                .await
+                while let Ok(Err(error)) =
+                    timeout_at(job.deadline, this.send_updates(&job, signed, receiver, &finished))
+                        .await
                 {
                     tracing::debug!(receiver, %error, "a group update failed");
                     let retry_delay = backoff.get_delay(retry_index, chain.own_key);
@@ -117,9 +127,13 @@ impl Guarantor {
         }
     }
 
-    pub async fn handle_group_updates(&self, request: &mut Request) -> Result<(), RequestError> {
-        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let (job, sender) = self.find_shared_job(package_hash, request.peer).await?;
+    /// Applies the updates that co-guarantor `sender` sends on `request`.
+    pub async fn receive_updates(
+        &self,
+        job: &Job,
+        sender: ValIndex,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
         while let Some(message) =
             timeout_at(job.deadline, request.receiver.receive_optional(MAX_STATUS_LEN)).await??
         {

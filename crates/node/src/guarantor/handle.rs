@@ -14,6 +14,7 @@ use tokio::{sync::watch, time::Instant};
 use super::{
     bundle::Assembly,
     job::{JobState, Reception},
+    scheduler::Claim,
     term::Term,
 };
 use crate::{
@@ -26,6 +27,7 @@ pub struct Job {
     pub core: CoreIndex,
     pub package: Package,
     pub term: Term,
+    pub claim: Claim,
     pub admission_instant: Instant,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
@@ -40,13 +42,13 @@ pub struct Job {
 impl Job {
     pub fn new(
         chain: &Chain,
-        core: CoreIndex,
+        claim: Claim,
         package: Package,
         term: Term,
         is_lead: bool,
         was_signed: bool,
     ) -> Self {
-        let release_deadline = chain.get_instant(term.release_end_slot());
+        let Claim { account: (core, _), release_deadline, .. } = claim;
         let timeline = Timeline {
             package_hash: package.hash(),
             core,
@@ -62,6 +64,7 @@ impl Job {
             core,
             package,
             term,
+            claim,
             admission_instant: Instant::now(),
             release_deadline,
             deadline: release_deadline + chain.timing.scatter_timeout,

@@ -28,7 +28,9 @@ enum Stage {
     Receiving(Reception),
     /// The bundle waits for the driver.
     Verified(VerifiedBundle),
-    Computing,
+    Computing {
+        has_cpu: bool,
+    },
     Signed,
     /// The package has a quorum, which may be unverified.
     Finished,
@@ -81,10 +83,14 @@ impl JobState {
 
     /// Returns the bundle, which must be [verified](Self::is_verified).
     pub fn begin_computation(&mut self) -> VerifiedBundle {
-        match std::mem::replace(&mut self.stage, Stage::Computing) {
+        match std::mem::replace(&mut self.stage, Stage::Computing { has_cpu: false }) {
             Stage::Verified(bundle) => bundle,
             _ => unreachable!("only the driver leaves `Stage::Verified`"),
         }
+    }
+
+    pub fn set_has_cpu(&mut self, has_cpu: bool) {
+        self.stage = Stage::Computing { has_cpu };
     }
 
     /// Keeps the first signature of `signer`, which must be verified.
@@ -154,7 +160,7 @@ impl JobState {
     pub fn get_signature_outcome(&self) -> Option<Result<ReportSignature, Refusal>> {
         match self.get_signature(self.own_index) {
             Some(signed) => Some(Ok(signed)),
-            // A job finishes unsigned if the package became available before its turn on a CPU.
+            // A job finishes unsigned if the package became available before it had a report.
             None => Some(self.get_result()?.and(Err(Reason::Overloaded.into()))),
         }
     }
@@ -187,7 +193,7 @@ impl JobState {
         let is_rerunning = self.was_signed && !self.signatures.contains_key(&self.own_index);
         match Vec::from_iter(self.shares.values())[..] {
             [ShareState::Failed(first), ShareState::Failed(second)] if !is_rerunning => {
-                Some(Err(explain_missing_cosigner([first.reason, second.reason]).into()))
+                Some(Err(explain_missing_cosigner([*first, *second])))
             }
             _ => None,
         }
@@ -201,6 +207,7 @@ impl JobState {
                 (if *has_extrinsics { Importing } else { Receiving }, *received_len)
             }
             _ if self.signatures.contains_key(&self.own_index) => (Signed, 0),
+            Stage::Computing { has_cpu: true } => (Refining, 1),
             _ => (Refining, 0),
         };
         Progress { stage, count: count as u32 }
@@ -218,11 +225,12 @@ impl GroupView for JobState {
 }
 
 /// Only a transient reason is passed on, so that a co-guarantor cannot end a builder's retries.
-fn explain_missing_cosigner(reasons: [Reason; 2]) -> Reason {
+fn explain_missing_cosigner(refusals: [Refusal; 2]) -> Refusal {
     use Reason::{DiskFull, NoCosigner, Overloaded, RateLimited};
-    (reasons.into_iter())
-        .find(|reason| matches!(reason, DiskFull | Overloaded | RateLimited))
-        .unwrap_or(NoCosigner)
+    (refusals.into_iter())
+        .filter(|refusal| matches!(refusal.reason, DiskFull | Overloaded | RateLimited))
+        .min_by_key(|refusal| refusal.retry_after_ms)
+        .unwrap_or(NoCosigner.into())
 }
 
 #[cfg(test)]

@@ -1,123 +1,182 @@
 //! The guarantor: takes a package from its builder to its certificate.
 //!
 //! All work on one package in one rotation belongs to a `Job`, however often the package arrives.
+//! Each component owns its state, and [`Guarantor`] connects them to the incoming streams.
 //!
-//! | Step | Module |
-//! |---|---|
-//! | Check the package and find or create its job | `admission`, `term`, `rate_limit` |
-//! | Hold the job's state | `job`, `handle` |
-//! | Receive the bundle, fetch its imports and share it | `bundle` |
-//! | Refine, code, log, sign, and start the distribution | `driver`, `compute` |
-//! | Exchange signatures and assurances | `group` |
-//! | Report to the builder | `status`, `backlog` |
+//! | Step | Component | Modules |
+//! |---|---|---|
+//! | Check the package and find or create its job | `Admission` | `admission`, `term`, `rate_limit` |
+//! | Hold the jobs | `JobTable` | `table`, `job`, `handle` |
+//! | Receive the bundle, fetch its imports and share it | `BundleTransfer` | `bundle` |
+//! | Order the jobs' use of CPUs and memory | `Scheduler` | `scheduler` |
+//! | Refine, code, log, sign, and start the distribution | `Driver` | `driver`, `compute` |
+//! | Exchange signatures and assurances | `GroupUpdates` | `group` |
+//! | Report to the builder and the operator | `OverloadCounters` | `status`, `overload` |
 
 mod admission;
-mod backlog;
 mod bundle;
 mod compute;
 mod driver;
 mod group;
 mod handle;
 mod job;
+mod overload;
 mod rate_limit;
+mod scheduler;
 mod status;
+mod table;
 mod term;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
-use coreguard_network::Endpoint;
-use coreguard_protocol::{Parameters, PeerId, Reason, Slot, ValIndex, WorkPackageHash};
-use coreguard_refine::Refiner;
-use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, timeout},
+use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_protocol::{
+    CoreIndex, Package, Reason, Refusal,
+    messages::{CoreQueue, MAX_SMALL_MESSAGE_LEN},
 };
+use coreguard_recovery::Recovery;
+use coreguard_refine::Refiner;
+use coreguard_request::methods::{GetCoreQueue, GetGuarantorLoad};
 
-pub use self::bundle::BundleTransfer;
-use self::{handle::Job, rate_limit::RateLimiter};
+use self::{
+    admission::{Admission, Origin},
+    bundle::BundleTransfer,
+    driver::Driver,
+    group::GroupUpdates,
+    handle::Job,
+    overload::OverloadCounters,
+    scheduler::Scheduler,
+    status::report_status,
+    table::JobTable,
+};
 use crate::{
     Settings, Timeline,
     chain::Chain,
     custody::Custody,
     distribution::Distributor,
     events::EventSender,
-    limits::{CpuQueue, LoadMonitor},
+    limits::LoadMonitor,
+    request::{Call, Request, RequestError},
     signer::Signer,
     supervisor::Supervisor,
-    timing::JOB_ARRIVAL_TIMEOUT,
 };
 
-pub struct Guarantor {
+/// The age, in slots, up to which a job counts in CE 250. It always includes a finished job of a
+/// builder that submits in every slot.
+const RECENT_SLOTS: f64 = 1.5;
+
+/// The parts of the node that the guarantor's components use.
+pub struct Handles {
     pub chain: Arc<Chain>,
     pub custody: Arc<Custody>,
     pub signer: Arc<Signer>,
-    pub distributor: Distributor,
     pub endpoint: Endpoint,
-    pub bundles: Arc<BundleTransfer>,
+    pub recovery: Recovery,
     pub refiner: Arc<dyn Refiner>,
-    pub cpu_queue: CpuQueue,
     pub load: Arc<LoadMonitor>,
-    pub settings: Arc<Settings>,
     pub events: EventSender,
     pub supervisor: Supervisor,
-    pub state: GuarantorState,
 }
 
-/// The admitted jobs, and the limits on more.
-pub struct GuarantorState {
-    /// Jobs by package and guarantee slot. The admission rate and their deadlines bound their number.
-    jobs: Mutex<BTreeMap<(WorkPackageHash, Slot), Arc<Job>>>,
-    job_created: Notify,
-    rate_limiter: Mutex<RateLimiter>,
-}
-
-impl GuarantorState {
-    pub fn new(parameters: &Parameters) -> Self {
-        Self {
-            jobs: Mutex::default(),
-            job_created: Notify::new(),
-            rate_limiter: Mutex::new(RateLimiter::new(parameters.slot_duration())),
-        }
-    }
+pub struct Guarantor {
+    chain: Arc<Chain>,
+    admission: Admission,
+    jobs: JobTable,
+    bundles: Arc<BundleTransfer>,
+    scheduler: Arc<Scheduler>,
+    driver: Arc<Driver>,
+    group: Arc<GroupUpdates>,
+    overload: Arc<OverloadCounters>,
 }
 
 impl Guarantor {
+    /// Fails if the scheduler's threads cannot start.
+    pub fn start(
+        handles: Handles,
+        distributor: Distributor,
+        settings: &Settings,
+    ) -> io::Result<Self> {
+        let Handles { chain, endpoint, recovery, supervisor, .. } = &handles;
+        let bundles = Arc::new(BundleTransfer::new(
+            chain.clone(),
+            endpoint.clone(),
+            recovery.clone(),
+            supervisor.clone(),
+            settings,
+        ));
+        let scheduler = Arc::new(Scheduler::start(chain.clone(), bundles.memory.get_total())?);
+        let group = Arc::new(GroupUpdates::new(&handles));
+        let overload = Arc::new(OverloadCounters::new(chain.clone()));
+        let admission = Admission::new(&handles, settings, scheduler.clone(), overload.clone());
+        let driver = Arc::new(Driver::new(
+            &handles,
+            distributor,
+            bundles.clone(),
+            scheduler.clone(),
+            group.clone(),
+            overload.clone(),
+        ));
+        let (chain, jobs) = (handles.chain, JobTable::default());
+        Ok(Self { chain, admission, jobs, bundles, scheduler, driver, group, overload })
+    }
+
     pub fn list_timelines(&self) -> Vec<Timeline> {
-        let now = Instant::now();
-        let jobs = self.state.jobs.lock();
-        jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()
+        self.jobs.list_timelines()
     }
 
-    /// Returns the job of `package_hash` in which `peer` is a co-guarantor, and the index of `peer`.
-    async fn find_shared_job(
-        &self,
-        package_hash: WorkPackageHash,
-        peer: PeerId,
-    ) -> Result<(Arc<Job>, ValIndex), Reason> {
-        let find_peer = |job: &Job| job.term.find_co_guarantor(&peer.0);
-        let job = self.find_job(package_hash, |job| find_peer(job).is_some()).await;
-        job.and_then(|job| Some((job.clone(), find_peer(&job)?))).ok_or(Reason::NotFound)
+    /// Returns the cores that have a package in the queue, or have had a refusal or a cancellation.
+    pub fn list_core_queues(&self) -> BTreeMap<CoreIndex, CoreQueue> {
+        self.overload.list_queues(self.scheduler.list_phases())
     }
 
-    /// Returns the newest job of `package_hash` that `is_match` accepts, waiting briefly for one.
-    async fn find_job(
+    /// Returns whether the uplink is needed for a share that is being uploaded or forwarded.
+    pub fn is_sending_long_share(&self) -> bool {
+        self.bundles.is_sending_long_share()
+    }
+
+    /// Serves CE 201.
+    pub async fn handle_watch(&self, request: &mut Request) -> Result<(), RequestError> {
+        let package_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
+        let job = self.jobs.find_job(package_hash, |_| true).await.ok_or(Reason::NotFound)?;
+        request.sender.set_class(TrafficClass::Critical);
+        report_status(&self.chain, &job, &mut request.sender).await
+    }
+
+    /// Serves CE 203.
+    pub async fn handle_group_updates(&self, request: &mut Request) -> Result<(), RequestError> {
+        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
+        let (job, sender) = self.jobs.find_shared_job(package_hash, request.peer).await?;
+        self.group.receive_updates(&job, sender, request).await
+    }
+
+    /// Serves CE 242.
+    pub async fn serve_queue(&self, mut call: Call<'_, GetCoreQueue>) -> Result<(), RequestError> {
+        let core = call.receive().await?;
+        call.reply(&self.list_core_queues().remove(&core).unwrap_or_default()).await
+    }
+
+    /// Serves CE 250.
+    pub async fn serve_load(
         &self,
-        package_hash: WorkPackageHash,
-        is_match: impl Fn(&Job) -> bool,
-    ) -> Option<Arc<Job>> {
-        let search = async {
-            loop {
-                let job_created = self.state.job_created.notified();
-                let key_range = (package_hash, 0)..=(package_hash, Slot::MAX);
-                if let Some((_, job)) =
-                    self.state.jobs.lock().range(key_range).rfind(|(_, job)| is_match(job))
-                {
-                    return job.clone();
-                }
-                job_created.await;
-            }
-        };
-        timeout(JOB_ARRIVAL_TIMEOUT, search).await.ok()
+        mut call: Call<'_, GetGuarantorLoad>,
+    ) -> Result<(), RequestError> {
+        let builder = call.receive().await?;
+        let max_age = self.chain.timing.slot.mul_f64(RECENT_SLOTS);
+        call.reply(&self.jobs.measure_load(builder, max_age)).await
+    }
+
+    /// Checks `package` and returns its job. Admitting the same package again costs nothing.
+    async fn admit(
+        &self,
+        core: CoreIndex,
+        package: Package,
+        origin: Origin,
+    ) -> Result<Arc<Job>, Refusal> {
+        let checked = self.admission.check_package(core, package, origin).await?;
+        self.jobs.get_or_try_insert(checked.get_job_key(), |jobs| {
+            let job = Arc::new(self.admission.create_job(checked, jobs)?);
+            self.driver.spawn_job(job.clone());
+            Ok(job)
+        })
     }
 }

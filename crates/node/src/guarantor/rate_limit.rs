@@ -1,46 +1,53 @@
-//! The admission rate of each core.
+//! The admission rate of each core, shared equally by its builders.
+//!
+//! Each builder has a backlog of admitted packages. A core drains `PACKAGES_PER_SLOT` in total,
+//! split between the builders that have a backlog, so a flood takes only what the others leave.
+//! All three guarantors count the same packages, whichever of them is the lead.
+//! A builder with a `Quota` must also stay within that.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
-use coreguard_protocol::{CoreIndex, Slot};
+use coreguard_protocol::{CoreIndex, Public, Quota, Slot};
 use tokio::time::Instant;
 
-use super::admission::Origin;
+use super::scheduler::AccountKey;
 
 const PACKAGES_PER_SLOT: u32 = 2;
-/// Packages from builders that may arrive at once, so that a backlog drains.
+/// The backlog up to which a builder's packages are admitted, so that a few may arrive at once.
 const SUBMISSION_BURST: u32 = 4;
-/// A share has passed its lead's limit. The larger burst tolerates three leads that admit at once.
+/// For the first package of a recent anchor slot, so that a builder's excess never delays it.
+const FIRST_PACKAGE_BURST: u32 = 2 * SUBMISSION_BURST;
+/// Three leads that admit at once have not seen each other's packages, and a refused share wastes
+/// what its lead has counted.
 const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
+/// The slots of its quota that a builder may use in advance, and three times that for shares.
+const QUOTA_BURST_SLOTS: u32 = 2;
 
-/// The generic cell rate algorithm, with one exemption per slot and origin, so that a rollup's
-/// backlog or excess never delays its newest package.
 pub struct RateLimiter {
-    interval: Duration,
-    backlogs: BTreeMap<CoreIndex, Backlog>,
-    /// The recent anchor slots whose exemption is used.
-    exemptions: BTreeSet<(Slot, CoreIndex, Origin)>,
+    slot_duration: Duration,
+    /// When each builder's quota will have paid for its admitted packages.
+    quota_ends: BTreeMap<AccountKey, Instant>,
+    update_instant: Instant,
+    cores: BTreeMap<CoreIndex, BTreeMap<Public, Backlog>>,
 }
 
-/// When one core's admitted packages would end if they were evenly spaced.
+#[derive(Default)]
 struct Backlog {
-    /// Limits builders. It counts every package, but only up to `SUBMISSION_BURST`, so that a
-    /// refused package waits for one `interval` at most.
-    submission_end: Instant,
-    /// Limits shares. It omits exempt packages, or it would refuse what a lead has admitted.
-    share_end: Instant,
+    /// The time in which it would drain if its builder had the core to itself.
+    drain_time: Duration,
+    newest_anchor_slot: Slot,
 }
 
 /// A package that asks for admission.
 #[derive(Clone, Copy)]
 pub struct Arrival {
-    pub core: CoreIndex,
-    pub origin: Origin,
+    pub account: AccountKey,
+    pub is_share: bool,
     pub anchor_slot: Slot,
     pub current_slot: Slot,
+    /// The length of its bundle and exports.
+    pub data_len: usize,
+    pub quota: Quota,
 }
 
 impl Arrival {
@@ -48,41 +55,83 @@ impl Arrival {
     pub fn is_recent(self) -> bool {
         self.anchor_slot.saturating_add(1) >= self.current_slot
     }
+
+    /// Returns the slots of its quota that it uses.
+    fn get_quota_cost(self) -> f64 {
+        let get_cost = |amount: usize, limit: Option<NonZeroU32>| {
+            limit.map_or(0.0, |limit| amount as f64 / f64::from(limit.get()))
+        };
+        get_cost(1, self.quota.packages_per_slot)
+            .max(get_cost(self.data_len, self.quota.bytes_per_slot))
+    }
 }
 
 impl RateLimiter {
-    pub fn new(slot_duration: Duration) -> Self {
+    pub fn new(slot_duration: Duration, now: Instant) -> Self {
         Self {
-            interval: slot_duration / PACKAGES_PER_SLOT,
-            backlogs: BTreeMap::new(),
-            exemptions: BTreeSet::new(),
+            slot_duration,
+            quota_ends: BTreeMap::new(),
+            update_instant: now,
+            cores: BTreeMap::new(),
         }
     }
 
-    /// Counts one package, or returns how long it must wait.
-    pub fn admit(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
-        let Arrival { core, origin, anchor_slot, .. } = arrival;
-        self.exemptions.retain(|&(anchor_slot, ..)| Arrival { anchor_slot, ..arrival }.is_recent());
-        let is_exempt = arrival.is_recent() && self.exemptions.insert((anchor_slot, core, origin));
-
-        let backlog =
-            self.backlogs.entry(core).or_insert(Backlog { submission_end: now, share_end: now });
-        let add_package = |end: Instant, burst: u32| {
-            let (end, max_end) = (end.max(now) + self.interval, now + self.interval * burst);
-            (end.min(max_end), end.saturating_duration_since(max_end))
-        };
-        let (submission_end, submission_delay) =
-            add_package(backlog.submission_end, SUBMISSION_BURST);
-        let (share_end, share_delay) = add_package(backlog.share_end, SHARE_BURST);
-        if !is_exempt {
-            let delay = if origin == Origin::Builder { submission_delay } else { share_delay };
-            if !delay.is_zero() {
-                return Err(delay);
-            }
-            backlog.share_end = share_end;
+    /// Returns how long a package must wait, unless it may be admitted now.
+    pub fn check(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
+        self.drain_backlogs(now);
+        self.quota_ends.retain(|_, end| *end > now);
+        match self.get_core_delay(arrival).max(self.get_quota_delay(arrival, now)) {
+            Duration::ZERO => Ok(()),
+            delay => Err(delay),
         }
-        backlog.submission_end = submission_end;
-        Ok(())
+    }
+
+    /// Counts a package that has just passed [`Self::check`].
+    pub fn charge(&mut self, arrival: Arrival) {
+        let (core, builder) = arrival.account;
+        let backlog = self.cores.entry(core).or_default().entry(builder).or_default();
+        backlog.drain_time += self.slot_duration / PACKAGES_PER_SLOT;
+        backlog.newest_anchor_slot = backlog.newest_anchor_slot.max(arrival.anchor_slot);
+        *self.quota_ends.entry(arrival.account).or_insert(self.update_instant) +=
+            self.slot_duration.mul_f64(arrival.get_quota_cost());
+    }
+
+    fn get_core_delay(&self, arrival: Arrival) -> Duration {
+        let (core, builder) = arrival.account;
+        let Some(backlogs) = self.cores.get(&core) else { return Duration::ZERO };
+        let Some(backlog) = backlogs.get(&builder) else { return Duration::ZERO };
+        let is_first = arrival.is_recent() && arrival.anchor_slot > backlog.newest_anchor_slot;
+        let burst = match (arrival.is_share, is_first) {
+            (true, _) => SHARE_BURST,
+            (false, true) => FIRST_PACKAGE_BURST,
+            (false, false) => SUBMISSION_BURST,
+        };
+        let max_drain_time = self.slot_duration / PACKAGES_PER_SLOT * (burst - 1);
+        backlog.drain_time.saturating_sub(max_drain_time) * backlogs.len() as u32
+    }
+
+    fn get_quota_delay(&self, arrival: Arrival, now: Instant) -> Duration {
+        let burst = self.slot_duration * QUOTA_BURST_SLOTS * if arrival.is_share { 3 } else { 1 };
+        (self.quota_ends.get(&arrival.account))
+            .map_or(Duration::ZERO, |end| end.saturating_duration_since(now + burst))
+    }
+
+    fn drain_backlogs(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.update_instant, now);
+        self.cores.retain(|_, backlogs| {
+            let mut remaining_time = elapsed;
+            while let Some(shortest) = backlogs.values().map(|backlog| backlog.drain_time).min() {
+                let builder_count = backlogs.len() as u32;
+                let step = shortest.min(remaining_time / builder_count);
+                remaining_time -= step * builder_count;
+                backlogs.values_mut().for_each(|backlog| backlog.drain_time -= step);
+                backlogs.retain(|_, backlog| !backlog.drain_time.is_zero());
+                if step < shortest {
+                    return true;
+                }
+            }
+            false
+        });
     }
 }
 
@@ -90,26 +139,57 @@ impl RateLimiter {
 mod tests {
     use super::*;
 
-    const OLD: Arrival =
-        Arrival { core: 0, origin: Origin::Builder, anchor_slot: 5, current_slot: 10 };
+    const SLOT: Duration = Duration::from_secs(6);
+
+    impl RateLimiter {
+        fn admit(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
+            self.check(arrival, now).map(|()| self.charge(arrival))
+        }
+    }
+
+    fn build_arrival(builder_byte: u8, anchor_slot: Slot, current_slot: Slot) -> Arrival {
+        let account = (0, [builder_byte; 32].into());
+        Arrival {
+            account,
+            is_share: false,
+            anchor_slot,
+            current_slot,
+            data_len: 1_000,
+            quota: Quota::default(),
+        }
+    }
 
     fn exhaust_burst(now: Instant) -> RateLimiter {
-        let mut limiter = RateLimiter::new(Duration::from_secs(6));
-        (0..SUBMISSION_BURST).for_each(|_| limiter.admit(OLD, now).unwrap());
+        let mut limiter = RateLimiter::new(SLOT, now);
+        (0..SUBMISSION_BURST).for_each(|_| limiter.admit(build_arrival(1, 5, 10), now).unwrap());
         limiter
+    }
+
+    /// Returns the packages admitted in 100 slots, if builder `i` offers `offered_counts[i]` in each.
+    fn count_admitted<const N: usize>(offered_counts: [u32; N]) -> [u32; N] {
+        let start = Instant::now();
+        let (mut limiter, mut admitted_counts) = (RateLimiter::new(SLOT, start), [0; N]);
+        for (slot, step) in (0..100).flat_map(|slot| (0..20).map(move |step| (slot, step))) {
+            let now = start + SLOT * slot + SLOT * step / 20;
+            for builder in (0..N).filter(|&builder| step % (20 / offered_counts[builder]) == 0) {
+                let result = limiter.admit(build_arrival(builder as u8, slot, slot), now);
+                admitted_counts[builder] += u32::from(result.is_ok());
+            }
+        }
+        admitted_counts
     }
 
     #[test]
     fn burst_is_followed_by_two_packages_per_slot() {
-        let start = Instant::now();
+        let (start, old) = (Instant::now(), build_arrival(1, 5, 10));
         let mut limiter = exhaust_burst(start);
-        let delay = limiter.admit(OLD, start).unwrap_err();
+        let delay = limiter.admit(old, start).unwrap_err();
         assert_eq!(delay, Duration::from_secs(3));
-        assert_eq!(limiter.admit(OLD, start + delay), Ok(()));
-        assert_eq!(limiter.admit(OLD, start + delay), Err(delay));
-        let share = Arrival { origin: Origin::CoGuarantor([1; 32].into()), ..OLD };
-        assert_eq!(limiter.admit(share, start + delay), Ok(()));
-        assert_eq!(limiter.admit(Arrival { core: 1, ..OLD }, start + delay), Ok(()));
+        assert_eq!(limiter.admit(old, start + delay), Ok(()));
+        assert_eq!(limiter.admit(old, start + delay), Err(delay));
+        assert_eq!(limiter.admit(Arrival { is_share: true, ..old }, start + delay), Ok(()));
+        let other_core = Arrival { account: (1, old.account.1), ..old };
+        assert_eq!(limiter.admit(other_core, start + delay), Ok(()));
     }
 
     #[test]
@@ -117,7 +197,30 @@ mod tests {
         let now = Instant::now();
         let mut limiter = exhaust_burst(now);
         let results = [8, 9, 9, 10, 10]
-            .map(|anchor_slot| limiter.admit(Arrival { anchor_slot, ..OLD }, now).is_ok());
+            .map(|anchor| limiter.admit(build_arrival(1, anchor, 10), now).is_ok());
         assert_eq!(results, [false, true, false, true, false]);
+    }
+
+    #[test]
+    fn quota_charges_the_larger_of_packages_and_bytes() {
+        for (limits, expected_count) in
+            [([1, 0], 3), ([0, 1_000], 3), ([2, 1_000], 3), ([2, 9_000], 5)]
+        {
+            let [packages_per_slot, bytes_per_slot] = limits.map(NonZeroU32::new);
+            let quota = Quota { packages_per_slot, bytes_per_slot };
+            let (start, arrival) = (Instant::now(), Arrival { quota, ..build_arrival(1, 5, 10) });
+            let mut limiter = RateLimiter::new(SLOT, start);
+            let admitted =
+                (0..10).filter(|&step| limiter.admit(arrival, start + SLOT * step / 12).is_ok());
+            assert_eq!(admitted.count(), expected_count, "{limits:?}");
+        }
+    }
+
+    #[test]
+    fn builders_share_the_rate_of_their_core_equally() {
+        assert_eq!(count_admitted([20]), [203]);
+        assert_eq!(count_admitted([20, 1]), [103, 100]);
+        let counts = count_admitted([20, 10, 2, 1]);
+        assert!(counts.iter().all(|count| (50..=50 + FIRST_PACKAGE_BURST).contains(count)));
     }
 }

@@ -1,79 +1,71 @@
 //! What a builder is told about its package (CE 200 and 201).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use coreguard_network::{SendHalf, TrafficClass};
+use coreguard_network::SendHalf;
 use coreguard_protocol::{
     Certificate, Reason, Refusal, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, Stage, Status},
+    messages::{Stage, Status},
 };
 use tokio::time::{sleep, timeout_at};
 
-use super::{Guarantor, handle::Job, job::JobState};
-use crate::{
-    request::{Request, RequestError},
-    timing::PROGRESS_INTERVAL,
-};
+use super::{handle::Job, job::JobState};
+use crate::{chain::Chain, request::RequestError, timing::PROGRESS_INTERVAL};
 
-impl Guarantor {
-    pub async fn handle_watch(&self, request: &mut Request) -> Result<(), RequestError> {
-        let package_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
-        let job = self.find_job(package_hash, |_| true).await.ok_or(Reason::NotFound)?;
-        request.sender.set_class(TrafficClass::Critical);
-        self.report_status(&job, &mut request.sender).await
-    }
+/// Sends statuses until the package is available or this guarantor cannot make it so.
+pub async fn report_status(
+    chain: &Arc<Chain>,
+    job: &Job,
+    sender: &mut SendHalf,
+) -> Result<(), RequestError> {
+    let _waiter = job.collector.register_waiter();
+    let report = async {
+        sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?;
+        let outcome = job.wait_for(JobState::get_guarantee_outcome);
+        let guarantee = match report_progress_during(job, sender, outcome).await? {
+            Ok(guarantee) => guarantee,
+            Err(mut refusal) => {
+                // The time may be a co-guarantor's, which must not keep a builder away for long.
+                refusal.retry_after_ms = refusal.retry_after_ms.min(chain.parameters().slot_ms);
+                return Ok(Status::Refused(refusal));
+            }
+        };
+        sender
+            .send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone()))))
+            .await?;
+        let outcome = report_progress_during(job, sender, certify(chain, job, guarantee)).await?;
+        Ok::<_, RequestError>(outcome.map_or_else(Status::Refused, Status::Available))
+    };
+    let last_status = timeout_at(job.deadline, report).await??;
+    timeout_at(job.deadline, sender.send(codec::encode(&last_status))).await??;
+    sender.finish();
+    Ok(())
+}
 
-    /// Sends statuses until the package is available or this guarantor cannot make it so.
-    pub(super) async fn report_status(
-        &self,
-        job: &Job,
-        sender: &mut SendHalf,
-    ) -> Result<(), RequestError> {
-        let _waiter = job.collector.register_waiter();
-        let report = async {
-            sender.send(codec::encode(&Status::Progress(job.get_progress()))).await?;
-            let outcome = job.wait_for(JobState::get_guarantee_outcome);
-            let guarantee = match report_progress_during(job, sender, outcome).await? {
-                Ok(guarantee) => guarantee,
-                Err(refusal) => return Ok(Status::Refused(refusal)),
-            };
-            sender
-                .send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone()))))
-                .await?;
-            let outcome = report_progress_during(job, sender, self.certify(job, guarantee)).await?;
-            Ok::<_, RequestError>(outcome.map_or_else(Status::Refused, Status::Available))
-        };
-        let last_status = timeout_at(job.deadline, report).await??;
-        timeout_at(job.deadline, sender.send(codec::encode(&last_status))).await??;
-        sender.finish();
-        Ok(())
-    }
-
-    /// Waits for the certificate, or until this guarantor cannot complete it.
-    async fn certify(
-        &self,
-        job: &Job,
-        guarantee: VerifiedGuarantee,
-    ) -> Result<Certificate, Refusal> {
-        // After any other failure, the co-guarantors' scatter may still reach a quorum.
-        let is_scatter_result = |result: &Result<(), Refusal>| {
-            result
-                .err()
-                .is_none_or(|failure| matches!(failure.reason, Reason::NoQuorum | Reason::DiskFull))
-        };
-        let scatter_failure = async {
-            let result = job.wait_for(|state| state.get_result().filter(is_scatter_result)).await;
-            drop(job.collector.subscribe().wait_for(|set| !set.has_quorum()).await);
-            // If false assurances ended the scatter, a resubmission starts it again.
-            let refusal = result.err().unwrap_or(Reason::NoQuorum.retry_after(Duration::ZERO));
-            job.update(|state| state.handle_end(Err(refusal)));
-            refusal
-        };
-        tokio::select! {
-            biased;
-            certificate = job.collector.certify(&self.chain, &guarantee) => Ok(certificate),
-            refusal = scatter_failure => Err(refusal),
-        }
+/// Waits for the certificate, or until this guarantor cannot complete it.
+async fn certify(
+    chain: &Arc<Chain>,
+    job: &Job,
+    guarantee: VerifiedGuarantee,
+) -> Result<Certificate, Refusal> {
+    // After any other failure, the co-guarantors' scatter may still reach a quorum.
+    let is_scatter_result = |result: &Result<(), Refusal>| {
+        result
+            .err()
+            .is_none_or(|failure| matches!(failure.reason, Reason::NoQuorum | Reason::DiskFull))
+    };
+    let scatter_failure = async {
+        let result = job.wait_for(|state| state.get_result().filter(is_scatter_result)).await;
+        drop(job.collector.subscribe().wait_for(|set| !set.has_quorum()).await);
+        // If false assurances ended the scatter, a resubmission starts it again.
+        let refusal = result.err().unwrap_or(Reason::NoQuorum.retry_after(Duration::ZERO));
+        job.update(|state| state.handle_end(Err(refusal)));
+        refusal
+    };
+    tokio::select! {
+        biased;
+        certificate = job.collector.certify(chain, &guarantee) => Ok(certificate),
+        refusal = scatter_failure => Err(refusal),
     }
 }
 
@@ -84,11 +76,10 @@ async fn report_progress_during<T>(
 ) -> Result<T, RequestError> {
     let mut work = std::pin::pin!(work);
     loop {
-        // A backlog of old jobs must not multiply the number of messages. During an upload, however,
-        // silence would make the builder start a second one on the same link.
-        let is_uploading = job.get_progress().stage == Stage::Receiving
-            && job.read(JobState::get_source_count) > 0;
-        let backoff = if is_uploading { Duration::ZERO } else { job.get_age() / 8 };
+        // Jobs that wait for a quorum in an outage must not multiply the number of messages. Before
+        // that, silence would make the builder start the same work elsewhere.
+        let is_waiting = job.get_progress().stage >= Stage::Signed;
+        let backoff = if is_waiting { job.get_age() / 8 } else { Duration::ZERO };
         tokio::select! {
             biased;
             output = &mut work => return Ok(output),

@@ -50,6 +50,11 @@ impl Term {
         self.slots.start
     }
 
+    /// Returns the first slot after this term.
+    pub fn end_slot(&self) -> Slot {
+        self.slots.end
+    }
+
     /// Returns the first slot in which a signature may no longer leave: the term gets one slot of grace.
     pub fn release_end_slot(&self) -> Slot {
         self.slots.end.saturating_add(1)

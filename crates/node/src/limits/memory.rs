@@ -49,9 +49,9 @@ impl MemoryBudget {
         Some(MemoryPermit { _permits: permits, _peer: peer })
     }
 
-    /// Waits for `len` bytes whose release depends on no peer.
-    pub async fn acquire_local(&self, len: usize) -> BytePermit {
-        self.total.acquire(len).await
+    /// Returns the total, for memory that is charged to no peer.
+    pub fn get_total(&self) -> ByteBudget {
+        self.total.clone()
     }
 
     fn get_peer_budget(&self, peer: PeerId) -> PeerEntry<ByteBudget> {

@@ -1,6 +1,5 @@
 //! Budgets of which each peer has a share, and the limits that depend on the load.
 
-mod cpu;
 mod load;
 mod memory;
 mod per_peer;
@@ -8,7 +7,6 @@ mod retry;
 mod turns;
 
 pub use self::{
-    cpu::{CpuClaim, CpuQueue},
     load::LoadMonitor,
     memory::{MemoryBudget, MemoryPermit},
     retry::Urgency,

@@ -23,38 +23,55 @@ use super::session::Session;
 use crate::{Event, request::RequestError, timing::MESSAGE_TIMEOUT};
 
 impl Session {
-    /// Proves and submits each attempt that this validator has not submitted yet.
+    /// Proves and submits each attempt that this validator has not submitted yet, and announces those
+    /// that it could not submit in time.
     pub async fn generate_tickets(self: &Arc<Self>) {
         let Some(index) = self.member_index.map(usize::from) else { return };
         let mut attempts: BTreeSet<_> =
             (0..self.lottery.parameters().tickets_per_validator).collect();
         self.own_tickets.lock().values().for_each(|own| _ = attempts.remove(&own.body.attempt));
-        if attempts.is_empty() || self.now() >= self.lottery.timing().on_time_end() {
-            return;
+        if let Err(error) = self.submit_attempts(index, &mut attempts).await {
+            let (epoch, count) = (self.lottery.epoch(), attempts.len());
+            tracing::warn!(%error, epoch, count, "tickets were dropped before their submission");
+            self.handles.events.emit(Event::TicketsDropped { epoch, count });
         }
+    }
+
+    /// Removes each of `attempts` once it is submitted.
+    async fn submit_attempts(
+        self: &Arc<Self>,
+        index: usize,
+        attempts: &mut BTreeSet<u8>,
+    ) -> Result<(), RequestError> {
+        if attempts.is_empty() {
+            return Ok(());
+        }
+        self.check_on_time()?;
         let (ring, signer) = (self.lottery.get_ring(), &self.handles.signer);
         if !signer.is_ring_member(&self.lottery, index) {
-            return tracing::error!(
-                index,
-                "the schedule has another Bandersnatch key for this validator"
-            );
+            return Err(RequestError::from_local(
+                "the schedule has another Bandersnatch key for this validator",
+            ));
         }
         let prover = Arc::new(run_blocking(Pool::Background, move || RingProver::new(&ring)).await);
-        for attempt in attempts {
+        while let Some(&attempt) = attempts.first() {
+            self.check_on_time()?;
             let ticket = signer.prove_ticket(&self.lottery, prover.clone(), index, attempt).await;
-            if let Err(error) = self.submit(ticket).await {
-                return tracing::warn!(%error, attempt, "cannot submit a ticket");
-            }
+            self.submit(ticket).await?;
+            attempts.remove(&attempt);
         }
+        Ok(())
+    }
+
+    pub fn check_on_time(&self) -> Result<(), Reason> {
+        (self.now() < self.lottery.timing().on_time_end()).then_some(()).ok_or(Reason::LateTicket)
     }
 
     /// Returns once `ticket` is durable and bound to get an outcome.
     pub async fn submit(self: &Arc<Self>, ticket: TicketEnvelope) -> Result<(), RequestError> {
         let own_index = self.member_index.ok_or(Reason::Forbidden)?;
         let id = self.lottery.identify(&ticket)?;
-        if self.now() >= self.lottery.timing().on_time_end() {
-            return Err(Reason::LateTicket.into());
-        }
+        self.check_on_time()?;
         if self.own_tickets.lock().contains_key(&id) {
             return Err(Reason::DuplicateTicket.into());
         }

@@ -227,10 +227,12 @@ impl Session {
         if self.now() >= timing.window_end {
             return;
         }
+        // A validator that starts too late for this lottery has dropped nothing.
+        let is_generating = self.handles.is_generation_enabled && self.check_on_time().is_ok();
         let phase = f64::from(index) / f64::from(parameters.validator_count);
         self.sleep_until(timing.get_proving_time(self.now(), phase)).await;
         self.get_verifier().await;
-        if self.handles.is_generation_enabled {
+        if is_generating {
             self.generate_tickets().await;
         }
     }

@@ -115,6 +115,8 @@ pub const COPY_IMPORTS: u8 = 246;
 
 /// `-> FIN`, `<- ProcessInfo`.
 pub const GET_PROCESS_INFO: u8 = 249;
+/// `-> Core Index`, `<- CoreQueue`.
+pub const GET_CORE_QUEUE: u8 = 242;
 /// `-> Builder Key`, `<- GuarantorLoad`.
 pub const GET_GUARANTOR_LOAD: u8 = 250;
 /// `-> HoldingsRequest`, `<- Bool`: whether the acceptor holds exactly those shards.

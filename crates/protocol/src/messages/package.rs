@@ -123,7 +123,7 @@ pub enum Stage {
     Receiving,
     /// The extrinsics have arrived, and imports are being fetched.
     Importing,
-    /// Refine and erasure coding are running.
+    /// Refine and erasure coding are running, or wait for a CPU.
     Refining,
     /// The guarantor has signed and waits for a second signature.
     Signed,
@@ -136,8 +136,16 @@ pub enum Stage {
 pub struct Progress {
     /// The current stage.
     pub stage: Stage,
-    /// Bytes of the bundle received in `Receiving` and `Importing`; assurances in `Scattering`.
+    /// Bytes of the bundle received in `Receiving` and `Importing`; assurances in `Scattering`. In
+    /// `Refining` it is 1 while the package has a CPU, and 0 while it is queued.
     pub count: u32,
+}
+
+impl Progress {
+    /// Returns whether the package has a CPU.
+    pub fn is_computing(self) -> bool {
+        self.stage == Stage::Refining && self.count > 0
+    }
 }
 
 /// What a guarantor tells a builder. The builder trusts none of it before verifying it.
@@ -160,6 +168,21 @@ pub struct GuarantorLoad {
     pub pending_job_count: u32,
     /// The CPU time of refine and encoding, for the recent packages of other builders.
     pub recent_compute_ms: u32,
+}
+
+/// One core's packages at one guarantor. The last three fields count from the validator's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct CoreQueue {
+    /// The packages that have a CPU.
+    pub running_count: u32,
+    /// The packages that wait for a CPU or for memory.
+    pub waiting_count: u32,
+    /// The admitted packages that overload ended before they had a report.
+    pub cancelled_count: u64,
+    /// The packages refused as `Overloaded`.
+    pub overloaded_count: u64,
+    /// The packages refused as `RateLimited`.
+    pub rate_limited_count: u64,
 }
 
 /// What some members of a row answered their relay.

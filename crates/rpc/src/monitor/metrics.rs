@@ -10,7 +10,7 @@ use prometheus_client::{
     metrics::{
         counter::{ConstCounter, Counter},
         family::Family,
-        gauge::ConstGauge,
+        gauge::{ConstGauge, Gauge},
         histogram::Histogram,
     },
     registry::Registry,
@@ -81,6 +81,10 @@ impl EventMetrics {
         if is_delivered { &self.delivered_tickets } else { &self.failed_tickets }.inc();
     }
 
+    pub fn record_dropped_tickets(&self, count: usize) {
+        self.failed_tickets.inc_by(count as u64);
+    }
+
     fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
             ("lost_events", "Events that these metrics missed", &self.lost_events),
@@ -92,7 +96,11 @@ impl EventMetrics {
                 "Own tickets that a quorum acknowledged",
                 &self.delivered_tickets,
             ),
-            ("failed_tickets", "Own tickets that were not delivered", &self.failed_tickets),
+            (
+                "failed_tickets",
+                "Own tickets that were dropped or not delivered",
+                &self.failed_tickets,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -107,6 +115,25 @@ impl EventMetrics {
         let help = "Time from the previous milestone";
         registry.register("stage_seconds", help, self.stage_seconds.clone());
     }
+}
+
+fn register_core_queues(registry: &mut Registry, status: &Status) {
+    let [running, waiting] = [(); 2].map(|()| Family::<Label, Gauge>::default());
+    let [cancelled, overloaded, rate_limited] =
+        [(); 3].map(|()| Family::<Label, Counter>::default());
+    for (core, queue) in &status.core_queues {
+        let label = build_label("core", core);
+        running.get_or_create(&label).set(queue.running_count.into());
+        waiting.get_or_create(&label).set(queue.waiting_count.into());
+        cancelled.get_or_create(&label).inc_by(queue.cancelled_count);
+        overloaded.get_or_create(&label).inc_by(queue.overloaded_count);
+        rate_limited.get_or_create(&label).inc_by(queue.rate_limited_count);
+    }
+    registry.register("running_packages", "Packages that have a CPU", running);
+    registry.register("waiting_packages", "Packages that wait for a CPU or for memory", waiting);
+    registry.register("cancelled_packages", "Admitted packages that overload ended", cancelled);
+    registry.register("overloaded_packages", "Packages refused as Overloaded", overloaded);
+    registry.register("rate_limited_packages", "Packages refused as RateLimited", rate_limited);
 }
 
 fn build_label(name: &'static str, variant: impl fmt::Debug) -> Label {
@@ -143,6 +170,7 @@ impl Backend {
         for (name, help, value) in self.list_counters(&status) {
             registry.register(name, help, ConstCounter::new(value));
         }
+        register_core_queues(&mut registry, &status);
         drop(self.monitor.update_history());
         self.monitor.metrics.register(&mut registry);
         let mut text = String::new();

@@ -101,6 +101,7 @@ impl Monitor {
                 history.add_timeline(*timeline);
             }
             Event::TicketDecided { ticket, .. } => self.metrics.record_ticket(&ticket),
+            Event::TicketsDropped { count, .. } => self.metrics.record_dropped_tickets(count),
             _ => {}
         }
     }

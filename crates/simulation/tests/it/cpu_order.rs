@@ -42,14 +42,15 @@ fn each_package_of_a_burst_gets_its_receipt_after_one_more_refine() {
 }
 
 #[test]
-fn slow_guarantor_skips_the_packages_that_the_other_two_made_available() {
+fn slow_guarantor_cancels_the_packages_that_the_other_two_made_available() {
     run(async |cluster| {
         let slow = cluster.get_guarantors(0)[2];
         let results = certify_burst(cluster, [100, 100, 2_500]).await;
+        // No refine of 2.5 s has ended yet.
+        sleep(Duration::from_millis(1_500)).await;
+        assert!(cluster.get_host(slow).get_status().unwrap().core_queues.is_empty());
         cluster.wait_slots(2).await;
-        let counts =
-            results.iter().map(|(_, package)| cluster.observer.count_refines(slow, package));
-        assert!(counts.eq([1, 0, 0]));
+        assert!(results.iter().all(|(_, package)| !cluster.observer.has_signed(slow, package)));
     });
 }
 

@@ -22,6 +22,7 @@ mod imports;
 mod large_faults;
 mod late_guarantees;
 mod outcomes;
+mod overload;
 mod peer_budgets;
 mod random;
 mod rebinding;

@@ -52,6 +52,7 @@ impl Refiner for FaultyRefiner {
         // must not finish early.
         let planned_time = Content::parse_refine_time(&input.item.payload).unwrap_or_default();
         while get_thread_cpu_time() - start < planned_time {
+            input.checkpoint()?;
             black_box(Program::run_rounds(black_box(1), PADDING_ROUND_COUNT));
         }
         if let Some(multiplier) = self.faults.get_value(FaultKind::SlowRefine) {

@@ -57,8 +57,12 @@ pub(super) enum Phase {
 /// When an attempt is late, besides after [`SILENCE_TIMEOUT`].
 #[derive(Clone, Copy)]
 struct Timeouts {
+    /// Without an advance.
     stage: Duration,
-    refine: Duration,
+    /// In the guarantor's queue.
+    queue: Duration,
+    /// From the start of `Refining` or `Scattering`, since a faulty guarantor can claim to advance.
+    advancing_stage: Option<Duration>,
     first_status: Option<Instant>,
 }
 
@@ -89,6 +93,7 @@ struct Attempt {
     round_trip_time: Duration,
     last_message_time: Instant,
     last_advance_time: Instant,
+    stage_start_time: Instant,
     progress: Progress,
     /// Whether both the furthest stage and the last reported one are `Refining`.
     is_refining: bool,
@@ -174,20 +179,31 @@ impl Failover {
     pub(super) fn handle_progress(&mut self, now: Instant, key: Public, mut progress: Progress) {
         let Some(attempt) = self.attempts.get_mut(&key) else { return };
         self.is_first_attempt_unanswered = false;
-        // Only an upload advances by its count: a second upload would share its bandwidth, whereas
-        // in later stages the other guarantors already have the bundle.
-        let is_upload = progress.stage == Stage::Receiving;
-        progress.count = if is_upload { progress.count.min(self.upload_len as u32) } else { 0 };
+        let (is_upload, is_computing) =
+            (progress.stage == Stage::Receiving, progress.is_computing());
+        progress.count = match progress.stage {
+            Stage::Receiving => progress.count.min(self.upload_len as u32),
+            Stage::Scattering => progress.count,
+            _ => 0,
+        };
         let slow_rate = is_upload
             .then(|| {
                 attempt.find_slow_rate(now, progress.count, self.upload_len, self.stage_timeout)
             })
             .flatten();
         attempt.last_message_time = now;
-        if (progress.stage, progress.count) > (attempt.progress.stage, attempt.progress.count) {
+        if progress.stage > attempt.progress.stage {
+            attempt.stage_start_time = now;
+            // The guarantor has the bundle, so its earlier lateness no longer matters.
+            attempt.is_late &= progress.stage < Stage::Refining;
+        }
+        attempt.is_refining =
+            progress.stage == Stage::Refining && attempt.progress.stage <= Stage::Refining;
+        if (progress.stage, progress.count) > (attempt.progress.stage, attempt.progress.count)
+            || attempt.is_refining && is_computing
+        {
             (attempt.progress, attempt.last_advance_time) = (progress, now);
         }
-        attempt.is_refining = [progress.stage, attempt.progress.stage] == [Stage::Refining; 2];
         // If this upload is about as slow as the last one, the builder's own link is the limit.
         if let Some(rate) = slow_rate
             && self.cancelled_upload_rate.is_none_or(|cancelled_rate| rate < cancelled_rate / 2.0)
@@ -299,14 +315,12 @@ impl Failover {
 
     fn get_timeouts(&self) -> Timeouts {
         let refining = self.attempts.values().filter(|attempt| attempt.is_refining);
+        // One of two guarantors is honest, and the next group would only repeat their work.
+        let is_confirmed = refining.count() >= SIGNER_COUNT;
         Timeouts {
             stage: self.stage_timeout,
-            // Two guarantors that refine will sign, and the next group would repeat their work.
-            refine: self.stage_timeout.mul_f64(if refining.count() >= SIGNER_COUNT {
-                3.0
-            } else {
-                1.5
-            }),
+            queue: self.stage_timeout.mul_f64(if is_confirmed { 3.0 } else { 1.5 }),
+            advancing_stage: (!is_confirmed).then_some(self.stage_timeout * 3),
             first_status: self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
         }
     }
@@ -382,6 +396,7 @@ impl Attempt {
             round_trip_time: Duration::ZERO,
             last_message_time: now,
             last_advance_time: now,
+            stage_start_time: now,
             progress: Progress { stage: Stage::Receiving, count: 0 },
             is_refining: false,
             is_late: false,
@@ -392,12 +407,15 @@ impl Attempt {
     /// Returns when the attempt becomes late, unless it already is or is being verified.
     fn get_timeout(&self, timeouts: Timeouts) -> Option<(Instant, Lateness)> {
         let Self { round_trip_time, progress: Progress { stage, .. }, .. } = *self;
-        let stage_timeout = if self.is_refining { timeouts.refine } else { timeouts.stage };
+        let stage_timeout = if self.is_refining { timeouts.queue } else { timeouts.stage };
         let deadlines = [
             (self.last_message_time + SILENCE_TIMEOUT + round_trip_time, Lateness::Silent),
             (self.last_advance_time + stage_timeout + round_trip_time, Lateness::Stalled(stage)),
         ];
+        let stage_end = (timeouts.advancing_stage.filter(|_| stage >= Stage::Refining))
+            .map(|timeout| (self.stage_start_time + timeout, Lateness::Stalled(stage)));
         (deadlines.into_iter())
+            .chain(stage_end)
             .chain(timeouts.first_status.map(|deadline| (deadline, Lateness::Silent)))
             .min_by_key(|&(deadline, _)| deadline)
             .filter(|_| !self.is_late && !self.is_verifying)

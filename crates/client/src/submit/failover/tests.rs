@@ -268,6 +268,30 @@ fn next_group_is_not_started_while_two_guarantors_refine() {
 }
 
 #[test]
+fn refine_that_has_a_cpu_is_confirmed_by_one_more_guarantor_after_a_slot() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.report_progress(0, Stage::Refining, 1, 24), NO_ACTIONS);
+    assert!(harness.report_progress(0, Stage::Refining, 1, 1).contains(&start(1)));
+    assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
+    assert_eq!(harness.report_progress(1, Stage::Refining, 1, 200), NO_ACTIONS);
+}
+
+#[test]
+fn scatter_that_gains_assurances_is_left_alone_for_a_slot() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.report_progress(0, Stage::Scattering, 10, 24), NO_ACTIONS);
+    assert!(harness.report_progress(0, Stage::Scattering, 1_000, 1).contains(&start(1)));
+}
+
+#[test]
+fn late_attempt_that_begins_to_refine_prevents_further_ones() {
+    let mut harness = Harness::new();
+    assert!(harness.advance_to(750).contains(&start(1)));
+    assert_eq!(harness.report_progress(0, Stage::Refining, 1, 1), NO_ACTIONS);
+    assert_eq!(harness.refuse(1, Reason::Overloaded), NO_ACTIONS);
+}
+
+#[test]
 fn local_verification_is_not_lateness() {
     let mut harness = Harness::new();
     harness.failover.handle_guarantee(harness.now, get_key(0));

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::BundleTransfer;
 use crate::{
-    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState},
+    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState, status::report_status},
     request::{Call, Request, RequestError},
     timing::MESSAGE_TIMEOUT,
 };
@@ -39,7 +39,7 @@ impl Guarantor {
         let (next_lead, received) = tokio::select! {
             biased;
             Err(error) = upload => return Err(error),
-            result = self.report_status(&job, sender) => return result,
+            result = report_status(&self.chain, &job, sender) => return result,
             Some(forwarding) = self.bundles.prepare_forwarding(&job, &extrinsics) => forwarding,
         };
         self.bundles.forward_upload(&job, request, next_lead, received).await
@@ -86,7 +86,7 @@ impl Guarantor {
     /// Serves CE 245.
     pub async fn handle_forwarded_share(&self, request: &mut Request) -> Result<(), RequestError> {
         let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let (job, middle) = self.find_shared_job(package_hash, request.peer).await?;
+        let (job, middle) = self.jobs.find_shared_job(package_hash, request.peer).await?;
         BundleTransfer::receive_forwarded_parts(&job, middle, request).await
     }
 
@@ -96,7 +96,7 @@ impl Guarantor {
         mut call: Call<'_, ResumeShare>,
     ) -> Result<(), RequestError> {
         let ((package_hash, offset), request) = (call.receive().await?, call.request);
-        let (job, end) = self.find_shared_job(package_hash, request.peer).await?;
+        let (job, end) = self.jobs.find_shared_job(package_hash, request.peer).await?;
         self.bundles.send_remaining_parts(&job, end, offset as usize, &mut request.sender).await
     }
 
@@ -106,7 +106,7 @@ impl Guarantor {
         mut call: Call<'_, CopyImports>,
     ) -> Result<(), RequestError> {
         let (package_hash, ids) = call.receive().await?;
-        let (job, _) = self.find_shared_job(package_hash, call.request.peer).await?;
+        let (job, _) = self.jobs.find_shared_job(package_hash, call.request.peer).await?;
         self.bundles.send_imports(&job, &ids, call).await
     }
 

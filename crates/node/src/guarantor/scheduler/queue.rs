@@ -1,0 +1,333 @@
+//! The order in which packages get CPUs and memory. No I/O: time is an input.
+//!
+//! A guarantee needs two of three validators, so all three must choose alike. The order therefore
+//! depends on the packages, the slot and coarse CPU times, and not on the order of arrival.
+//! `journal/scheduler.md` has the reasons for the rules.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use coreguard_protocol::{CoreIndex, Public, Reason, Refusal, Slot, WorkPackageHash};
+use coreguard_runtime::{ByteBudget, BytePermit};
+use tokio::time::Instant;
+
+/// A started job keeps its thread and its program's memory while it is paused.
+pub const MAX_STARTED_COUNT: usize = 4;
+/// Builders' CPU times count as equal within this fraction of a slot, so that two ordinary packages
+/// run in sequence and not interleaved.
+const QUANTA_PER_SLOT: u32 = 4;
+/// A job that gets no CPU for this long is cancelled, so that its builder can go elsewhere.
+const MAX_WAIT_SLOTS: u32 = 2;
+/// A builder's history is forgotten after this many slots without a package.
+const ACCOUNT_RETENTION_SLOTS: Slot = 8;
+
+/// A builder on one core.
+pub type AccountKey = (CoreIndex, Public);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryId(u64);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Time {
+    pub instant: Instant,
+    pub slot: Slot,
+}
+
+/// A package that needs to be computed.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    pub account: AccountKey,
+    pub anchor_slot: Slot,
+    pub package_hash: WorkPackageHash,
+    /// The first slot in which this validator guards another core. It may sign during that slot.
+    pub term_end_slot: Slot,
+    /// When a signature may no longer leave.
+    pub release_deadline: Instant,
+    /// The bytes that its exports and shards occupy, until the entry is removed.
+    pub memory_len: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Queued,
+    Running,
+    Paused,
+    /// It holds only memory.
+    Computed,
+    Cancelled,
+}
+
+pub struct Queue {
+    slot_duration: Duration,
+    cpu_count: usize,
+    memory: ByteBudget,
+    time: Time,
+    next_id: u64,
+    entries: BTreeMap<EntryId, Entry>,
+    accounts: BTreeMap<AccountKey, Account>,
+}
+
+struct Entry {
+    claim: Claim,
+    phase: Phase,
+    /// Present from its start until it is cancelled or removed.
+    memory: Option<BytePermit>,
+    /// The time that it has been `Running`.
+    run_time: Duration,
+    /// When it last ran, or else was queued.
+    wait_start: Instant,
+    /// Whether it was fresh when it started. If its builder's next package could then preempt it,
+    /// no package that takes longer than a slot would ever finish.
+    is_committed: bool,
+}
+
+#[derive(Default)]
+struct Account {
+    newest_anchor_slot: Slot,
+    last_arrival_slot: Slot,
+    /// Grows while its jobs run, and falls by half a slot in each slot.
+    recent_run_time: Duration,
+    /// The `run_time` of its last computed job.
+    last_job_time: Duration,
+}
+
+/// The least rank runs first. Fields compare in order, and `false` precedes `true`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_for_earlier_core: bool,
+    /// The builder's `recent_run_time`, in quanta.
+    used_quanta: u128,
+    class: Class,
+    /// `Running`, then `Paused`, then `Queued`, so that a tie causes no switch.
+    phase_order: u8,
+    anchor_slot: Reverse<Slot>,
+    package_hash: WorkPackageHash,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Committed,
+    /// It has its builder's newest anchor, and can still be on time.
+    Fresh,
+    Backlog,
+}
+
+impl Queue {
+    pub fn new(slot_duration: Duration, cpu_count: usize, memory: ByteBudget, time: Time) -> Self {
+        Self {
+            slot_duration,
+            // One thread stays free for a job that preempts another.
+            cpu_count: cpu_count.min(MAX_STARTED_COUNT - 1),
+            memory,
+            time,
+            next_id: 0,
+            entries: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+        }
+    }
+
+    /// Accounts for the time since the last call. It precedes every other input.
+    pub fn advance_time(&mut self, time: Time) {
+        let elapsed = time.instant - self.time.instant;
+        for entry in self.entries.values_mut().filter(|entry| entry.phase == Phase::Running) {
+            (entry.run_time, entry.wait_start) = (entry.run_time + elapsed, time.instant);
+            self.accounts.entry(entry.claim.account).or_default().recent_run_time += elapsed;
+        }
+        let (slot, slot_count) = (self.slot_duration, time.slot.saturating_sub(self.time.slot));
+        if slot_count > 0 {
+            self.accounts.retain(|key, account| {
+                account.recent_run_time =
+                    account.recent_run_time.min(slot).saturating_sub(slot / 2 * slot_count);
+                time.slot.abs_diff(account.last_arrival_slot) <= ACCOUNT_RETENTION_SLOTS
+                    || self.entries.values().any(|entry| entry.claim.account == *key)
+            });
+        }
+        self.time = time;
+    }
+
+    /// Refuses a builder's package that would wait for over a slot, or end too late to be signed.
+    /// `receiving_count` packages of its builder precede it and are not queued yet.
+    pub fn check_admission(&mut self, claim: &Claim, receiving_count: u32) -> Result<(), Refusal> {
+        self.record_arrival(claim);
+        let job_time = self.estimate_job_time(claim.account);
+        let mut work = BTreeMap::from([(claim.account, job_time * receiving_count)]);
+        for entry in self.entries.values().filter(|entry| self.may_precede(entry, claim)) {
+            let account = entry.claim.account;
+            *work.entry(account).or_default() +=
+                self.estimate_job_time(account).saturating_sub(entry.run_time);
+        }
+        // Another builder gets no more CPU time than this one meanwhile.
+        let own_work = work[&claim.account] + job_time;
+        let total_work: Duration = work.into_values().map(|work| work.min(own_work)).sum();
+        let wait = total_work / self.cpu_count as u32;
+
+        let now = self.time.instant;
+        // With nothing ahead it is admitted whatever the estimate, which only a run can correct.
+        if !wait.is_zero() && now + wait + job_time > claim.release_deadline {
+            let term_end = claim.release_deadline - self.slot_duration;
+            return Err(Reason::Overloaded.retry_after(wait.min(term_end - now)));
+        }
+        match wait.saturating_sub(self.slot_duration) {
+            Duration::ZERO => Ok(()),
+            excess => Err(Reason::Overloaded.retry_after(excess)),
+        }
+    }
+
+    pub fn insert(&mut self, claim: Claim) -> EntryId {
+        self.record_arrival(&claim);
+        let (id, wait_start) = (EntryId(self.next_id), self.time.instant);
+        self.next_id += 1;
+        let (phase, run_time) = (Phase::Queued, Duration::ZERO);
+        self.entries.insert(
+            id,
+            Entry { claim, phase, memory: None, run_time, wait_start, is_committed: false },
+        );
+        id
+    }
+
+    /// Frees the CPU and the thread of `id`, but not its memory.
+    pub fn finish(&mut self, id: EntryId) {
+        let entry = self.entries.get_mut(&id).expect("an entry lasts until `remove`");
+        entry.phase = Phase::Computed;
+        self.accounts.entry(entry.claim.account).or_default().last_job_time = entry.run_time;
+    }
+
+    pub fn remove(&mut self, id: EntryId) {
+        self.entries.remove(&id);
+    }
+
+    /// Starts, pauses, resumes and cancels entries. Call it after each input, and periodically while
+    /// an entry waits. Returns whether any phase changed.
+    pub fn schedule(&mut self) -> bool {
+        let previous_phases = self.list_phases();
+        let max_wait = self.slot_duration * MAX_WAIT_SLOTS;
+        for entry in self.entries.values_mut() {
+            if entry.needs_cpu() && self.time.instant >= entry.wait_start + max_wait {
+                entry.cancel();
+            }
+        }
+        let mut order: Vec<_> = (self.entries.iter())
+            .filter(|(_, entry)| entry.needs_cpu())
+            .map(|(&id, entry)| (self.get_rank(entry), id))
+            .collect();
+        order.sort_unstable();
+
+        let (mut running_count, mut may_start) = (0, true);
+        for (position, &(rank, id)) in order.iter().enumerate() {
+            let has_cpu = running_count < self.cpu_count;
+            let phase = match self.entries[&id].phase {
+                Phase::Running | Phase::Paused if has_cpu => Phase::Running,
+                Phase::Running | Phase::Paused => Phase::Paused,
+                Phase::Queued => {
+                    // A later entry must not take the memory that this one waits for.
+                    may_start =
+                        may_start && has_cpu && self.acquire_resources(id, &order[position + 1..]);
+                    if may_start { Phase::Running } else { Phase::Queued }
+                }
+                phase => phase,
+            };
+            let entry = self.entries.get_mut(&id).expect("`order` lists entries");
+            entry.is_committed |= phase == Phase::Running && rank.class == Class::Fresh;
+            entry.phase = phase;
+            running_count += usize::from(phase == Phase::Running);
+        }
+        self.list_phases() != previous_phases
+    }
+
+    pub fn get_phase(&self, id: EntryId) -> Phase {
+        self.entries[&id].phase
+    }
+
+    /// Returns the core and the phase of each entry.
+    pub fn iterate_phases(&self) -> impl Iterator<Item = (CoreIndex, Phase)> {
+        self.entries.values().map(|entry| (entry.claim.account.0, entry.phase))
+    }
+
+    /// Returns whether some CPU computes no package.
+    pub fn has_spare_cpu(&self) -> bool {
+        self.entries.values().filter(|entry| entry.phase == Phase::Running).count() < self.cpu_count
+    }
+
+    fn list_phases(&self) -> Vec<Phase> {
+        self.entries.values().map(|entry| entry.phase).collect()
+    }
+
+    fn record_arrival(&mut self, claim: &Claim) {
+        let account = self.accounts.entry(claim.account).or_default();
+        account.newest_anchor_slot = account.newest_anchor_slot.max(claim.anchor_slot);
+        account.last_arrival_slot = self.time.slot;
+    }
+
+    /// A package does not state its CPU time, so its builder's last and unfinished ones predict it.
+    fn estimate_job_time(&self, account: AccountKey) -> Duration {
+        (self.entries.values())
+            .filter(|entry| entry.claim.account == account && entry.needs_cpu())
+            .map(|entry| entry.run_time)
+            .fold(self.accounts[&account].last_job_time, Duration::max)
+    }
+
+    fn may_precede(&self, entry: &Entry, claim: &Claim) -> bool {
+        let is_overtaken = entry.claim.account == claim.account
+            && !entry.is_committed
+            && entry.claim.anchor_slot < claim.anchor_slot
+            && (entry.phase == Phase::Queued || self.is_fresh(claim));
+        entry.needs_cpu() && self.time.slot < entry.claim.term_end_slot && !is_overtaken
+    }
+
+    /// The previous slot counts, because a package sent at its end arrives in the current one.
+    fn is_fresh(&self, claim: &Claim) -> bool {
+        claim.anchor_slot >= self.accounts[&claim.account].newest_anchor_slot
+            && claim.anchor_slot.saturating_add(1) >= self.time.slot
+    }
+
+    fn get_rank(&self, entry: &Entry) -> Rank {
+        let Entry { claim, phase, .. } = entry;
+        let quantum = self.slot_duration / QUANTA_PER_SLOT;
+        let recent_run_time = self.accounts[&claim.account].recent_run_time;
+        Rank {
+            is_for_earlier_core: self.time.slot >= claim.term_end_slot,
+            used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
+            class: match self.is_fresh(claim) {
+                _ if entry.is_committed => Class::Committed,
+                true => Class::Fresh,
+                false => Class::Backlog,
+            },
+            phase_order: u8::from(*phase != Phase::Running) + u8::from(*phase == Phase::Queued),
+            anchor_slot: Reverse(claim.anchor_slot),
+            package_hash: claim.package_hash,
+        }
+    }
+
+    /// Returns whether `id` got a thread and memory, after cancelling as many of `later_entries` as
+    /// that takes. Committed work for the current core is spared, or builders would undo each other's.
+    fn acquire_resources(&mut self, id: EntryId, later_entries: &[(Rank, EntryId)]) -> bool {
+        let mut victims = (later_entries.iter().rev())
+            .filter(|(rank, _)| rank.is_for_earlier_core || rank.class != Class::Committed);
+        loop {
+            let started_count = self.entries.values().filter(|entry| entry.is_started()).count();
+            if started_count < MAX_STARTED_COUNT
+                && let Some(permit) = self.memory.try_acquire(self.entries[&id].claim.memory_len)
+            {
+                self.entries.entry(id).and_modify(|entry| entry.memory = Some(permit));
+                return true;
+            }
+            let Some((_, victim)) = victims.find(|(_, id)| self.entries[id].is_started()) else {
+                return false;
+            };
+            self.entries.entry(*victim).and_modify(Entry::cancel);
+        }
+    }
+}
+
+impl Entry {
+    fn cancel(&mut self) {
+        (self.phase, self.memory) = (Phase::Cancelled, None);
+    }
+
+    fn is_started(&self) -> bool {
+        matches!(self.phase, Phase::Running | Phase::Paused)
+    }
+
+    fn needs_cpu(&self) -> bool {
+        self.is_started() || self.phase == Phase::Queued
+    }
+}

@@ -1,0 +1,209 @@
+//! The queue's rules, on a virtual clock with 6 s slots.
+
+use std::time::Duration;
+
+use coreguard_protocol::{Reason, Slot};
+use coreguard_runtime::ByteBudget;
+use tokio::time::Instant;
+
+use super::queue::{Phase::*, *};
+
+const SLOT_MS: u64 = 6_000;
+const MEMORY_CAPACITY: usize = 100;
+/// The term of [`Harness::build_claim`] ends here.
+const TERM_END_SLOT: Slot = 10;
+
+struct Harness {
+    queue: Queue,
+    start_instant: Instant,
+}
+
+impl Harness {
+    fn new(cpu_count: usize) -> Self {
+        let (instant, slot_duration) = (Instant::now(), Duration::from_millis(SLOT_MS));
+        let queue = Queue::new(
+            slot_duration,
+            cpu_count,
+            ByteBudget::new(MEMORY_CAPACITY),
+            Time { instant, slot: 0 },
+        );
+        Self { queue, start_instant: instant }
+    }
+
+    fn build_claim(&self, builder_byte: u8, anchor_slot: Slot, hash_byte: u8) -> Claim {
+        let release_ms = u64::from(TERM_END_SLOT + 1) * SLOT_MS;
+        Claim {
+            account: (0, [builder_byte; 32].into()),
+            anchor_slot,
+            package_hash: [hash_byte; 32].into(),
+            term_end_slot: TERM_END_SLOT,
+            release_deadline: self.start_instant + Duration::from_millis(release_ms),
+            memory_len: 1,
+        }
+    }
+
+    fn insert_claim(&mut self, claim: Claim) -> EntryId {
+        let id = self.queue.insert(claim);
+        self.queue.schedule();
+        id
+    }
+
+    fn insert(&mut self, builder_byte: u8, anchor_slot: Slot, hash_byte: u8) -> EntryId {
+        self.insert_claim(self.build_claim(builder_byte, anchor_slot, hash_byte))
+    }
+
+    fn advance_to(&mut self, time_ms: u64) {
+        let instant = self.start_instant + Duration::from_millis(time_ms);
+        self.queue.advance_time(Time { instant, slot: (time_ms / SLOT_MS) as Slot });
+        self.queue.schedule();
+    }
+
+    fn finish(&mut self, id: EntryId) {
+        self.queue.finish(id);
+        self.queue.schedule();
+    }
+
+    fn get_phases<const N: usize>(&self, ids: [EntryId; N]) -> [Phase; N] {
+        ids.map(|id| self.queue.get_phase(id))
+    }
+
+    /// Returns the `retry_after_ms` of the refusal of a new package, or `None` if it is admitted.
+    fn get_retry_ms(&mut self, builder_byte: u8, anchor_slot: Slot) -> Option<u32> {
+        let claim = self.build_claim(builder_byte, anchor_slot, 0);
+        let refusal = self.queue.check_admission(&claim, 0).err()?;
+        assert_eq!(refusal.reason, Reason::Overloaded);
+        Some(refusal.retry_after_ms)
+    }
+}
+
+#[test]
+fn waiting_packages_run_by_newest_anchor_and_then_by_hash() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(5 * SLOT_MS);
+    let ids =
+        [(5, 9), (3, 1), (5, 3), (5, 2)].map(|(anchor, hash)| harness.insert(1, anchor, hash));
+    for index in [0, 3, 2, 1] {
+        assert_eq!(harness.queue.get_phase(ids[index]), Running);
+        harness.finish(ids[index]);
+    }
+}
+
+#[test]
+fn each_cpu_runs_one_package() {
+    let mut harness = Harness::new(2);
+    let ids = [1, 2, 3].map(|hash| harness.insert(1, 0, hash));
+    assert_eq!(harness.get_phases(ids), [Running, Running, Queued]);
+    assert!(!harness.queue.has_spare_cpu());
+}
+
+#[test]
+fn new_package_preempts_a_backlog_but_not_one_that_started_fresh() {
+    let mut harness = Harness::new(1);
+    let committed = harness.insert(1, 0, 1);
+    let backlog = harness.insert(1, 0, 2);
+    harness.advance_to(SLOT_MS);
+    let second = harness.insert(1, 1, 1);
+    assert_eq!(harness.get_phases([committed, backlog, second]), [Running, Queued, Queued]);
+    harness.finish(committed);
+    harness.finish(second);
+    assert_eq!(harness.queue.get_phase(backlog), Running);
+    harness.advance_to(2 * SLOT_MS);
+    let third = harness.insert(1, 2, 1);
+    assert_eq!(harness.get_phases([backlog, third]), [Paused, Running]);
+}
+
+#[test]
+fn current_core_preempts_an_earlier_one_at_once() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(10 * SLOT_MS - 1);
+    let earlier = harness.insert(1, 9, 1);
+    harness.advance_to(10 * SLOT_MS);
+    let current = harness.insert_claim(Claim { term_end_slot: 20, ..harness.build_claim(2, 5, 2) });
+    harness.advance_to(11 * SLOT_MS - 1);
+    assert_eq!(harness.get_phases([earlier, current]), [Paused, Running]);
+    harness.finish(current);
+    assert_eq!(harness.queue.get_phase(earlier), Running);
+}
+
+#[test]
+fn builders_get_equal_cpu_time_whatever_their_package_counts() {
+    let mut harness = Harness::new(1);
+    (1..4).for_each(|hash| _ = harness.insert(1, 0, hash));
+    let single = harness.insert(2, 0, 9);
+    let running_count = (1..=600)
+        .filter(|step| {
+            harness.advance_to(step * 50);
+            harness.queue.get_phase(single) == Running
+        })
+        .count();
+    assert!((285..=315).contains(&running_count), "{running_count} of 600 steps");
+}
+
+#[test]
+fn ordinary_packages_of_two_builders_run_in_sequence() {
+    let mut harness = Harness::new(1);
+    let ids = [(1, 9), (2, 1)].map(|(builder, hash)| harness.insert(builder, 0, hash));
+    harness.advance_to(1_499);
+    assert_eq!(harness.get_phases(ids), [Running, Queued]);
+    harness.advance_to(1_500);
+    assert_eq!(harness.get_phases(ids), [Paused, Running]);
+}
+
+#[test]
+fn package_without_a_cpu_for_two_slots_is_cancelled() {
+    let mut harness = Harness::new(1);
+    let ids = [1, 2].map(|hash| harness.insert(1, 0, hash));
+    harness.advance_to(2 * SLOT_MS - 1);
+    assert_eq!(harness.get_phases(ids), [Running, Queued]);
+    harness.advance_to(2 * SLOT_MS);
+    assert_eq!(harness.get_phases(ids), [Running, Cancelled]);
+}
+
+#[test]
+fn memory_is_granted_in_the_order_of_the_queue() {
+    let mut harness = Harness::new(3);
+    let [first, large, small] = [(1, 60), (2, 60), (3, 10)].map(|(hash, memory_len)| {
+        harness.insert_claim(Claim { memory_len, ..harness.build_claim(1, 0, hash) })
+    });
+    harness.finish(first);
+    assert_eq!(harness.get_phases([large, small]), [Queued, Queued]);
+    harness.queue.remove(first);
+    harness.queue.schedule();
+    assert_eq!(harness.get_phases([large, small]), [Running, Running]);
+}
+
+#[test]
+fn backlog_is_cancelled_if_a_fresh_package_needs_its_memory() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(5 * SLOT_MS);
+    let ids = [2, 5].map(|anchor| {
+        harness.insert_claim(Claim { memory_len: 60, ..harness.build_claim(1, anchor, 1) })
+    });
+    assert_eq!(harness.get_phases(ids), [Cancelled, Running]);
+}
+
+#[test]
+fn package_that_would_wait_for_over_a_slot_is_refused_until_it_would_not() {
+    let mut harness = Harness::new(1);
+    let first = harness.insert(1, 0, 1);
+    harness.advance_to(8_000);
+    harness.finish(first);
+    assert_eq!(harness.get_retry_ms(1, 1), None);
+    harness.insert(1, 1, 1);
+    assert_eq!(harness.get_retry_ms(1, 1), Some(2_001));
+    // Another builder's excess does not count.
+    assert_eq!(harness.get_retry_ms(2, 1), None);
+    harness.advance_to(10_001);
+    assert_eq!(harness.get_retry_ms(1, 1), None);
+}
+
+#[test]
+fn package_that_would_end_after_the_release_deadline_is_sent_to_the_next_group() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(9 * SLOT_MS);
+    let first = harness.insert(1, 9, 1);
+    harness.advance_to(9 * SLOT_MS + 5_000);
+    harness.finish(first);
+    harness.insert(1, 9, 2);
+    assert_eq!(harness.get_retry_ms(1, 9), Some(1_001));
+}

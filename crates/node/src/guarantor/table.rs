@@ -1,0 +1,97 @@
+//! The admitted jobs, where each stream finds the one that it names.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    PeerId, Public, Reason, Refusal, Slot, ValIndex, WorkPackageHash,
+    messages::{GuarantorLoad, Stage},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+
+use super::{handle::Job, job::JobState};
+use crate::{Timeline, timing::JOB_ARRIVAL_TIMEOUT};
+
+/// Jobs by package and guarantee slot. The admission rate and their deadlines bound their number.
+pub type Jobs = BTreeMap<(WorkPackageHash, Slot), Arc<Job>>;
+
+#[derive(Default)]
+pub struct JobTable {
+    jobs: Mutex<Jobs>,
+    job_created: Notify,
+}
+
+impl JobTable {
+    /// Returns the job of `key`, unless it has failed. Otherwise inserts the one that `create`
+    /// returns, which sees all the others.
+    pub fn get_or_try_insert(
+        &self,
+        key: (WorkPackageHash, Slot),
+        create: impl FnOnce(&Jobs) -> Result<Arc<Job>, Refusal>,
+    ) -> Result<Arc<Job>, Refusal> {
+        let (now, mut jobs) = (Instant::now(), self.jobs.lock());
+        jobs.retain(|_, job| job.deadline > now && job.read(JobState::get_failure).is_none());
+        if let Some(job) = jobs.get(&key) {
+            return Ok(job.clone());
+        }
+        let job = create(&jobs)?;
+        jobs.insert(key, job.clone());
+        self.job_created.notify_waiters();
+        Ok(job)
+    }
+
+    /// Returns the job of `package_hash` in which `peer` is a co-guarantor, and the index of `peer`.
+    pub async fn find_shared_job(
+        &self,
+        package_hash: WorkPackageHash,
+        peer: PeerId,
+    ) -> Result<(Arc<Job>, ValIndex), Reason> {
+        let find_peer = |job: &Job| job.term.find_co_guarantor(&peer.0);
+        let job = self.find_job(package_hash, |job| find_peer(job).is_some()).await;
+        job.and_then(|job| Some((job.clone(), find_peer(&job)?))).ok_or(Reason::NotFound)
+    }
+
+    /// Returns the newest job of `package_hash` that `is_match` accepts, waiting briefly for one.
+    pub async fn find_job(
+        &self,
+        package_hash: WorkPackageHash,
+        is_match: impl Fn(&Job) -> bool,
+    ) -> Option<Arc<Job>> {
+        let search = async {
+            loop {
+                let job_created = self.job_created.notified();
+                let key_range = (package_hash, 0)..=(package_hash, Slot::MAX);
+                if let Some((_, job)) =
+                    self.jobs.lock().range(key_range).rfind(|(_, job)| is_match(job))
+                {
+                    return job.clone();
+                }
+                job_created.await;
+            }
+        };
+        timeout(JOB_ARRIVAL_TIMEOUT, search).await.ok()
+    }
+
+    pub fn list_timelines(&self) -> Vec<Timeline> {
+        let (now, jobs) = (Instant::now(), self.jobs.lock());
+        jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()
+    }
+
+    /// Counts the unsigned jobs, and the CPU time of other builders' jobs younger than `max_age`.
+    pub fn measure_load(&self, asking_builder: Public, max_age: Duration) -> GuarantorLoad {
+        let (mut pending_job_count, mut compute_time) = (0, Duration::ZERO);
+        for job in self.jobs.lock().values() {
+            let is_idle = |state: &JobState| state.is_abandoned() || state.get_result().is_some();
+            pending_job_count +=
+                u32::from(!job.read(is_idle) && job.get_progress().stage < Stage::Signed);
+            if job.claim.account.1 != asking_builder && job.get_age() < max_age {
+                let cpu_times = job.get_timeline().cpu_times;
+                compute_time += cpu_times.refine + cpu_times.encode;
+            }
+        }
+        GuarantorLoad { pending_job_count, recent_compute_ms: compute_time.as_millis() as u32 }
+    }
+}

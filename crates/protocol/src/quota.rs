@@ -1,0 +1,61 @@
+//! A rollup's optional limit on each of its cores.
+//!
+//! A quota is one more entry in its core's `Roster::authorizers`, so records keep their format. The
+//! entry starts with a tag and part of the authorizer's hash, and no authorizer hashes to it.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AuthorizerHash, CoreIndex, Roster};
+
+const TAG: &[u8; 8] = b"quota/01";
+/// The tag and 16 bytes of the authorizer's hash. Two little-endian `u32` follow, 0 for no limit.
+const KEY_LEN: usize = 24;
+
+/// What guarantors admit from one builder on one core. The core's own rate applies as well.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quota {
+    /// The mean number of packages.
+    pub packages_per_slot: Option<NonZeroU32>,
+    /// The mean length of bundles and exports. It also limits each package.
+    pub bytes_per_slot: Option<NonZeroU32>,
+}
+
+impl Quota {
+    /// Returns the entry that applies the quota to `authorizer`, or `None` if it limits nothing.
+    pub fn to_entry(self, authorizer: AuthorizerHash) -> Option<AuthorizerHash> {
+        let [packages, bytes] = [self.packages_per_slot, self.bytes_per_slot]
+            .map(|limit| limit.map_or(0, NonZeroU32::get).to_le_bytes());
+        let entry = [&get_key(authorizer)[..], &packages, &bytes].concat();
+        let entry: [u8; 32] = entry.try_into().expect("the key and the limits have 32 bytes");
+        (self != Self::default()).then_some(entry.into())
+    }
+}
+
+impl Roster {
+    /// Iterates over the authorizers that `core` accepts.
+    pub fn iterate_authorizers(&self, core: CoreIndex) -> impl Iterator<Item = AuthorizerHash> {
+        self.iterate_entries(core).filter(|entry| !entry.0.starts_with(TAG))
+    }
+
+    /// Returns the quota of `authorizer` on `core`, which by default limits nothing.
+    pub fn get_quota(&self, core: CoreIndex, authorizer: AuthorizerHash) -> Quota {
+        let key = get_key(authorizer);
+        let Some(entry) = self.iterate_entries(core).find(|entry| entry.0.starts_with(&key)) else {
+            return Quota::default();
+        };
+        let limits = entry.0[KEY_LEN..].as_chunks().0;
+        let get_limit = |index: usize| NonZeroU32::new(u32::from_le_bytes(limits[index]));
+        Quota { packages_per_slot: get_limit(0), bytes_per_slot: get_limit(1) }
+    }
+
+    fn iterate_entries(&self, core: CoreIndex) -> impl Iterator<Item = AuthorizerHash> {
+        self.authorizers.get(usize::from(core)).into_iter().flatten().copied()
+    }
+}
+
+fn get_key(authorizer: AuthorizerHash) -> Vec<u8> {
+    [&TAG[..], &authorizer.0[..KEY_LEN - TAG.len()]].concat()
+}

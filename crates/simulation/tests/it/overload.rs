@@ -1,0 +1,246 @@
+//! Builders that offer more than their guarantors can compute, or more than their share.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use coreguard_client::{Client, EventKind, SubmitOptions};
+use coreguard_protocol::{
+    ChainView, CoreIndex, Quota, Reason, SigningKey, development, messages::CoreQueue,
+};
+use coreguard_refine::BuilderAuthorizer;
+use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_builder_key};
+use futures::future::join_all;
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+
+use crate::support::*;
+
+const SLOT: Duration = Duration::from_secs(6);
+const ROTATION_SLOTS: u32 = 10;
+const LIGHT_REFINE_TIME: Duration = Duration::from_millis(600);
+
+/// The latency of each offered package, or `None` if its builder gave up after five slots.
+type Offers = Vec<JoinHandle<Option<Duration>>>;
+
+struct Builder {
+    client: Client,
+    key: SigningKey,
+    core: CoreIndex,
+    attempt_count: Arc<AtomicUsize>,
+}
+
+impl Builder {
+    fn new(cluster: &mut Cluster, key: SigningKey, core: CoreIndex) -> Self {
+        Self { client: cluster.create_client(), key, core, attempt_count: Arc::default() }
+    }
+
+    fn prepare(
+        &self,
+        cluster: &mut Cluster,
+        len: usize,
+        refine_time: Duration,
+    ) -> Arc<TestPackage> {
+        let work = build_work(cluster, len).build().unwrap();
+        let signed =
+            work.sign(cluster.schedule.network(), self.core, cluster.get_slot(), &self.key);
+        let package = cluster.observer.register(signed);
+        cluster.observer.set_refine_time(&package, refine_time);
+        package
+    }
+
+    /// Submits one package in the background.
+    fn offer(&self, cluster: &mut Cluster, refine_time: Duration) -> JoinHandle<Option<Duration>> {
+        let (client, package) = (self.client.clone(), self.prepare(cluster, 1_000, refine_time));
+        let attempt_count = self.attempt_count.clone();
+        let options = SubmitOptions {
+            timeout: 5 * SLOT,
+            on_event: Some(Arc::new(move |event| {
+                attempt_count.fetch_add(matches!(event.kind, EventKind::Started).into(), Relaxed);
+            })),
+            ..SubmitOptions::default()
+        };
+        tokio::spawn(async move {
+            let start = Instant::now();
+            client.submit(&package.signed, options).await.ok().map(|_| start.elapsed())
+        })
+    }
+}
+
+/// Returns six validators on two cores, so that a rotation swaps the two groups.
+fn build_config() -> ClusterConfig {
+    let mut config = ClusterConfig::new(1, 6);
+    (config.parameters.rotation_slots, config.parameters.epoch_slots) = (ROTATION_SLOTS, 60);
+    config
+}
+
+/// Runs `scenario` from the start of an epoch in which core 0 also accepts a second builder, which
+/// has `quota`.
+fn run_with_second_builder(quota: Quota, scenario: impl AsyncFnOnce(&mut Cluster, Builder)) {
+    let mut config = ClusterConfig { epoch_count: 1, ..build_config() };
+    config.parameters.epoch_slots = 2 * ROTATION_SLOTS;
+    run_with(config, async |cluster| {
+        let key = development::get_seed(2_000_000).derive_signing_key();
+        let hash = BuilderAuthorizer { core: 0, builder: key.public() }.hash();
+        cluster.append_record(10, |roster| {
+            roster.authorizers[0].extend([hash].into_iter().chain(quota.to_entry(hash)));
+        });
+        cluster.publish_schedule().await;
+        cluster.wait_for_rotation().await;
+        let builder = Builder::new(cluster, key, 0);
+        scenario(cluster, builder).await;
+    });
+}
+
+async fn collect_latencies(offers: Offers) -> Vec<Duration> {
+    join_all(offers).await.into_iter().filter_map(Result::unwrap).collect()
+}
+
+async fn assert_all_within(offers: Offers, max_latency: Duration) {
+    let (offered_count, latencies) = (offers.len(), collect_latencies(offers).await);
+    assert_eq!(latencies.len(), offered_count);
+    assert!(latencies.iter().all(|&latency| latency <= max_latency), "{latencies:?}");
+}
+
+/// Core 0 is offered two packages of `refine_time` per slot, across a rotation, and then one light
+/// package per slot. Core 1 has one light package per slot throughout.
+async fn check_overload(cluster: &mut Cluster, refine_time: Duration, min_receipt_count: usize) {
+    let [heavy, quiet] = [0, 1].map(|core| Builder::new(cluster, get_builder_key(), core));
+    let [mut overloaded, mut recovered, mut quiet_offers] = [(); 3].map(|()| Offers::new());
+    cluster.wait_slots(5).await;
+    for slot_index in 0..18 {
+        quiet_offers.push(quiet.offer(cluster, LIGHT_REFINE_TIME));
+        match slot_index {
+            ..10 => overloaded.extend([(); 2].map(|()| heavy.offer(cluster, refine_time))),
+            10..12 => drop(heavy.offer(cluster, LIGHT_REFINE_TIME)),
+            _ => recovered.push(heavy.offer(cluster, LIGHT_REFINE_TIME)),
+        }
+        cluster.wait_slots(1).await;
+    }
+    assert_all_within(quiet_offers, LIGHT_REFINE_TIME + Duration::from_millis(500)).await;
+    assert_all_within(recovered, SLOT).await;
+    let receipt_count = collect_latencies(overloaded).await.len();
+    assert!(receipt_count >= min_receipt_count, "{receipt_count} of 20 have a receipt");
+}
+
+#[test]
+fn twice_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
+    run_with(build_config(), async |cluster| check_overload(cluster, SLOT, 9).await);
+}
+
+#[test]
+fn five_times_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
+    run_with(build_config(), async |cluster| check_overload(cluster, SLOT * 5 / 2, 3).await);
+}
+
+#[test]
+fn overload_with_a_dead_guarantor_keeps_the_throughput() {
+    run_with(build_config(), async |cluster| {
+        cluster.kill([cluster.get_guarantors(0)[0]]);
+        check_overload(cluster, SLOT, 9).await;
+    });
+}
+
+#[test]
+fn program_of_an_earlier_core_does_not_delay_the_current_one() {
+    run_with(build_config(), async |cluster| {
+        let [earlier, current] = [0, 1].map(|core| Builder::new(cluster, get_builder_key(), core));
+        let baseline = current.offer(cluster, LIGHT_REFINE_TIME).await.unwrap().unwrap();
+        cluster.wait_for_slot(cluster.get_slot() + ROTATION_SLOTS - 1).await;
+        sleep(SLOT / 2).await;
+        (0..4).for_each(|_| drop(earlier.offer(cluster, 100 * SLOT)));
+        cluster.wait_for_rotation().await;
+        let offers = vec![current.offer(cluster, LIGHT_REFINE_TIME)];
+        assert_all_within(offers, baseline + Duration::from_millis(100)).await;
+    });
+}
+
+#[test]
+fn flood_gets_the_rest_of_the_rate_and_does_not_harm_another_builder() {
+    for (flood_refine_time, expected_counts) in [(SLOT / 100, 10..=20), (SLOT, 6..=10)] {
+        run_with_second_builder(Quota::default(), async |cluster, flooder| {
+            let honest = Builder::new(cluster, get_builder_key(), 0);
+            let (mut flood, mut offers) = (Offers::new(), Offers::new());
+            for _ in 0..ROTATION_SLOTS {
+                flood.extend((0..8).map(|_| flooder.offer(cluster, flood_refine_time)));
+                sleep(SLOT / 3).await;
+                offers.push(honest.offer(cluster, LIGHT_REFINE_TIME));
+                cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            }
+            flood.iter().for_each(JoinHandle::abort);
+            let is_certified = |result: &_| matches!(result, Ok(Some(_)));
+            let flood_count = join_all(flood).await.into_iter().filter(is_certified).count();
+            assert_all_within(offers, LIGHT_REFINE_TIME + Duration::from_millis(500)).await;
+            assert!(expected_counts.contains(&flood_count), "{flood_count}");
+        });
+    }
+}
+
+#[test]
+fn quota_limits_packages_and_bytes() {
+    let [packages_per_slot, bytes_per_slot] = [1, 100_000].map(NonZeroU32::new);
+    let quota = Quota { packages_per_slot, bytes_per_slot };
+    run_with_second_builder(quota, async |cluster, builder| {
+        let group = cluster.get_guarantors(0);
+        let mut submit = async |lead_index: usize, len| {
+            let package = builder.prepare(cluster, len, Duration::ZERO);
+            submit_to(&builder.client, group[lead_index], &package.signed).await
+        };
+        // Three exports count too.
+        expect_refusal(Reason::Oversize, submit(0, 90_000)).await;
+        for lead_index in 0..3 {
+            submit(lead_index, 80_000).await.unwrap();
+        }
+        let refusal = expect_refusal(Reason::RateLimited, submit(0, 1_000)).await;
+        sleep(Duration::from_millis(refusal.retry_after_ms.into())).await;
+        submit(0, 1_000).await.unwrap();
+    });
+}
+
+#[test]
+fn package_that_would_wait_too_long_is_refused_with_a_retry_time_and_counted() {
+    run_with(build_config(), async |cluster| {
+        let (builder, lead) =
+            (Builder::new(cluster, get_builder_key(), 0), cluster.get_guarantors(0)[0]);
+        builder.offer(cluster, SLOT * 3 / 4).await.unwrap().unwrap();
+        let offers = Vec::from([(); 2].map(|()| builder.offer(cluster, SLOT * 3 / 4)));
+        sleep(SLOT / 12).await;
+        let excess = builder.prepare(cluster, 1_000, LIGHT_REFINE_TIME);
+        let submit_excess = || submit_to(&builder.client, lead, &excess.signed);
+        let refusal = expect_refusal(Reason::Overloaded, submit_excess()).await;
+        let status = builder.client.fetch_network_status().await.unwrap();
+        let expected = CoreQueue {
+            running_count: 1,
+            waiting_count: 1,
+            overloaded_count: 1,
+            ..Default::default()
+        };
+        assert_eq!(
+            builder.client.fetch_core_queues(&status).await,
+            [expected, CoreQueue::default()]
+        );
+        sleep(Duration::from_millis(refusal.retry_after_ms.into())).await;
+        submit_excess().await.unwrap();
+        assert_all_within(offers, 2 * SLOT).await;
+    });
+}
+
+#[test]
+fn refine_that_advances_across_a_rotation_is_submitted_once() {
+    run_with(build_config(), async |cluster| {
+        let builder = Builder::new(cluster, get_builder_key(), 0);
+        cluster.wait_slots(ROTATION_SLOTS - 1).await;
+        sleep(SLOT * 3 / 4).await;
+        assert_all_within(vec![builder.offer(cluster, SLOT * 9 / 10)], SLOT).await;
+        assert_eq!(builder.attempt_count.load(Relaxed), 1);
+    });
+}
