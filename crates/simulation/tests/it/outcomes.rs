@@ -9,7 +9,7 @@ use coreguard_client::{
 };
 use coreguard_node::ShardRelay;
 use coreguard_protocol::{
-    SigningKey, VerifiedReceipt,
+    Reason, SigningKey, VerifiedReceipt,
     messages::{GuaranteeKey, kind},
 };
 use coreguard_runtime::TokioClock;
@@ -181,7 +181,15 @@ fn every_certified_package_above_the_rate_limit_gets_its_receipt() {
             failures.iter().map(|&(hash, _)| client.find_guarantee(GuaranteeKey::Package(hash)));
         assert_eq!(join_all(lookups).await.iter().flatten().count(), 0);
         assert!(!failures.is_empty());
-        failures.into_iter().for_each(|(_, result)| assert_failure(result, EXPIRED, "rate"));
+        for (_, result) in failures {
+            // With such short slots, the last refusal may also be for lack of CPU time.
+            let is_overloaded = result
+                .as_ref()
+                .unwrap_err()
+                .get_refusal()
+                .is_some_and(|refusal| refusal.reason == Reason::Overloaded);
+            assert_failure(result, EXPIRED, if is_overloaded { "overloaded" } else { "rate" });
+        }
     });
 }
 

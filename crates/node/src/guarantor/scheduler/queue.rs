@@ -96,19 +96,9 @@ struct Rank {
     is_for_earlier_core: bool,
     /// The builder's `recent_run_time`, in quanta.
     used_quanta: u128,
-    class: Class,
-    /// `Running`, then `Paused`, then `Queued`, so that a tie causes no switch.
-    phase_order: u8,
+    is_preemptible: bool,
     anchor_slot: Reverse<Slot>,
     package_hash: WorkPackageHash,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Class {
-    Committed,
-    /// It has its builder's newest anchor, and can still be on time.
-    Fresh,
-    Backlog,
 }
 
 impl Queue {
@@ -164,11 +154,14 @@ impl Queue {
         // With nothing ahead it is admitted whatever the estimate, which only a run can correct.
         if !wait.is_zero() && now + wait + job_time > claim.release_deadline {
             let term_end = claim.release_deadline - self.slot_duration;
-            return Err(Reason::Overloaded.retry_after(wait.min(term_end - now)));
+            return Err(
+                Reason::Overloaded.retry_after(wait.min(term_end - now).min(self.slot_duration))
+            );
         }
         match wait.saturating_sub(self.slot_duration) {
             Duration::ZERO => Ok(()),
-            excess => Err(Reason::Overloaded.retry_after(excess)),
+            // The estimate may be of packages that are much longer than the next ones.
+            excess => Err(Reason::Overloaded.retry_after(excess.min(self.slot_duration))),
         }
     }
 
@@ -212,7 +205,7 @@ impl Queue {
         order.sort_unstable();
 
         let (mut running_count, mut may_start) = (0, true);
-        for (position, &(rank, id)) in order.iter().enumerate() {
+        for (position, &(_, id)) in order.iter().enumerate() {
             let has_cpu = running_count < self.cpu_count;
             let phase = match self.entries[&id].phase {
                 Phase::Running | Phase::Paused if has_cpu => Phase::Running,
@@ -225,8 +218,9 @@ impl Queue {
                 }
                 phase => phase,
             };
+            let is_fresh = self.is_fresh(&self.entries[&id].claim);
             let entry = self.entries.get_mut(&id).expect("`order` lists entries");
-            entry.is_committed |= phase == Phase::Running && rank.class == Class::Fresh;
+            entry.is_committed |= phase == Phase::Running && is_fresh;
             entry.phase = phase;
             running_count += usize::from(phase == Phase::Running);
         }
@@ -268,30 +262,25 @@ impl Queue {
     fn may_precede(&self, entry: &Entry, claim: &Claim) -> bool {
         let is_overtaken = entry.claim.account == claim.account
             && !entry.is_committed
-            && entry.claim.anchor_slot < claim.anchor_slot
-            && (entry.phase == Phase::Queued || self.is_fresh(claim));
+            && entry.claim.anchor_slot < claim.anchor_slot;
         entry.needs_cpu() && self.time.slot < entry.claim.term_end_slot && !is_overtaken
     }
 
-    /// The previous slot counts, because a package sent at its end arrives in the current one.
+    /// Returns whether `claim` has its builder's newest anchor, and can still be on time. The previous
+    /// slot counts, because a package sent at its end arrives in the current one.
     fn is_fresh(&self, claim: &Claim) -> bool {
         claim.anchor_slot >= self.accounts[&claim.account].newest_anchor_slot
             && claim.anchor_slot.saturating_add(1) >= self.time.slot
     }
 
     fn get_rank(&self, entry: &Entry) -> Rank {
-        let Entry { claim, phase, .. } = entry;
+        let claim = &entry.claim;
         let quantum = self.slot_duration / QUANTA_PER_SLOT;
         let recent_run_time = self.accounts[&claim.account].recent_run_time;
         Rank {
             is_for_earlier_core: self.time.slot >= claim.term_end_slot,
             used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
-            class: match self.is_fresh(claim) {
-                _ if entry.is_committed => Class::Committed,
-                true => Class::Fresh,
-                false => Class::Backlog,
-            },
-            phase_order: u8::from(*phase != Phase::Running) + u8::from(*phase == Phase::Queued),
+            is_preemptible: !entry.is_committed,
             anchor_slot: Reverse(claim.anchor_slot),
             package_hash: claim.package_hash,
         }
@@ -301,7 +290,7 @@ impl Queue {
     /// that takes. Committed work for the current core is spared, or builders would undo each other's.
     fn acquire_resources(&mut self, id: EntryId, later_entries: &[(Rank, EntryId)]) -> bool {
         let mut victims = (later_entries.iter().rev())
-            .filter(|(rank, _)| rank.is_for_earlier_core || rank.class != Class::Committed);
+            .filter(|(rank, _)| rank.is_for_earlier_core || rank.is_preemptible);
         loop {
             let started_count = self.entries.values().filter(|entry| entry.is_started()).count();
             if started_count < MAX_STARTED_COUNT
