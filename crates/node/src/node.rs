@@ -223,6 +223,7 @@ impl Node {
             events: events.clone(),
             supervisor: supervisor.clone(),
             is_generation_enabled: settings.is_ticket_generation_enabled,
+            start_time: chain.now(),
         }));
         let server = Arc::new(Server {
             start_instant: tokio::time::Instant::now(),

@@ -38,6 +38,7 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let authority =
         workspace.spawn_command(&format!("network authority --network network.json {plan}"));
     desired_state += &workspace.run_text("keygen --output builder.key --cores 1");
+    desired_state += "quota = { bytes_per_slot = 100000 }\n";
     let handover = workspace.run_text("keygen --output next.key --next-authority");
     workspace.write_file("edited.toml", handover + &desired_state);
     let dry_run = format!("network authority --network network.json {plan} --dry-run");
@@ -48,6 +49,8 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
         changes.contains("authorize builder") && changes.contains("records are signed by"),
         "{changes}"
     );
+    assert!(changes.contains("authorize builder") && changes.contains("handover"), "{changes}");
+    assert!(changes.contains("to any packages and 100000 bytes per slot"), "{changes}");
     assert_eq!(workspace.run_json(&dry_run)["changes"], json!([]));
     workspace.write_file("desired.toml", &desired_state);
 
@@ -61,7 +64,11 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
         workspace.run_json(&format!("network authority --network network.json {plan} --once"));
     assert!(advanced["schedule_end_epoch"].as_u64().unwrap() > 9);
     workspace.assert_failure(&format!("{submit} --core 0"), 1, "not authorized");
+    workspace.generate_file("large", 100_000);
+    let submit_large = submit.replace("--file file", "--file large");
+    workspace.assert_failure(&format!("{submit_large} --core 1"), 1, "exceeds a size");
     let status = workspace.run_json("status --network network.json");
+    assert_eq!(status["rollups"].as_array().unwrap().len(), 1, "a quota is not a rollup");
     for field in ["unreachable_validators", "failing_disk_validators", "replaced_may_stop"] {
         assert_eq!(status[field], json!([]), "{field}");
     }

@@ -16,7 +16,7 @@ mod recipient;
 mod sender;
 mod session;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
@@ -50,6 +50,8 @@ pub struct Handles {
     pub events: EventSender,
     pub supervisor: Supervisor,
     pub is_generation_enabled: bool,
+    /// When the node started, since the Unix epoch.
+    pub start_time: Duration,
 }
 
 pub struct Tickets {

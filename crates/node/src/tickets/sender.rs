@@ -63,7 +63,7 @@ impl Session {
         Ok(())
     }
 
-    pub fn check_on_time(&self) -> Result<(), Reason> {
+    fn check_on_time(&self) -> Result<(), Reason> {
         (self.now() < self.lottery.timing().on_time_end()).then_some(()).ok_or(Reason::LateTicket)
     }
 

@@ -224,15 +224,13 @@ impl Session {
     async fn prepare(self: Arc<Self>) {
         let (timing, parameters) = (self.lottery.timing(), self.lottery.parameters());
         let Some(index) = self.handles.chain.get_own_index() else { return };
-        if self.now() >= timing.window_end {
-            return;
+        if self.now() < timing.window_end {
+            let phase = f64::from(index) / f64::from(parameters.validator_count);
+            self.sleep_until(timing.get_proving_time(self.now(), phase)).await;
+            self.get_verifier().await;
         }
-        // A validator that starts too late for this lottery has dropped nothing.
-        let is_generating = self.handles.is_generation_enabled && self.check_on_time().is_ok();
-        let phase = f64::from(index) / f64::from(parameters.validator_count);
-        self.sleep_until(timing.get_proving_time(self.now(), phase)).await;
-        self.get_verifier().await;
-        if is_generating {
+        // A validator that started too late for this lottery has dropped no ticket.
+        if self.handles.is_generation_enabled && self.handles.start_time < timing.on_time_end() {
             self.generate_tickets().await;
         }
     }

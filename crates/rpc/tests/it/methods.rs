@@ -102,6 +102,23 @@ async fn package_is_followed_on_the_submitting_validator_and_on_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refusals_of_a_flood_are_in_the_metrics_of_their_core() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let builder = Client::connect(test.network.clone()).unwrap();
+    let lead = builder.fetch_network_status().await.unwrap().get_groups().nth(1).unwrap()[0];
+    let packages =
+        (0..16).map(|index| test.sign_package(1, &build_file(100 + index), &get_builder_key()));
+    let submit = async |package| builder.submit_to(lead, &package, Default::default()).await;
+    let refusal_count = (futures::future::join_all(packages.map(submit)).await.into_iter())
+        .filter_map(|result| result.err()?.get_refusal())
+        .filter(|refusal| refusal.reason == coreguard_protocol::Reason::RateLimited)
+        .count();
+    let metrics = send_get(&test.servers[usize::from(lead)], "/metrics").await.1;
+    let expected = format!("coreguard_rate_limited_packages_total{{core=\"1\"}} {refusal_count}\n");
+    assert!(refusal_count > 0 && metrics.contains(&expected), "{expected}: {metrics}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rejected_package_has_failed_status() {
     let test = TestNetwork::start(build_parameters()).await;
     let client = connect_websocket(&test.servers[0]).await;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_client::{PackageBuilder, SubmitOptions};
-use coreguard_node::Settings;
+use coreguard_node::{Event, Settings};
 use coreguard_protocol::{
     Reason, ValIndex, codec,
     messages::{Acknowledgement, ProxyReport, TicketFailure, TicketId, TicketOutcome, kind},
@@ -340,4 +340,21 @@ async fn ticket_that_its_recipient_has_queued_is_not_sent_again() {
     enable_inline_execution();
     assert_delivered(&cluster, id, &[]).await;
     assert_eq!(recipients.lock().len(), usize::from(VALIDATOR_COUNT) - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tickets_that_are_proved_too_late_are_announced_as_dropped() {
+    let cluster = Cluster::start_with(2, Settings::default()).await;
+    let mut events = cluster.get_node(0).subscribe();
+    enable_inline_execution_with_latency(|pool| {
+        Duration::from_secs(60) * u32::from(pool != Pool::Short)
+    });
+    cluster.advance_to(300).await;
+    let dropped_counts: Vec<_> = std::iter::from_fn(|| events.try_recv().ok())
+        .filter_map(|event| match event {
+            Event::TicketsDropped { epoch: 1, count } => Some(count),
+            _ => None,
+        })
+        .collect();
+    assert_eq!(dropped_counts, [2]);
 }
