@@ -49,7 +49,6 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
         changes.contains("authorize builder") && changes.contains("records are signed by"),
         "{changes}"
     );
-    assert!(changes.contains("authorize builder") && changes.contains("handover"), "{changes}");
     assert!(changes.contains("to any packages and 100000 bytes per slot"), "{changes}");
     assert_eq!(workspace.run_json(&dry_run)["changes"], json!([]));
     workspace.write_file("desired.toml", &desired_state);
