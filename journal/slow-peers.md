@@ -55,3 +55,6 @@ that its own path allows. Reverting the step at the end of a burst was not built
 Senders at the same distance fill their receiver's queue before any feedback. In virtual time, three of them take 906 ms for 4 MB each at 180 ms,
 where one takes 384 for 12 MB. Their paths then remember a low rate: the next lone 12 MB takes up to 550 ms, and up to 1,370 after 14 senders. A sender
 cannot tell this from a slow receiver. Requesters must therefore pace what they ask for, as `recovery` does.
+
+**Larger first steps from a remembered rate failed.** With a step of 20% instead of 5%, a lone transfer after eight senders took 937 ms instead of 1,140,
+but a path that really is slow lost 2% in each burst, and 13% with a step of 50%.
