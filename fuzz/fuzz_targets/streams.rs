@@ -127,7 +127,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ),
         (&[kind::GET_BUNDLE], &[&guarantee.erasure_root().encode()]),
         (
-            &[kind::GET_SEGMENTS, kind::GET_SEGMENTS_IF_IDLE],
+            &[kind::GET_SEGMENTS],
             &[&(guarantee.segments_root(), vec![1_u16]).encode()],
         ),
         (&[kind::FIND_GUARANTEES], &[&GuaranteeKey::Package(package.hash()).encode()]),

@@ -104,14 +104,6 @@ impl Server {
         call.reply(&ProcessInfo { uptime_ms, version: env!("CARGO_PKG_VERSION").into() }).await
     }
 
-    /// Serves CE 240. Each byte of a reply would delay a share that fills the uplink.
-    async fn serve_segments_if_idle(&self, request: &mut Request) -> Result<(), RequestError> {
-        if self.guarantor.is_sending_long_share() {
-            return Err(Reason::Overloaded.into());
-        }
-        self.reads.serve_segments(Call::new(request)).await
-    }
-
     async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
         let is_validator = request.is_validator;
         let (access, handler) = self.route(request).ok_or(Reason::Unsupported)?;
@@ -140,9 +132,6 @@ impl Server {
             kind::SHARE_BUNDLE => (Validators, guarantor.handle_bundle_share(request).boxed()),
             kind::SHARE_PACKAGE => (Validators, guarantor.handle_package_share(request).boxed()),
             kind::FORWARD_SHARE => (Validators, guarantor.handle_forwarded_share(request).boxed()),
-            kind::GET_SEGMENTS_IF_IDLE => {
-                (Validators, self.serve_segments_if_idle(request).boxed())
-            }
             kind::UPDATE_GROUP => (Validators, guarantor.handle_group_updates(request).boxed()),
 
             kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),

@@ -82,7 +82,6 @@ define_methods! {
     GetPackage = GET_PACKAGE: Small<PackageRequest> => Raw<MAX_PACKAGE_LEN>;
     GetBundle = GET_BUNDLE: Small<ErasureRoot> => Data;
     GetSegments = GET_SEGMENTS: ReadRequests<SegmentsRequest> => (Data, Data);
-    GetSegmentsIfIdle = GET_SEGMENTS_IF_IDLE: ReadRequests<SegmentsRequest> => (Data, Data);
     CopyImports = COPY_IMPORTS:
         Encoded<(WorkPackageHash, Vec<SegmentId>), MAX_COPY_REQUEST_LEN> => (Data, Data);
     /// It has one reply per part.

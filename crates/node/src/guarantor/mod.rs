@@ -129,11 +129,6 @@ impl Guarantor {
         self.overload.list_queues(self.scheduler.list_phases())
     }
 
-    /// Returns whether the uplink is needed for a share that is being uploaded or forwarded.
-    pub fn is_sending_long_share(&self) -> bool {
-        self.bundles.is_sending_long_share()
-    }
-
     /// Serves CE 201.
     pub async fn handle_watch(&self, request: &mut Request) -> Result<(), RequestError> {
         let package_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;

@@ -85,7 +85,6 @@ impl Reads {
             kind::FIND_GUARANTEES
             | kind::SURVEY_KEY
             | kind::GET_SEGMENTS
-            | kind::GET_SEGMENTS_IF_IDLE
             | kind::GET_SEGMENT_SHARDS
             | kind::GET_JUSTIFIED_SEGMENT_SHARDS
             | kind::GET_HELD_SEGMENT_SHARDS

@@ -103,8 +103,6 @@ pub const CONFIRM_HANDOVER: u8 = 235;
 /// `-> FIN`, `<- Bool`: whether the acceptor is a replaced validator that may stop.
 pub const CHECK_MAY_STOP: u8 = 236;
 
-/// As [`GET_SEGMENTS`], between validators, but refused while the acceptor forwards a long share.
-pub const GET_SEGMENTS_IF_IDLE: u8 = 240;
 /// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;
 /// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end.

@@ -1,19 +1,16 @@
-//! Whole segments from the caches of the exporting package's guarantors (CE 148 and 240).
+//! Whole segments from the caches of the exporting package's guarantors (CE 148).
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ProvenSegment, Reason, SEGMENT_LEN, SegmentId, SegmentTreeRoot, Slot, ValIndex,
     VerifiedGuarantee, messages::SegmentsRequest,
 };
-use coreguard_request::{
-    CallError,
-    methods::{GetSegments, GetSegmentsIfIdle},
-};
+use coreguard_request::{CallError, methods::GetSegments};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -30,13 +27,10 @@ const CHUNK_SEGMENT_COUNT: usize = 64;
 /// The chunks in flight occupy the downlink for a round trip plus this. Pacing alone would overflow
 /// its queue when other transfers share it, as the co-guarantors' stripes do.
 const WINDOW: Duration = Duration::from_millis(15);
-/// How long, besides a round trip, a holder is avoided after it refused CE 240.
-const BUSY_PERIOD: Duration = Duration::from_millis(30);
-/// A refusal by a more distant holder, or a detour to one, costs more time than it saves.
-const MAX_DETOUR_ROUND_TRIP: Duration = Duration::from_millis(60);
-/// A busy holder ranks as one with this many undelivered chunks, which is a full `WINDOW`.
-const BUSY_CHUNK_COUNT: usize = 4;
-/// If one guarantor has evicted a package of this age, the others have too.
+/// Chunks whose round trips differ by less than this keep their order.
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(30);
+/// If one guarantor lacks a package of this age, the others have evicted it too. For a younger one
+/// it takes two, so that a slow third delays no fetch from shards.
 const MIN_EVICTED_AGE_SLOTS: Slot = 16;
 
 /// One fetch from guarantors.
@@ -57,30 +51,22 @@ struct Chunk<'a> {
     holders: Vec<Holder>,
     /// The first holders, which would not finish after the nearest one alone.
     near_count: usize,
-    /// Whether a holder may refuse because its uplink is busy with a package of its own.
-    is_refusable: bool,
 }
 
 #[derive(Default)]
 struct State {
     received: BTreeSet<SegmentId>,
     loads: BTreeMap<ValIndex, Load>,
-    evicted_roots: BTreeSet<SegmentTreeRoot>,
+    /// The guarantors that lack each root.
+    denials: BTreeMap<SegmentTreeRoot, BTreeSet<ValIndex>>,
 }
 
 /// What one fetch knows about a holder. The counts are of chunks for which it was asked first.
 #[derive(Default)]
 struct Load {
     total_count: usize,
-    /// Chunks that are in flight, or that it failed to deliver before another holder.
+    /// Chunks that are in flight, or that it failed to answer before another holder.
     undelivered_count: usize,
-    busy_until: Option<Instant>,
-}
-
-impl Load {
-    fn is_busy(&self) -> bool {
-        Some(Instant::now()) < self.busy_until
-    }
 }
 
 impl State {
@@ -88,33 +74,11 @@ impl State {
         self.loads.entry(holder.validator).or_default()
     }
 
-    /// Returns whether `chunk` is avoiding a busy holder, which it asks again if the others fail.
-    fn needs_detour(&mut self, chunk: &Chunk) -> bool {
-        chunk.is_refusable
-            && chunk.holders.iter().any(|holder| self.get_load(holder).busy_until.is_some())
-    }
-
-    /// Returns whether `holder` may refuse `chunk`, or `None` if it is not asked.
-    fn plan_request(&mut self, holder: &Holder, chunk: &Chunk) -> Option<bool> {
-        if self.evicted_roots.contains(&chunk.guarantee.segments_root()) {
-            return None;
-        }
-        let is_first = holder.validator == chunk.holders[0].validator;
-        if !is_close(holder) {
-            return (is_first || !self.needs_detour(chunk)).then_some(false);
-        }
-        // A holder that is known to be busy is first only if there is no better one.
-        Some(chunk.is_refusable && !(is_first && self.get_load(holder).is_busy()))
-    }
-
     /// Moves the least loaded near holder of `chunk` to the front, and returns it.
     fn assign(&mut self, chunk: &mut Chunk) -> Option<Holder> {
         chunk.holders[..chunk.near_count].sort_by_cached_key(|holder| {
             let load = self.get_load(holder);
-            (
-                load.undelivered_count + BUSY_CHUNK_COUNT * usize::from(load.is_busy()),
-                load.total_count,
-            )
+            (load.undelivered_count, load.total_count)
         });
         let first = *chunk.holders.first()?;
         let load = self.get_load(&first);
@@ -127,30 +91,32 @@ impl State {
 impl<'a> GuarantorDownload<'a> {
     pub fn new(recovery: &'a Recovery, selections: &'a Selections, fetch: Fetch) -> Self {
         let segment_count = selections.count_segments();
-        // Other classes wait for the holder's own transfers anyway.
-        let is_refusable = fetch.class == TrafficClass::Critical
-            && recovery.inner.local.is_some()
-            && segment_count > CHUNK_SEGMENT_COUNT;
         let (mut chunks, mut fallback_delay) = (Vec::new(), Duration::ZERO);
         let mut remaining_len = segment_count * SEGMENT_LEN;
         for selection in &selections.0 {
             let guarantee = &selection.guarantees[0];
             let holders = recovery.rank_guarantors(guarantee);
             let min_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default();
-            let is_refusable =
-                is_refusable && holders.iter().filter(|holder| is_close(holder)).count() > 1;
             for indices in selection.indices.chunks(CHUNK_SEGMENT_COUNT) {
                 let max_latency =
                     min_latency + WINDOW.max(recovery.get_transfer_time(remaining_len));
                 let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
                 let holders = holders.clone();
-                chunks.push(Chunk { guarantee, indices, holders, near_count, is_refusable });
+                chunks.push(Chunk { guarantee, indices, holders, near_count });
                 remaining_len -= indices.len() * SEGMENT_LEN;
             }
             fallback_delay = fallback_delay.max(recovery.get_fallback_delay(&holders));
         }
-        // Shards that start beside the chunks would take as long, and slow both.
-        fallback_delay += recovery.get_transfer_time(segment_count * SEGMENT_LEN);
+        // The nearer chunks then arrive while the requests for the distant ones travel.
+        chunks.sort_by_key(|chunk| {
+            let nearest = chunk.holders.first();
+            Reverse(
+                nearest
+                    .map(|holder| holder.round_trip.div_duration_f64(ROUND_TRIP_RESOLUTION) as u32),
+            )
+        });
+        // Each of two hedge delays includes twice the transfer time of the chunks in flight.
+        fallback_delay += recovery.get_transfer_time(segment_count * SEGMENT_LEN).min(4 * WINDOW);
         Self { recovery, fetch, chunks, fallback_delay, state: Mutex::default() }
     }
 
@@ -189,20 +155,20 @@ impl<'a> GuarantorDownload<'a> {
                 let Some(first) = self.state.lock().assign(&mut chunk) else { return false };
                 let len = chunk.indices.len() * SEGMENT_LEN;
                 let transfer_time = self.recovery.get_transfer_time(len);
-                let window_share =
+                let window_cost =
                     transfer_time.mul_f64(WINDOW.div_duration_f64(WINDOW + first.round_trip));
                 pacer.charge(now, transfer_time);
                 in_flight_len += len;
-                window_time += window_share;
+                window_time += window_cost;
                 let download = self.download_chunk(chunk, in_flight_len);
-                downloads.push(download.map(move |segments| (len, window_share, segments)));
+                downloads.push(download.map(move |segments| (len, window_cost, segments)));
             }
             let is_paced = !chunks.is_empty() && window_time < WINDOW;
             tokio::select! {
                 biased;
-                Some((len, window_share, segments)) = downloads.next() => {
+                Some((len, window_cost, segments)) = downloads.next() => {
                     in_flight_len -= len;
-                    window_time -= window_share;
+                    window_time -= window_cost;
                     let Some(segments) = segments else {
                         pacer.refund(Instant::now(), self.recovery.get_transfer_time(len));
                         has_all = false;
@@ -222,64 +188,50 @@ impl<'a> GuarantorDownload<'a> {
     /// Asks the holders of an assigned `chunk` in turn, while `transfer_len` bytes arrive in all.
     async fn download_chunk(
         &self,
-        mut chunk: Chunk<'a>,
+        chunk: Chunk<'a>,
         transfer_len: usize,
     ) -> Option<Vec<ProvenSegment>> {
-        loop {
-            let candidates = self.recovery.plan_single_request(chunk.holders.clone(), transfer_len);
-            let request = |holder| self.request_segments(holder, &chunk);
-            let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
-            let (mut state, first) = (self.state.lock(), chunk.holders[0]);
-            let load = state.get_load(&first);
-            if replies.contains_key(&first.validator) || load.is_busy() {
-                load.undelivered_count -= 1;
-            }
-
-            if !(replies.is_empty() && state.needs_detour(&chunk)) {
-                return Some(replies.pop_first()?.1);
-            }
-            chunk.is_refusable = false;
-            state.assign(&mut chunk);
+        let candidates = self.recovery.plan_single_request(chunk.holders.clone(), transfer_len);
+        let request = async |holder| match self.is_evicted(chunk.guarantee) {
+            true => Ok(None),
+            false => self.request_segments(holder, &chunk).await,
+        };
+        let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
+        let (first, mut state) = (&chunk.holders[0], self.state.lock());
+        let denials = state.denials.get(&chunk.guarantee.segments_root());
+        if replies.contains_key(&first.validator)
+            || denials.is_some_and(|denials| denials.contains(&first.validator))
+        {
+            state.get_load(first).undelivered_count -= 1;
         }
+        replies.pop_first()?.1
     }
 
+    fn is_evicted(&self, guarantee: &VerifiedGuarantee) -> bool {
+        let age = self.recovery.get_slot().saturating_sub(guarantee.slot());
+        let denials = self.state.lock().denials.get(&guarantee.segments_root()).map(BTreeSet::len);
+        denials >= Some(if age >= MIN_EVICTED_AGE_SLOTS { 1 } else { 2 })
+    }
+
+    /// Returns `None` if the refusal shows that no guarantor has the segments.
     async fn request_segments(
         &self,
         holder: Holder,
         chunk: &Chunk<'a>,
-    ) -> Result<Vec<ProvenSegment>, Failure> {
+    ) -> Result<Option<Vec<ProvenSegment>>, Failure> {
         let (Self { recovery, fetch, .. }, Chunk { guarantee, indices, .. }) = (self, chunk);
         let (segments_root, max_len) = (guarantee.segments_root(), indices.len() * SEGMENT_LEN);
-        let is_refusable = self.state.lock().plan_request(&holder, chunk);
         let request = vec![SegmentsRequest { segments_root, segment_indices: indices.to_vec() }];
-        let reply = if is_refusable.ok_or(CallError::Refused(Reason::NotFound.into()))? {
-            recovery.call_holder::<GetSegmentsIfIdle>(holder, *fetch, &request, max_len).await
-        } else {
-            recovery.call_holder::<GetSegments>(holder, *fetch, &request, max_len).await
-        };
-        let reply = reply.inspect_err(|error| self.record_error(holder, guarantee, error))?;
+        let reply = recovery.call_holder::<GetSegments>(holder, *fetch, &request, max_len).await;
+        if let Err(CallError::Refused(refusal)) = &reply
+            && refusal.reason == Reason::NotFound
+        {
+            self.state.lock().denials.entry(segments_root).or_default().insert(holder.validator);
+            return self.is_evicted(guarantee).then_some(None).ok_or(Failure::Denied);
+        }
+        let reply = reply?;
         let ids: Vec<_> = indices.iter().map(|&index| (segments_root, index)).collect();
         let verify = move || ProvenSegment::verify_reply(&ids, reply);
-        run_blocking(fetch.select_pool(Pool::Short), verify).await.ok_or(Failure::Invalid)
+        run_blocking(fetch.select_pool(Pool::Short), verify).await.map(Some).ok_or(Failure::Invalid)
     }
-
-    fn record_error(&self, holder: Holder, guarantee: &VerifiedGuarantee, error: &CallError) {
-        let CallError::Refused(refusal) = error else { return };
-        let age = self.recovery.get_slot().saturating_sub(guarantee.slot());
-        match refusal.reason {
-            // An earlier release does not know CE 240.
-            Reason::Overloaded | Reason::Unsupported => {
-                let busy_until = Instant::now() + BUSY_PERIOD + holder.round_trip;
-                self.state.lock().get_load(&holder).busy_until = Some(busy_until);
-            }
-            Reason::NotFound if age >= MIN_EVICTED_AGE_SLOTS => {
-                self.state.lock().evicted_roots.insert(guarantee.segments_root());
-            }
-            _ => {}
-        }
-    }
-}
-
-fn is_close(holder: &Holder) -> bool {
-    holder.round_trip <= MAX_DETOUR_ROUND_TRIP
 }

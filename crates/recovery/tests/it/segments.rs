@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::messages::kind;
 use coreguard_recovery::{Error, FetchOptions, Recovery, SegmentSelection};
 use futures::future::join_all;
@@ -214,23 +213,52 @@ async fn progress_follows_the_order_of_the_selections() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn guarantors_that_forward_a_share_serve_imports_only_if_all_do() {
-    let mut cluster = Cluster::start(24, &[2]);
-    let package = cluster.publish(2, 100, 512);
-    let importer = (0..24).find(|index| !package.guarantors.contains(index)).unwrap();
-    let importer = cluster.create_validator_recovery(importer);
-    let options = FetchOptions { class: TrafficClass::Critical, ..FROM_ANY };
-    // This connects to the guarantors, which are taken to be distant until then.
-    assert_fetches(&importer, &package, 0..512, options).await;
-    let count_requests = || cluster.count_requests(kind::GET_SEGMENTS).iter().sum::<usize>();
-    let earlier_count = count_requests();
-    for busy_count in [2, 3] {
-        cluster.set_behavior(&package.guarantors[..busy_count], Behavior::Forwarding);
-        assert_fetches(&importer, &package, 0..256, options).await;
+async fn a_distant_source_is_requested_before_the_near_ones() {
+    let mut cluster = Cluster::start(24, &[10]);
+    let (near, far) = (cluster.publish(1, 100, 2_048), cluster.publish(2, 100, 64));
+    let round_trip = Duration::from_millis(180);
+    cluster.change_links(&far.guarantors, |link| Link { delay: round_trip, ..link });
+    let (client, selections) =
+        (cluster.create_client().await, [near.select(0..2_048), far.select(0..64)]);
+    let (result, elapsed) = measure(client.fetch_segments(&selections, FROM_ANY)).await;
+    far.assert_segments(&selections[1].indices, &result.unwrap()[1]);
+    // In the order of the selections, it would also take the near transfer's 135 ms.
+    assert!(elapsed < round_trip * 5 / 4, "{elapsed:?}");
+}
 
-        assert_eq!(count_requests() - earlier_count, if busy_count == 3 { 4 } else { 0 });
+/// Half of the sources are no longer cached.
+#[tokio::test(start_paused = true)]
+async fn slow_validators_cost_a_fetch_from_many_sources_one_hedge_delay() {
+    let faults: [fn(&Cluster, &[u16]); 3] = [
+        |_, _| {},
+        |cluster, validators| cluster.change_links(validators, |link| Link { mbit: 10, ..link }),
+        |cluster, validators| cluster.set_behavior(validators, Behavior::Mute),
+    ];
+    let mut cluster = Cluster::start(60, &[10]);
+    let packages = Vec::from_iter((0..200).map(|index| cluster.publish(index % 20, 100, 10)));
+    for package in packages.iter().step_by(2) {
+        for &validator in &package.guarantors {
+            cluster
+                .get_server(validator)
+                .state
+                .lock()
+                .packages
+                .remove(&package.guarantee.erasure_root());
+        }
     }
-    assert_eq!(count_sources(&importer), [0, 1_024, 0]);
+    let selections = Vec::from_iter(packages.iter().map(|package| package.select(0..10)));
+    let (slow, mut times) = (cluster.shuffle_validators()[..6].to_vec(), Vec::new());
+    for inject_fault in faults {
+        let client = cluster.create_client().await;
+        inject_fault(&cluster, &slow);
+        let (result, elapsed) = measure(client.fetch_segments(&selections, FROM_ANY)).await;
+        assert_eq!(result.unwrap().concat().len(), 2_000);
+        cluster.change_links(&slow, |link| link);
+        times.push(elapsed);
+    }
+    // A hedge delay is about 100 ms here.
+    println!("{times:?}");
+    assert!(times.iter().all(|&time| time < times[0] + Duration::from_millis(120)), "{times:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -242,7 +270,7 @@ async fn one_refusal_of_an_old_package_starts_its_shards() {
         cluster.get_server(validator).store(&package);
     }
     let client = cluster.create_client().await;
-    for expected_total in [3, 4] {
+    for expected_total in [2, 3] {
         assert_fetches(&client, &package, [1], FROM_ANY).await;
         assert_eq!(
             cluster.count_requests(kind::GET_SEGMENTS).iter().sum::<usize>(),

@@ -311,7 +311,7 @@ fn is_data_reply(context: &MessageContext) -> bool {
         context.kind,
         GET_SHARD..=GET_JUSTIFIED_SEGMENT_SHARDS
             | GET_BUNDLE
-            | GET_SEGMENTS | GET_SEGMENTS_IF_IDLE | COPY_IMPORTS
+            | GET_SEGMENTS | COPY_IMPORTS
             | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH
             | PUSH_SHARD..=GET_HELD_SEGMENT_SHARDS
     );

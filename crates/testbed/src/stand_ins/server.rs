@@ -216,9 +216,7 @@ impl StandIns {
             kind::GET_HELD_SEGMENT_SHARDS => {
                 vec![self.read_segment_shards(decode_sequence(message)?)?]
             }
-            kind::GET_SEGMENTS | kind::GET_SEGMENTS_IF_IDLE => {
-                self.read_segments(decode_sequence(message)?)?
-            }
+            kind::GET_SEGMENTS => self.read_segments(decode_sequence(message)?)?,
             kind::SUBMIT_TICKET => {
                 self.accept_submission(member, decode(message)?).map(|()| Vec::new())?
             }

@@ -40,7 +40,6 @@ pub(crate) fn is_data_request(stream_kind: u8) -> bool {
             | GET_HELD_SEGMENT_SHARDS
             | GET_BUNDLE
             | GET_SEGMENTS
-            | GET_SEGMENTS_IF_IDLE
             | COPY_IMPORTS
     )
 }
@@ -56,7 +55,7 @@ impl FaultyInterceptor {
         let item_len = match (context.kind, context.message_index) {
             (GET_SEGMENT_SHARDS | GET_JUSTIFIED_SEGMENT_SHARDS | GET_HELD_SEGMENT_SHARDS, 0)
             | (GET_SHARD, 1) => self.segment_shard_len,
-            (GET_SEGMENTS | GET_SEGMENTS_IF_IDLE | COPY_IMPORTS, 0) => SEGMENT_LEN,
+            (GET_SEGMENTS | COPY_IMPORTS, 0) => SEGMENT_LEN,
             _ => usize::MAX,
         };
         // Sparing the flags of CE 207 keeps the reply well-formed, and so harder to reject.

@@ -60,8 +60,6 @@ pub struct BundleTransfer {
     import_path: ImportPath,
     /// `package_memory_mib`, for bundles that arrive and for their computation.
     pub(super) memory: MemoryBudget,
-    /// Each stream that sends a long share holds a clone.
-    long_share_token: Arc<()>,
 }
 
 /// Where the streams of one job find each other. It keeps no bundle alive.
@@ -94,7 +92,6 @@ impl BundleTransfer {
             supervisor,
             import_path: settings.import_path,
             memory: MemoryBudget::new(memory_bytes, memory_bytes / MEMORY_SHARE_COUNT),
-            long_share_token: Arc::default(),
         }
     }
 

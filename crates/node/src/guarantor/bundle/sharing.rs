@@ -91,11 +91,6 @@ impl BundleTransfer {
         }
     }
 
-    /// Returns whether the uplink is needed for a share that is being uploaded or forwarded.
-    pub fn is_sending_long_share(&self) -> bool {
-        Arc::strong_count(&self.long_share_token) > 1
-    }
-
     /// Sends each part of `reader` as a message, and finishes the stream. A long share has
     /// `arriving_class` until all of it has arrived, and then passes the shards of its own package.
     pub(super) async fn send_parts(
@@ -104,9 +99,9 @@ impl BundleTransfer {
         mut reader: BundleReader,
         arriving_class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let token = is_long(&reader).then(|| self.long_share_token.clone());
+        let is_long = is_long(&reader);
         while let Some(part) = reader.read_part().await? {
-            let is_yielding = token.is_some() && reader.is_arriving();
+            let is_yielding = is_long && reader.is_arriving();
             sender.set_class(if is_yielding { arriving_class } else { TrafficClass::Critical });
             if !is_still_read(sender.send(part).await)? {
                 return Ok(());

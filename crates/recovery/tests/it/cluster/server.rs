@@ -31,8 +31,6 @@ pub enum Behavior {
     /// Accepts streams and never answers.
     Mute,
     Delayed(Duration),
-    /// Refuses CE 240.
-    Forwarding,
     /// Alters each 12 bytes of a reply with this probability.
     AlterShards(f64),
     /// Alters one byte of each message with this probability.
@@ -173,10 +171,7 @@ impl Server {
                 let refined = self.get_refined_package(package_hash).ok_or(Reason::NotFound)?;
                 vec![refined.package.encoded().clone()]
             }
-            kind::GET_SEGMENTS_IF_IDLE if self.state.lock().behavior == Behavior::Forwarding => {
-                return Err(Reason::Overloaded.into());
-            }
-            kind::GET_SEGMENTS | kind::GET_SEGMENTS_IF_IDLE => {
+            kind::GET_SEGMENTS => {
                 let SegmentsRequest { segments_root, segment_indices } = codec::decode(request)?;
                 let exports = self.get_exports(&segments_root).ok_or(Reason::NotFound)?;
                 let indices = segment_indices.into_iter().map(usize::from);
