@@ -155,12 +155,14 @@ impl<'a> GuarantorDownload<'a> {
                 let Some(first) = self.state.lock().assign(&mut chunk) else { return false };
                 let len = chunk.indices.len() * SEGMENT_LEN;
                 let transfer_time = self.recovery.get_transfer_time(len);
-                let window_cost =
-                    transfer_time.mul_f64(WINDOW.div_duration_f64(WINDOW + first.round_trip));
+                let queued_fraction = WINDOW.div_duration_f64(WINDOW + first.round_trip);
+                let window_cost = transfer_time.mul_f64(queued_fraction);
                 pacer.charge(now, transfer_time);
                 in_flight_len += len;
                 window_time += window_cost;
-                let download = self.download_chunk(chunk, in_flight_len);
+                // The rest of the chunks in flight is not ahead of this one at the downlink.
+                let queued_len = len.max((in_flight_len as f64 * queued_fraction) as usize);
+                let download = self.download_chunk(chunk, queued_len);
                 downloads.push(download.map(move |segments| (len, window_cost, segments)));
             }
             let is_paced = !chunks.is_empty() && window_time < WINDOW;

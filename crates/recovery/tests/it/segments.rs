@@ -247,7 +247,9 @@ async fn slow_validators_cost_a_fetch_from_many_sources_one_hedge_delay() {
         }
     }
     let selections = Vec::from_iter(packages.iter().map(|package| package.select(0..10)));
-    let (slow, mut times) = (cluster.shuffle_validators()[..6].to_vec(), Vec::new());
+    // A tenth, in different groups. Two in one group cost a hedge delay each.
+    let slow = Vec::from_iter(packages[..6].iter().map(|package| package.guarantors[0]));
+    let mut times = Vec::new();
     for inject_fault in faults {
         let client = cluster.create_client().await;
         inject_fault(&cluster, &slow);
@@ -256,9 +258,8 @@ async fn slow_validators_cost_a_fetch_from_many_sources_one_hedge_delay() {
         cluster.change_links(&slow, |link| link);
         times.push(elapsed);
     }
-    // A hedge delay is about 100 ms here.
-    println!("{times:?}");
-    assert!(times.iter().all(|&time| time < times[0] + Duration::from_millis(120)), "{times:?}");
+    // A hedge delay is 96 ms here, and asking the other two guarantors takes 24 ms.
+    assert!(times.iter().all(|&time| time < times[0] + Duration::from_millis(140)), "{times:?}");
 }
 
 #[tokio::test(start_paused = true)]
