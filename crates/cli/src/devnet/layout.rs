@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use coreguard_client::LOOPBACK_MBIT;
 use coreguard_client::{
     authority::{DesiredState, Planner, ProgramId, Rollup},
     files::{PUBLIC_MODE, SECRET_MODE},
@@ -184,6 +185,7 @@ impl Layout {
         let mut config = String::from(
             "network_file = \"../network.json\"\nkey_file = \"validator.key\"\ndata_directory = \"data\"\n",
         );
+        config += &format!("link_mbit = {LOOPBACK_MBIT}\n");
         if usize::from(validator_count) > available_parallelism()?.get() {
             config += "worker_threads = 1\n";
         }
