@@ -105,8 +105,8 @@ impl NetworkStatus {
 }
 
 impl Client {
-    /// Asks every validator for its status. It takes half a second more if any is down, and a few
-    /// seconds if more than a third are.
+    /// Asks every validator for its status. It takes 500 ms more if any is down, and up to 5 s if
+    /// more than a third are.
     pub async fn fetch_network_status(&self) -> Result<NetworkStatus, Error> {
         // `replaced_validators` needs every record of the retention window.
         let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_current_slot());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     PeerDetails, VerifiedGuarantee, WorkReportHash,
-    messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEE_KEYS},
+    messages::{GuaranteeKey, MAX_GUARANTEE_KEYS},
 };
 use coreguard_refine::is_report_of;
 use coreguard_runtime::{Pool, run_blocking};
@@ -83,8 +83,7 @@ impl Recovery {
         report_hashes: &[WorkReportHash],
         class: TrafficClass,
     ) -> Vec<Option<VerifiedGuarantee>> {
-        let mut searches: Vec<_> =
-            report_hashes.iter().map(|&hash| Search::new(GuaranteeKey::Report(hash))).collect();
+        let mut searches = create_searches(report_hashes);
         for searches in searches.chunks_mut(MAX_GUARANTEE_KEYS) {
             // An error concerns only the hashes that were not found.
             let _ = self.search(searches, class).await;
@@ -105,22 +104,15 @@ impl Recovery {
         report_hashes: &[WorkReportHash],
         class: TrafficClass,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let keys = report_hashes.iter().copied().map(GuaranteeKey::Report).enumerate().collect();
+        let mut searches = create_searches(report_hashes);
+        let keys = get_unresolved_keys(&searches);
         let reply = timeout(TIMEOUT, self.request_lookups(peer.clone(), keys, class)).await;
         let Ok(Ok(lookups)) = reply else { return Err(Error::Unreachable) };
-        let (positions, unverified): (Vec<_>, Vec<_>) = (lookups.into_iter())
-            .filter_map(|(position, lookup)| match lookup {
-                GuaranteeLookup::Found(found) => Some((position, found.into_iter().next()?)),
-                GuaranteeLookup::Unknown | GuaranteeLookup::NotSynced => None,
-            })
-            .unzip();
-        let chain = self.inner.chain.clone();
-        let verify = move || VerifiedGuarantee::verify_all(&*chain, unverified);
-        let guarantees = (positions.into_iter().zip(run_blocking(Pool::Short, verify).await))
-            .filter_map(|(position, result)| {
-                result.ok().filter(|guarantee| guarantee.report_hash() == report_hashes[position])
-            });
-        Ok(guarantees.collect())
+        // No answers are counted, so the index of `peer` does not matter.
+        if self.add_lookups(&mut searches, 0, lookups).await.is_err() {
+            self.record_bad_reply(peer.id);
+        }
+        Ok(searches.into_iter().filter_map(|mut search| search.guarantees.pop()).collect())
     }
 
     async fn search(&self, searches: &mut [Search], class: TrafficClass) -> Result<(), Error> {
@@ -249,4 +241,8 @@ impl Recovery {
             search.guarantees.push(guarantee);
         }
     }
+}
+
+fn create_searches(report_hashes: &[WorkReportHash]) -> Vec<Search> {
+    report_hashes.iter().map(|&hash| Search::new(GuaranteeKey::Report(hash))).collect()
 }

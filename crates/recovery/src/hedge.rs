@@ -64,7 +64,7 @@ pub(crate) struct Plan {
 
 impl Plan {
     /// Returns how many requests yield `reply_count` replies if a third of the peers are silent,
-    /// or fewer if the extra replies would take too long.
+    /// or fewer if the extra replies would take longer than `EXTRA_TRANSFER_TIME` plus half a round trip.
     fn get_tolerant_count(&self, reply_count: usize) -> usize {
         let extra_time = EXTRA_TRANSFER_TIME + self.round_trip / 2;
         reply_count

@@ -5,7 +5,7 @@
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    GuaranteeError, PeerDetails, VerifiedGuarantee,
+    GuaranteeError, PeerDetails, ValIndex, VerifiedGuarantee,
     codec::Encode,
     messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEES_PER_KEY},
 };
@@ -121,6 +121,59 @@ impl Recovery {
         replies.receive_end().await?;
         Ok(lookups)
     }
+
+    /// Adds the valid ones of the `lookups` of `validator` to `searches`, and fails if any is not.
+    pub(crate) async fn add_lookups(
+        &self,
+        searches: &mut [Search],
+        validator: ValIndex,
+        lookups: Lookups,
+    ) -> Result<(), Failure> {
+        let (mut positions, mut unverified) = (Vec::new(), Vec::new());
+        for (position, lookup) in lookups {
+            let search = &mut searches[position];
+            match lookup {
+                _ if search.is_resolved() => {}
+                GuaranteeLookup::Found(found) if found.len() > MAX_GUARANTEES_PER_KEY => {
+                    return Err(Failure::Invalid);
+                }
+                GuaranteeLookup::Found(found)
+                    if !found.is_empty()
+                        && found.iter().all(|other| search.contains(&other.report)) =>
+                {
+                    search.add_holder(validator)
+                }
+                GuaranteeLookup::Found(found) => {
+                    positions.extend(found.iter().map(|_| position));
+                    unverified.extend(found);
+                }
+                GuaranteeLookup::Unknown => drop(search.responders.insert(validator)),
+                GuaranteeLookup::NotSynced => search.has_unsynced_reply = true,
+            }
+        }
+        if unverified.is_empty() {
+            return Ok(());
+        }
+        let chain = self.inner.chain.clone();
+        let verify = move || VerifiedGuarantee::verify_all(&*chain, unverified);
+        let current_epoch = self.parameters().get_epoch_index(self.get_slot());
+        let mut outcome = Ok(());
+        for (position, result) in positions.into_iter().zip(run_blocking(Pool::Short, verify).await)
+        {
+            let search = &mut searches[position];
+            match result {
+                Ok(guarantee) if search.key.is_match(&guarantee) => {
+                    self.add_found(search, guarantee);
+                    search.add_holder(validator);
+                }
+                Err(GuaranteeError::UnknownEpoch(epoch)) if epoch <= current_epoch => {
+                    search.unknown_epoch = Some(epoch);
+                }
+                _ => outcome = Err(Failure::Invalid),
+            }
+        }
+        outcome
+    }
 }
 
 impl Poll<'_> {
@@ -147,52 +200,6 @@ impl Poll<'_> {
             pending_count: self.sample_size.saturating_sub(self.reply_count),
             denial_count: self.options.max_answer_count.min(self.count_two_thirds()),
         }
-    }
-
-    async fn add_lookups(&mut self, holder: Holder, lookups: Lookups) -> Result<(), Failure> {
-        let (mut positions, mut unverified) = (Vec::new(), Vec::new());
-        for (position, lookup) in lookups {
-            let search = &mut self.searches[position];
-            match lookup {
-                _ if search.is_resolved() => {}
-                GuaranteeLookup::Found(found) if found.len() > MAX_GUARANTEES_PER_KEY => {
-                    return Err(Failure::Invalid);
-                }
-                GuaranteeLookup::Found(found)
-                    if !found.is_empty()
-                        && found.iter().all(|other| search.contains(&other.report)) =>
-                {
-                    search.add_holder(holder.validator)
-                }
-                GuaranteeLookup::Found(found) => {
-                    positions.extend(found.iter().map(|_| position));
-                    unverified.extend(found);
-                }
-                GuaranteeLookup::Unknown => drop(search.responders.insert(holder.validator)),
-                GuaranteeLookup::NotSynced => search.has_unsynced_reply = true,
-            }
-        }
-        if unverified.is_empty() {
-            return Ok(());
-        }
-        let (recovery, chain) = (self.recovery, self.recovery.inner.chain.clone());
-        let verify = move || VerifiedGuarantee::verify_all(&*chain, unverified);
-        let current_epoch = recovery.parameters().get_epoch_index(recovery.get_slot());
-        for (position, result) in positions.into_iter().zip(run_blocking(Pool::Short, verify).await)
-        {
-            let search = &mut self.searches[position];
-            match result {
-                Ok(guarantee) if search.key.is_match(&guarantee) => {
-                    recovery.add_found(search, guarantee);
-                    search.add_holder(holder.validator);
-                }
-                Err(GuaranteeError::UnknownEpoch(epoch)) if epoch <= current_epoch => {
-                    search.unknown_epoch = Some(epoch);
-                }
-                _ => return Err(Failure::Invalid),
-            }
-        }
-        Ok(())
     }
 }
 
@@ -233,7 +240,7 @@ impl<'a> Collector for Poll<'a> {
     }
 
     async fn add_reply(&mut self, holder: Holder, lookups: Lookups) -> Result<(), Failure> {
-        self.add_lookups(holder, lookups).await?;
+        self.recovery.add_lookups(self.searches, holder.validator, lookups).await?;
         let is_complete = (self.searches.iter())
             .all(|search| search.is_resolved() || search.responders.contains(&holder.validator));
         self.reply_count += usize::from(is_complete);

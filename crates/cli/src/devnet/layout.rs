@@ -9,8 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use coreguard_client::LOOPBACK_MBIT;
 use coreguard_client::{
+    LOOPBACK_MBIT,
     authority::{DesiredState, Planner, ProgramId, Rollup},
     files::{PUBLIC_MODE, SECRET_MODE},
 };

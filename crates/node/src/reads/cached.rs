@@ -1,4 +1,4 @@
-//! Whole bundles and segments, which only a package's signers have, and only for a while.
+//! Whole bundles and segments, which only a package's signers have, until their cache evicts them.
 
 use coreguard_protocol::{
     Reason, SEGMENT_LEN,

@@ -89,8 +89,8 @@ impl Quota<'_> {
         Ok(())
     }
 
-    /// Counts `len` bytes from the cache, or refuses them if the backlog is too long. The reader
-    /// then turns to the shards, whose load falls on all validators instead of three.
+    /// Counts `len` bytes from the cache, or refuses them if the backlog exceeds `max_cache_backlog`.
+    /// The reader then turns to the shards, whose load falls on all validators instead of three.
     pub fn admit_cached_reply(&self, len: usize) -> Result<(), Refusal> {
         let cost = get_transfer_time(len, self.lane.link_mbit) * CACHE_RATE_DIVISOR;
         let result = self.lane.cache_rate.lock().try_charge(Instant::now(), cost);

@@ -241,14 +241,14 @@ fn unknown_stream_kind_and_wrong_role_are_refused() {
         let validator = cluster.impersonate(sender);
         let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
         for endpoint in [&validator, client.endpoint()] {
-            for kind in [0, 128, 141, 255] {
+            for kind in [0, 128, 141, 240, 255] {
                 expect_refusal(Reason::Unsupported, exchange(endpoint, target, kind, &[])).await;
             }
             expect_refusal(Reason::Forbidden, share(endpoint, target, &package, |_| {})).await;
         }
         let validator_kinds = [
-            131, 132, 135, 137, 202, 203, 204, 212, 213, 220, 221, 223, 231, 240, 241, 244, 245,
-            246, 254,
+            131, 132, 135, 137, 202, 203, 204, 212, 213, 220, 221, 223, 231, 241, 244, 245, 246,
+            254,
         ];
         for kind in validator_kinds {
             expect_refusal(Reason::Forbidden, exchange(client.endpoint(), target, kind, &[])).await;
