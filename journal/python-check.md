@@ -49,3 +49,18 @@ measurable. The shuffle is cached, since at 1,023 validators it took 1.1 ms per 
 - The CLI's cursor file was assumed to hold one cursor. It has one per line, which the documents did not say.
 - Asking guarantors for the package of each surveyed report (CE 247) let one silent guarantor of 256 false reports
   time a lookup out. A survey rebuilds from shards only.
+
+## Coding in the `coreguard` binary
+
+Both roots of 12 MB take 0.29 s of CPU time in NumPy at 24 validators and 1.9 s at 1,023, which is more than the whole
+upload, so a Python worker process could not bring the check within 5% of `submit`. `Client(binary=...)` runs
+`coreguard commit` instead. It is not the default, because the package does not ship that executable.
+
+One run of `python/benchmark.py`: 12 MB, 24 validators in the dev profile on a busy shared host, five alternating
+submissions each. The first and last rows do not differ measurably, but the spread is far above 5%.
+
+| Check | Median and range in ms |
+|---|---|
+| None | 255 (152-304) |
+| NumPy | 453 (404-557) |
+| `binary` | 214 (194-311) |
