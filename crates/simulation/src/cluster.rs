@@ -95,6 +95,8 @@ pub struct Cluster {
     clock: TokioClock,
     /// Ahead of `clock` by the largest error that all hosts have shared.
     network_clock: Arc<SkewedClock>,
+    /// The wall clock of all clients.
+    client_clock: Arc<SkewedClock>,
     next_client_index: HostIndex,
 }
 
@@ -123,6 +125,7 @@ impl Cluster {
             link,
             clock,
             network_clock: Arc::new(SkewedClock::new(clock)),
+            client_clock: Arc::new(SkewedClock::new(clock)),
         };
         cluster.restart(0..validator_count).await;
         assert!(cluster.wait_until_signing(100).await, "a new network does not start signing");
@@ -162,12 +165,13 @@ impl Cluster {
         self.parameters().get_slot(self.network_clock.now())
     }
 
-    /// Sets the clocks of all hosts `slot_count` slots ahead of the true time. The network's slots
+    /// Sets the clocks of all hosts and clients `slot_count` slots ahead of the true time. The network's slots
     /// then follow, and do not go back with a later call.
     pub fn set_clocks_ahead(&self, slot_count: Slot) {
         let offset = self.parameters().slot_duration() * slot_count;
         let network_offset = self.network_clock.now().saturating_sub(self.clock.now()).max(offset);
         self.network_clock.set_offset(network_offset.as_millis() as i64);
+        self.client_clock.set_offset(offset.as_millis() as i64);
         self.hosts.iter().for_each(|host| host.set_clock_offset(offset.as_millis() as i64));
     }
 
@@ -201,7 +205,7 @@ impl Cluster {
         let schedule = Arc::new(Schedule::new(self.schedule.network().clone()));
         let socket = self.network.bind(self.next_client_index, self.link);
         let config = ClientConfig {
-            clock: Arc::new(self.clock),
+            clock: self.client_clock.clone(),
             seed: self.rng.random::<[u8; 32]>().into(),
             link_mbit: self.link.mbit as u32,
             bootstrap_peers: self.get_host(0).settings.bootstrap_peers.clone(),

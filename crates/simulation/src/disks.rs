@@ -1,16 +1,22 @@
 //! Faults of the hosts' disks, and checks of their content that bypass the node.
 
-use std::{ops::RangeInclusive, path::Path, sync::Arc};
+use std::{
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use coreguard_protocol::{ChainView, Slot};
 use coreguard_store::{
-    FileSystem, Identity, Key, MemoryFileSystem, Stats, Store, StoreConfig, locate_shards,
+    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Stats, Store, StoreConfig,
+    locate_shards,
 };
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 
 use crate::{Cluster, HostIndex, TestPackage, Violation};
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
+const BLOCK_LEN: u64 = 4_096;
 
 pub(crate) struct DiskContent {
     pub stats: Stats,
@@ -48,11 +54,48 @@ impl Cluster {
             if location.entry.package_hash == package.hash().0 {
                 let (offset, mut byte) = (self.rng.random_range(location.range), [0]);
                 let file = disk.open(&location.path, false).expect("the section exists");
-                file.read_at(&mut byte, offset).expect("the disk is readable");
-                file.write_at(&[!byte[0]], offset).and_then(|()| file.sync()).expect("it works");
+                // An unreadable block is damaged already.
+                if file.read_at(&mut byte, offset).is_ok() {
+                    file.write_at(&[!byte[0]], offset)
+                        .and_then(|()| file.sync())
+                        .expect("it works");
+                }
             }
         }
-        self.observer.suspend_assurance(index, package);
+        self.observer.suspend_assurance(index, package.hash());
+    }
+
+    /// Makes the block with the end of the newest shard unreadable, or any block of any file of host
+    /// `index`. Returns the path of that file.
+    pub fn make_block_unreadable(&mut self, index: HostIndex) -> PathBuf {
+        let disk = self.get_host(index).disk.clone();
+        let shards =
+            locate_shards(Arc::new(disk.clone()), Path::new(DATA_DIRECTORY)).unwrap_or_default();
+        let (path, offset) = match shards.last().filter(|_| self.rng.random()) {
+            Some(newest) => (newest.path.clone(), newest.range.end - 1),
+            None => {
+                // Without a section, `identity` has no second copy, and the operator must wipe the disk.
+                let is_candidate = |(path, len): &(PathBuf, u64)| {
+                    *len > 0 && !(shards.is_empty() && path.ends_with("identity"))
+                };
+                let files = disk.list_files().into_iter().filter(is_candidate);
+                let Some((path, len)) = files.choose(&mut self.rng) else { return PathBuf::new() };
+                (path, self.rng.random_range(0..len))
+            }
+        };
+        tracing::info!(index, ?path, offset, "making a block unreadable");
+        disk.make_block_unreadable(&path, offset);
+        self.hosts[usize::from(index)].has_unreadable_block = true;
+        for ShardLocation { entry, path: section, range } in shards {
+            // A record's head precedes `range`, and is shorter than a block.
+            if section == path
+                && range.start < offset + 2 * BLOCK_LEN
+                && offset < range.end + BLOCK_LEN
+            {
+                self.observer.suspend_assurance(index, entry.package_hash.into());
+            }
+        }
+        path
     }
 
     /// Returns whether the disk of host `index` has its correct shard of each of `packages`.

@@ -89,6 +89,13 @@ impl FaultyPeer {
         join_all(deliveries).await.into_iter().flatten().collect()
     }
 
+    /// Sends `host` its shard of `forgery` over CE 204, and does not serve it. Returns the reply.
+    pub async fn push_shard(&self, host: HostIndex, forgery: &Forgery) -> Option<Bytes> {
+        let &(_, validator) = self.recipients.iter().find(|&&(other, _)| other == host)?;
+        let (kind, messages) = self.build_request(Route::Push, forgery, validator)?;
+        self.send_request(host, kind, messages).await
+    }
+
     /// Sends `messages` to `host` on a new stream, and returns the first reply.
     pub async fn send_request(
         &self,

@@ -72,6 +72,7 @@ pub struct Host {
     pub node: Option<Node>,
     pub(crate) public_key: Public,
     pub(crate) clock: Arc<SkewedClock>,
+    pub(crate) has_unreadable_block: bool,
     pub(crate) start_count: u32,
     /// Whether its newest process was killed.
     pub(crate) is_killed: Arc<AtomicBool>,
@@ -95,6 +96,7 @@ impl Host {
             behavior: Arc::default(),
             node: None,
             clock: Arc::new(SkewedClock::new(true_clock)),
+            has_unreadable_block: false,
             start_count: 0,
             is_killed: Arc::default(),
         }

@@ -116,10 +116,10 @@ impl Observer {
     }
 
     /// Releases `host` from its assurance of `package`, until it signs a new one.
-    pub(crate) fn suspend_assurance(&self, host: HostIndex, package: &TestPackage) {
+    pub(crate) fn suspend_assurance(&self, host: HostIndex, package: WorkPackageHash) {
         let mut state = self.state.lock();
-        state.assurances.insert((host, package.hash()), false);
-        state.damage_times.insert((host, package.hash()), Instant::now());
+        state.assurances.insert((host, package), false);
+        state.damage_times.insert((host, package), Instant::now());
     }
 
     pub(crate) fn get_results(&self) -> (Vec<Violation>, blake3::Hash) {

@@ -26,6 +26,10 @@ pub enum Violation {
     MissingTicket { sender: HostIndex, host: HostIndex },
     #[error("P5: the builder of package {} got a false status: {cause}", to_hex(.package))]
     FalseStatus { package: WorkPackageHash, cause: String },
+    #[error("P2: host {host} may stop, but its successor lacks the shard of package {}", to_hex(.package))]
+    FalseRelease { host: HostIndex, package: WorkPackageHash },
+    #[error("follow is wrong about report {}: {cause}", to_hex(.report))]
+    FalseFollow { report: WorkReportHash, cause: &'static str },
     #[error("the audit of honest package {} failed: {cause}", to_hex(.package))]
     FailedAudit { package: WorkPackageHash, cause: String },
     #[error("host {host} has a false gauge: {cause}")]

@@ -27,12 +27,15 @@ pub async fn check_gauges(cluster: &Cluster) {
         let custody = status.custody;
         let shardless_count = custody.missing_shard_count + custody.unrecoverable_shard_count;
         let exactly = |value| value..=value;
+        // The node still counts a record whose head a new start would not find.
+        let is_intact = !cluster.get_host(host).has_unreadable_block;
+        let counted = |value| value..=if is_intact { value } else { u64::MAX };
         [
             ("missing and unrecoverable shards", shardless_count, disk.missing_shard_counts),
             ("unsynced_slot_count", custody.unsynced_slot_count.into(), exactly(0)),
             ("is_disk_failing", custody.is_disk_failing.into(), exactly(0)),
-            ("record_count", status.store.record_count, exactly(disk.stats.record_count)),
-            ("section_bytes", status.store.section_bytes, exactly(disk.stats.section_bytes)),
+            ("record_count", status.store.record_count, counted(disk.stats.record_count)),
+            ("section_bytes", status.store.section_bytes, counted(disk.stats.section_bytes)),
         ]
         .into_iter()
         .filter(|(_, actual, expected)| !expected.contains(actual))

@@ -7,8 +7,8 @@ use coreguard_network::MessageContext;
 use coreguard_protocol::{
     Reason, codec,
     messages::{
-        GuaranteeLookup, ListPosition, ListResponse, NodeStatus, Seal, SealBounds, ShardParts,
-        Status, kind,
+        GuaranteeLookup, ListPosition, ListResponse, NetworkTime, NodeStatus, Seal, SealBounds,
+        ShardParts, Status, kind,
     },
 };
 use rand::{Rng, seq::IndexedRandom};
@@ -77,6 +77,11 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
                 first_signable_anchor: Some(0),
                 first_synced_anchor: 0,
             })
+        }
+        kind::GET_NETWORK_TIME => {
+            let time_ms = codec::decode::<NetworkTime>(message).ok()?.time_ms;
+            let floor_ms = *[0, time_ms, time_ms + 86_400_000].choose(rng)?;
+            codec::encode(&NetworkTime { time_ms: time_ms.max(floor_ms), floor_ms })
         }
         kind::SURVEY_KEY => {
             let mut holdings: Vec<ListPosition> = codec::decode(message).ok()?;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_network::{MessageContext, Stream, simulation::Link};
-use coreguard_protocol::messages::kind;
+use coreguard_protocol::{Slot, messages::kind};
 use coreguard_store::{Fault as DiskFault, FaultKind, MemoryFileSystem};
 use futures::future::join_all;
 use rand::{
@@ -16,7 +16,9 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use super::{Counters, collusion::Collusion, false_messages, workload::Workload};
+use super::{
+    Counters, checks, collusion::Collusion, false_messages, retirement, workload::Workload,
+};
 use crate::{Behavior, Cluster, FaultyPeer, HostIndex, Route, Violation, delay_current_job};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,11 +33,13 @@ enum Fault {
     OutboundCut,
     BadLink,
     Mute,
+    StalledKinds,
     SlowRefine,
     ClockJump,
     WipedDisk,
     OldDisk,
     DamagedShard,
+    UnreadableBlock,
     CorruptReplies,
     FalseMessages,
     ReplayedRequests,
@@ -43,7 +47,7 @@ enum Fault {
 }
 
 /// Each drawn fault's name, and whether it destroys or falsifies data.
-const FAULTS: [(Fault, &str, bool); 18] = [
+const FAULTS: [(Fault, &str, bool); 20] = [
     (Fault::Restart, "restarts", false),
     (Fault::Kill, "kills", false),
     (Fault::PowerLoss, "power losses", false),
@@ -54,17 +58,21 @@ const FAULTS: [(Fault, &str, bool); 18] = [
     (Fault::OutboundCut, "outbound cuts", false),
     (Fault::BadLink, "slow and lossy links", false),
     (Fault::Mute, "mute hosts", false),
+    (Fault::StalledKinds, "hosts that stall some stream kinds", false),
     (Fault::SlowRefine, "slow refines", false),
     (Fault::ClockJump, "clock jumps", false),
     (Fault::WipedDisk, "wiped disks", true),
     (Fault::OldDisk, "old disks", true),
     (Fault::DamagedShard, "damaged shards", true),
+    (Fault::UnreadableBlock, "unreadable blocks", true),
     (Fault::CorruptReplies, "corrupt responders", true),
     (Fault::FalseMessages, "senders of false messages", true),
     (Fault::ReplayedRequests, "senders of replayed and stalled requests", true),
 ];
 
 const STALLED_STREAMS_PER_HOST: usize = 40;
+/// Covers a sweep of each validator, and the repair of its shard.
+const REVEAL_SLOTS: Slot = 60;
 
 pub struct FaultInjector {
     pub counters: Counters,
@@ -79,6 +87,8 @@ pub struct FaultInjector {
     unreliable: BTreeMap<HostIndex, MemoryFileSystem>,
     /// Those of them that have lost data.
     damaged: Vec<HostIndex>,
+    /// The stream kinds of `Fault::StalledKinds`.
+    stalled_kinds: Vec<u8>,
 }
 
 impl FaultInjector {
@@ -98,6 +108,7 @@ impl FaultInjector {
             active: BTreeMap::new(),
             unreliable: unreliable.collect(),
             damaged: Vec::new(),
+            stalled_kinds: draw_stream_kinds(&mut cluster.rng),
             hosts,
         }
     }
@@ -105,6 +116,73 @@ impl FaultInjector {
     /// Returns the hosts that never lose data or send false messages.
     pub fn list_reliable_hosts(&self) -> Vec<HostIndex> {
         self.hosts.iter().copied().filter(|host| !self.unreliable.contains_key(host)).collect()
+    }
+
+    pub fn list_unreliable_hosts(&self) -> Vec<HostIndex> {
+        self.unreliable.keys().copied().collect()
+    }
+
+    /// Restarts the unreliable `host` on an empty disk.
+    pub async fn wipe_disk(&mut self, cluster: &mut Cluster, host: HostIndex) {
+        self.start_fault(cluster, host, Fault::WipedDisk).await;
+    }
+
+    /// Checks a validator's claim to be complete, and stops the replaced ones that may stop.
+    pub async fn check_claims(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
+        let validator = cluster.rng.random_range(0..cluster.parameters().validator_count);
+        let host = cluster.get_holder(validator, cluster.get_slot());
+        if !self.unreliable.contains_key(&host) && !self.active.contains_key(&host) {
+            *self.counters.entry("claims of a complete history checked").or_default() += 1;
+            checks::check_completeness_claim(cluster, workload, host);
+        }
+        let unreliable_hosts = self.list_unreliable_hosts();
+        for host in retirement::list_released_hosts(cluster, workload, &unreliable_hosts).await {
+            if !self.active.contains_key(&host) {
+                tracing::info!(host, "stopping a former holder");
+                cluster.kill([host]);
+                self.hosts.retain(|&other| other != host);
+                self.unreliable.remove(&host);
+            }
+        }
+    }
+
+    /// Once builders have their outcomes, lets the unreliable hosts and all retired keys list the
+    /// withheld guarantees and some late ones, and serve their shards.
+    pub async fn reveal_secrets(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
+        let retired =
+            Vec::from_iter(cluster.list_hosts().filter(|host| !self.hosts.contains(host)));
+        if retired.is_empty() && self.collusion.withheld.is_empty() {
+            return;
+        }
+        workload.resume_all(cluster, false).await;
+        let targets = workload.list_retained(cluster, REVEAL_SLOTS);
+        let mut forgeries = self.collusion.draw_late_forgeries(cluster, &retired, &targets);
+        forgeries.extend_from_slice(&self.collusion.withheld);
+        forgeries.retain(|forgery| {
+            !forgery.guarantee.is_expired(cluster.parameters(), cluster.get_slot())
+        });
+        if forgeries.is_empty() {
+            return;
+        }
+        tracing::info!(?retired, count = forgeries.len(), "revealing");
+        *self.counters.entry("retired keys that lie").or_default() += retired.len() as u64;
+        let mut retired_peers = Vec::new();
+        for host in [retired, self.list_unreliable_hosts()].concat() {
+            let peer = FaultyPeer::start(cluster, host);
+            peer.distribute(Route::Listing, &forgeries).await;
+            match self.unreliable.contains_key(&host) {
+                true => self.keep_faulty_peer(host, peer),
+                false => retired_peers.push(peer),
+            }
+        }
+        cluster.wait_slots(REVEAL_SLOTS).await;
+        workload.resume_all(cluster, true).await;
+        self.heal(cluster, 1.0).await;
+    }
+
+    fn keep_faulty_peer(&mut self, host: HostIndex, peer: FaultyPeer) {
+        self.faulty_peers.insert(host, (peer, Vec::new()));
+        self.active.insert(host, Fault::Forgeries);
     }
 
     /// Returns whether at most a third of the hosts fail to serve their shards.
@@ -144,15 +222,64 @@ impl FaultInjector {
             workload.resubmit_recent(cluster);
         }
         workload.resubmit_any(cluster);
-        if cluster.rng.random_ratio(1, 3) {
-            self.distribute_forgeries(cluster, workload).await;
+        let candidates = self.unreliable.keys().filter(|host| !self.active.contains_key(host));
+        let Some(&host) = candidates.choose(&mut cluster.rng) else { return };
+        match cluster.rng.random_range(0..9) {
+            0..3 => self.distribute_forgeries(cluster, workload, host).await,
+            3..5 => self.withhold_guarantee(cluster, workload, host).await,
+            5 => self.certify_false_mapping(cluster, host).await,
+            _ => {}
         }
     }
 
-    /// Replaces the node of an unreliable host with a peer that distributes forgeries.
-    async fn distribute_forgeries(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
-        let candidates = self.unreliable.keys().filter(|host| !self.active.contains_key(host));
-        let Some(&host) = candidates.choose(&mut cluster.rng) else { return };
+    /// Has `host` push the shards of a valid package to too few validators, or only to those that
+    /// will be replaced.
+    async fn withhold_guarantee(
+        &mut self,
+        cluster: &mut Cluster,
+        workload: &mut Workload,
+        host: HostIndex,
+    ) {
+        let Some((package, forgery)) = self.collusion.draw_withheld(cluster) else { return };
+        workload.add_interrupted(cluster, package);
+        let count = cluster.rng.random_range(1..=cluster.parameters().recovery_threshold());
+        let mut recipients =
+            self.list_reliable_hosts().into_iter().choose_multiple(&mut cluster.rng, count);
+        let has_successor = |&host: &HostIndex| {
+            let later_hosts = &cluster.hosts[usize::from(host) + 1..];
+            later_hosts.iter().any(|later| later.validator == cluster.get_host(host).validator)
+        };
+        let predecessors =
+            Vec::from_iter(self.list_reliable_hosts().into_iter().filter(has_successor));
+        if !predecessors.is_empty() && cluster.rng.random() {
+            recipients = predecessors;
+        }
+        tracing::info!(host, ?recipients, report = ?forgery.guarantee.report_hash(), "withholding");
+        *self.counters.entry("withheld guarantees").or_default() += 1;
+        let peer = FaultyPeer::start(cluster, host);
+        join_all(recipients.into_iter().map(|recipient| peer.push_shard(recipient, &forgery)))
+            .await;
+        self.keep_faulty_peer(host, peer);
+    }
+
+    async fn certify_false_mapping(&mut self, cluster: &mut Cluster, host: HostIndex) {
+        let Some((forgery, submission)) = self.collusion.draw_false_mapping(cluster) else {
+            return;
+        };
+        *self.counters.entry("false mappings").or_default() += 1;
+        let peer = FaultyPeer::start(cluster, host);
+        peer.distribute(Route::Push, &[forgery]).await;
+        self.keep_faulty_peer(host, peer);
+        tokio::spawn(submission);
+    }
+
+    /// Replaces the node of `host` with a peer that distributes forgeries.
+    async fn distribute_forgeries(
+        &mut self,
+        cluster: &mut Cluster,
+        workload: &mut Workload,
+        host: HostIndex,
+    ) {
         let Some(target) = workload.choose_target(cluster) else { return };
         let forgeries = self.collusion.draw_forgeries(cluster, &target);
         let route = *Route::ALL.choose(&mut cluster.rng).expect("there are routes");
@@ -160,8 +287,7 @@ impl FaultInjector {
         *self.counters.entry("forged guarantees").or_default() += forgeries.len() as u64;
         let peer = FaultyPeer::start(cluster, host);
         peer.distribute(route, &forgeries).await;
-        self.faulty_peers.insert(host, (peer, Vec::new()));
-        self.active.insert(host, Fault::Forgeries);
+        self.keep_faulty_peer(host, peer);
     }
 
     /// Ends each fault with `probability`.
@@ -213,6 +339,12 @@ impl FaultInjector {
                 cluster.network.set_link(host, Link { mbit, delay, loss, ..cluster.link });
             }
             Fault::Mute => behavior.lock().rewrite = Some(Box::new(|_, _| None)),
+            Fault::StalledKinds => {
+                let kinds = self.stalled_kinds.clone();
+                behavior.lock().rewrite = Some(Box::new(move |context, message| {
+                    (!kinds.contains(&context.kind)).then_some(message)
+                }));
+            }
             Fault::SlowRefine => {
                 let delay = slot_duration.mul_f64(rng.random_range(0.1..4.0));
                 behavior.lock().on_refine = Some(Arc::new(move || delay_current_job(delay)));
@@ -239,6 +371,15 @@ impl FaultInjector {
                     cluster.damage_shard(host, &package);
                 }
                 return self.damaged.push(host);
+            }
+            Fault::UnreadableBlock => {
+                self.damaged.push(host);
+                let path = cluster.make_block_unreadable(host);
+                // Until a start replaces that file, any further read error counts as a dead device.
+                if path.ends_with("identity") || cluster.rng.random() {
+                    start_node(cluster, host).await;
+                }
+                return;
             }
             Fault::CorruptReplies => {
                 let offset = rng.random::<u32>() as usize;
@@ -275,6 +416,15 @@ impl FaultInjector {
                 || has_fault(from, Fault::OutboundCut)
                 || has_fault(to, Fault::InboundCut)
         }));
+    }
+}
+
+/// Returns the stream kinds that carry shards to assurers, or a random third of all kinds.
+fn draw_stream_kinds(rng: &mut impl Rng) -> Vec<u8> {
+    use kind::*;
+    match rng.random() {
+        true => vec![GET_SHARD, PUSH_SHARD, PUSH_SHARD_EARLY, RELAY_SHARDS, PUSH_SHARDS],
+        false => (0..=u8::MAX).filter(|_| rng.random_ratio(1, 3)).collect(),
     }
 }
 

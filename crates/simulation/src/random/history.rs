@@ -4,7 +4,7 @@ use coreguard_protocol::{EpochIndex, ValIndex};
 use coreguard_store::{Fault, FaultKind};
 use rand::{Rng, seq::IteratorRandom};
 
-use super::{checks, workload::Workload};
+use super::{checks, retirement, workload::Workload};
 use crate::{Cluster, HostIndex, get_peer};
 
 /// Of six validators, the other two do not rebuild a package.
@@ -14,7 +14,7 @@ const GENERATION_COUNT: usize = 2;
 const EDIT_COUNT: EpochIndex = 40;
 
 /// Replaces some indices `GENERATION_COUNT` times each, one per epoch, and stops each former holder
-/// once a later one has its shards. Returns the number of replacements.
+/// once `status` permits it. Returns the number of replacements.
 pub async fn run(cluster: &mut Cluster, workload: &mut Workload) -> usize {
     let validator_count = cluster.parameters().validator_count;
     let index_count = cluster.rng.random_range(1..=MAX_REPLACED_INDEX_COUNT);
@@ -37,7 +37,7 @@ pub async fn run(cluster: &mut Cluster, workload: &mut Workload) -> usize {
         checks::check_completeness_claim(cluster, workload, successor);
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch)).await;
         workload.collect_finished(cluster);
-        stop_former_holders(cluster, workload);
+        stop_former_holders(cluster, workload).await;
     }
     // Until the next epoch, the last predecessor is still asked as a recent validator.
     cluster.wait_slots(cluster.parameters().epoch_slots).await;
@@ -46,7 +46,7 @@ pub async fn run(cluster: &mut Cluster, workload: &mut Workload) -> usize {
     last_holders.iter().for_each(|&host| cluster.get_host(host).disk.set_fault(None));
     workload.wait_for_submissions(cluster).await;
     checks::wait_for_repair(cluster, workload).await;
-    stop_former_holders(cluster, workload);
+    stop_former_holders(cluster, workload).await;
     successors.len()
 }
 
@@ -68,17 +68,12 @@ fn sign_records(cluster: &mut Cluster, validators: &[ValIndex]) -> Vec<HostIndex
     successors
 }
 
-fn stop_former_holders(cluster: &mut Cluster, workload: &Workload) {
-    let packages = workload.list_retained(cluster, 0);
-    for host in cluster.list_running_hosts() {
+async fn stop_former_holders(cluster: &mut Cluster, workload: &mut Workload) {
+    let hosts = retirement::list_released_hosts(cluster, workload, &[]).await;
+    for &host in &hosts {
         let holder = cluster.get_holder(cluster.get_host(host).validator, cluster.get_slot());
-        if holder <= host {
-            continue;
-        }
         checks::check_completeness_claim(cluster, workload, holder);
-        if cluster.has_shards(holder, &packages) {
-            tracing::info!(host, "stopping a former holder");
-            cluster.kill([host]);
-        }
     }
+    tracing::info!(?hosts, "stopping former holders");
+    cluster.kill(hosts);
 }

@@ -2,10 +2,13 @@
 
 mod checks;
 mod collusion;
+mod episodes;
 mod false_messages;
 mod faults;
+mod follower;
 mod history;
 mod reads;
+mod retirement;
 mod workload;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -16,7 +19,7 @@ use coreguard_protocol::{EpochIndex, Slot};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use self::{faults::FaultInjector, workload::Workload};
+use self::{faults::FaultInjector, follower::Follower, workload::Workload};
 use crate::{Cluster, ClusterConfig, Outcome, Violation, simulate};
 
 const ROUND_COUNT: usize = 8;
@@ -43,7 +46,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
     let (config, turnover) = draw_config(seed);
     simulate(config, async |cluster| {
         tracing::info!(parameters = ?cluster.parameters(), ?turnover, "starting");
-        let mut workload = Workload::new(cluster);
+        let (mut workload, follower) = (Workload::new(cluster), Follower::start(cluster));
         let replacement_count = match turnover {
             Turnover::None => 0,
             Turnover::DuringFaults => {
@@ -56,6 +59,15 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             Turnover::LongHistory => history::run(cluster, &mut workload).await,
         };
         let mut injector = FaultInjector::new(cluster);
+        if cluster.rng.random_ratio(1, 6) {
+            episodes::correct_all_clocks(cluster, &mut workload, &mut injector).await;
+        }
+        if cluster.rng.random_ratio(1, 3) {
+            episodes::erode_holders(cluster, &mut workload, &mut injector).await;
+        }
+        // With the lower probability, faults outlast a package's distribution window.
+        let heal_probability =
+            *[0.7, 0.7, 0.3].choose(&mut cluster.rng).expect("there are choices");
         let mut ticket_count = 0;
         for _ in 0..ROUND_COUNT {
             let slot_count = cluster.rng.random_range(1.0..6.0);
@@ -68,14 +80,19 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             workload.read_sample(cluster, injector.is_within_read_bound(cluster)).await;
             ticket_count +=
                 checks::check_ticket_deliveries(cluster, &injector.list_reliable_hosts()).await;
-            injector.heal(cluster, 0.7).await;
+            injector.check_claims(cluster, &mut workload).await;
+            injector.heal(cluster, heal_probability).await;
         }
         injector.heal(cluster, 1.0).await;
+        injector.reveal_secrets(cluster, &mut workload).await;
         check_recovery(cluster, &mut workload).await;
+        let followed_count = follower.check_complete(cluster, &workload).await;
+        workload.check_final_failures(cluster, &follower);
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
         cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;
         counters.insert("replaced validators", replacement_count as u64);
+        counters.insert("followed packages", followed_count as u64);
         counters.insert("late guarantees checked", late_count as u64);
         counters.insert("ticket deliveries checked", ticket_count);
         counters.append(&mut injector.counters);
@@ -125,5 +142,4 @@ async fn check_recovery(cluster: &mut Cluster, workload: &mut Workload) {
     checks::check_gauges(cluster).await;
     workload.read_all(cluster).await;
     workload.audit_importers(cluster).await;
-    workload.check_final_failures(cluster);
 }

@@ -1,13 +1,13 @@
 //! Builders and readers. Everything that they get is compared with the precomputed results.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_client::{
-    Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions,
+    Client, EventKind, PackageBuilder, Source, SubmitError, SubmitEvent, SubmitOptions,
 };
 use coreguard_protocol::{
     ChainView, CoreIndex, Receipt, RootIdentifier, SegmentTreeRoot, SigningKey, Slot,
-    VerifiedReceipt, WorkPackageHash,
+    VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
 };
 use rand::{
     Rng,
@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Counters, reads};
+use super::{Counters, follower::Follower, reads};
 use crate::{Cluster, TestPackage, Violation};
 
 /// Below the admission rate of two.
@@ -36,6 +36,10 @@ pub struct Workload {
     /// Every valid package.
     submitted: Vec<Arc<TestPackage>>,
     certified: Vec<Arc<TestPackage>>,
+    /// The guarantee in the newest receipt.
+    newest_receipt: Option<(Arc<TestPackage>, VerifiedGuarantee)>,
+    /// The packages without an outcome, each with the slot from which its builder resumes it.
+    interrupted: Vec<(Arc<TestPackage>, Slot)>,
     /// The submissions that ended as `Rejected` or `Expired`.
     final_failures: Vec<(Arc<TestPackage>, SubmitError)>,
     /// The certified packages whose keys forgeries repeat.
@@ -52,6 +56,8 @@ impl Workload {
             builder: cluster.create_client(),
             submitted: Vec::new(),
             certified: Vec::new(),
+            newest_receipt: None,
+            interrupted: Vec::new(),
             final_failures: Vec::new(),
             targets: Vec::new(),
             repeated_root_ratio: *[0.0, 0.1, 0.6]
@@ -72,6 +78,61 @@ impl Workload {
             self.collect_finished(cluster);
             let core = cluster.rng.random_range(0..core_count);
             self.submit_new(cluster, core);
+            let slot = cluster.get_slot();
+            let due = self.interrupted.iter().position(|&(_, resume_slot)| resume_slot <= slot);
+            if let Some(index) = due.filter(|_| cluster.rng.random_ratio(1, 4)) {
+                let (package, _) = self.interrupted.remove(index);
+                self.resume(cluster, package);
+            }
+        }
+    }
+
+    /// Adds a valid package that reached only faulty guarantors before its builder was interrupted.
+    pub fn add_interrupted(&mut self, cluster: &Cluster, package: Arc<TestPackage>) {
+        let resume_slot = cluster.parameters().get_signing_window(package.signed.anchor_slot).end;
+        self.submitted.push(package.clone());
+        self.interrupted.push((package, resume_slot));
+    }
+
+    /// Resumes every package without an outcome, and waits for the results. With `includes_expired`
+    /// it also tries whether a package that was reported as expired gets a receipt.
+    pub async fn resume_all(&mut self, cluster: &Cluster, includes_expired: bool) {
+        self.wait_for_submissions(cluster).await;
+        let failures = self.final_failures.iter().filter(|_| includes_expired);
+        let expired = failures.filter(|(_, error)| matches!(error, SubmitError::Expired(_)));
+        let packages = (self.interrupted.drain(..).map(|(package, _)| package))
+            .chain(expired.map(|(package, _)| package.clone()));
+        let packages = BTreeMap::from_iter(packages.map(|package| (package.hash(), package)));
+        packages.into_values().for_each(|package| self.resume(cluster, package));
+        self.wait_for_submissions(cluster).await;
+    }
+
+    fn resume(&mut self, cluster: &Cluster, package: Arc<TestPackage>) {
+        *self.counters.entry("resumed submissions").or_default() += 1;
+        self.submit(cluster, package);
+    }
+
+    /// Returns a read from shards, by the newest receipt, that must succeed before its timeout.
+    pub fn read_by_receipt(&mut self, cluster: &mut Cluster) -> impl Future<Output = ()> + use<> {
+        let retained = self.list_retained(cluster, RETENTION_MARGIN_SLOTS);
+        let is_retained = |(package, _): &(Arc<TestPackage>, _)| {
+            retained.iter().any(|other| other.hash() == package.hash())
+        };
+        let receipt = self.newest_receipt.clone().filter(is_retained);
+        *self.counters.entry("reads with a silent holder").or_default() +=
+            u64::from(receipt.is_some());
+        let (reader, observer) = (cluster.create_client(), cluster.observer.clone());
+        async move {
+            let Some((package, guarantee)) = receipt else { return };
+            match reader.fetch_bundle(&guarantee, Source::Shards).await {
+                Ok(bundle) if bundle.encoded() == package.bundle.encoded() => {}
+                Ok(_) => observer.report(Violation::WrongData(package.hash())),
+                Err(error) => {
+                    let (package, cause) =
+                        (package.hash(), format!("with a silent holder: {error}"));
+                    observer.report(Violation::Unreadable { package, cause });
+                }
+            }
         }
     }
 
@@ -111,14 +172,15 @@ impl Workload {
     }
 
     /// Requires that no rejected package was ever guaranteed, and no expired one assured by a quorum.
-    pub fn check_final_failures(&mut self, cluster: &Cluster) {
+    pub fn check_final_failures(&mut self, cluster: &Cluster, follower: &Follower) {
         for (package, error) in &self.final_failures {
             let (name, is_false) = match error {
                 SubmitError::Rejected(_) => ("rejections", cluster.observer.is_guaranteed(package)),
                 _ => (
                     "expiries",
                     cluster.observer.count_assurers(package) >= cluster.parameters().quorum()
-                        || self.is_certified(package),
+                        || self.is_certified(package)
+                        || follower.has_returned(package),
                 ),
             };
             *self.counters.entry(name).or_default() += 1;
@@ -137,9 +199,9 @@ impl Workload {
         self.submit(cluster, cluster.observer.register(signed));
     }
 
-    /// Waits for all submissions, then requires a receipt from every core.
+    /// Resumes all submissions, then requires a receipt from every core.
     pub async fn finish(&mut self, cluster: &mut Cluster) {
-        self.wait_for_submissions(cluster).await;
+        self.resume_all(cluster, true).await;
         (0..cluster.parameters().core_count()).for_each(|core| self.submit_new(cluster, core));
         for submission in std::mem::take(&mut self.submissions).join_all().await {
             if let Err(error) = &submission.1 {
@@ -277,6 +339,7 @@ impl Workload {
                 *self.counters.entry("receipts").or_default() += 1;
                 if !self.is_certified(&package) {
                     self.certified.push(package.clone());
+                    self.newest_receipt = Some((package.clone(), receipt.guarantee().clone()));
                 }
                 let verified = Receipt::from_bytes(&receipt.to_receipt().to_bytes())
                     .and_then(|receipt| receipt.verify(cluster.schedule.network()));
@@ -291,7 +354,8 @@ impl Workload {
             Err(error @ (SubmitError::Rejected(_) | SubmitError::Expired(_))) => {
                 return self.final_failures.push((package, error));
             }
-            Err(_) => return,
+            Err(_) if self.is_certified(&package) => return,
+            Err(_) => return self.interrupted.push((package, 0)),
         };
         cluster.observer.report(Violation::FalseStatus { package: package.hash(), cause });
     }

@@ -1,0 +1,151 @@
+//! Sequences of faults that independent draws would almost never produce. Each draws its own hosts,
+//! order and durations.
+
+use coreguard_client::PackageBuilder;
+use coreguard_protocol::{
+    codec,
+    messages::{ShareHeader, kind},
+};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use super::{MAX_RESYNC_SLOTS, faults::FaultInjector, workload::Workload};
+use crate::{Cluster, FaultyPeer, HostIndex, TestPackage};
+
+/// A read's timeout is 20 slots or more.
+const MAX_SILENT_SLOTS: u32 = 10;
+
+/// Puts all clocks ahead and corrects them, around the loss of a guarantor's disk. That guarantor
+/// is asked twice for a signature that never becomes a guarantee.
+pub async fn correct_all_clocks(
+    cluster: &mut Cluster,
+    workload: &mut Workload,
+    injector: &mut FaultInjector,
+) {
+    *workload.counters.entry("corrections of all clocks").or_default() += 1;
+    let error_slots = cluster.rng.random_range(1..=24);
+    tracing::info!(error_slots, "setting all clocks ahead");
+    cluster.set_clocks_ahead(error_slots);
+    cluster.wait_slots(2).await;
+    let _ = cluster.wait_until_signing(MAX_RESYNC_SLOTS).await;
+    workload.run(cluster, 1.0).await;
+
+    let (slot, unreliable_hosts) = (cluster.get_slot(), injector.list_unreliable_hosts());
+    let groups = (0..cluster.parameters().core_count()).map(|core| {
+        (core, cluster.get_guarantors(core).map(|index| cluster.get_holder(index, slot)))
+    });
+    let (core, group, signer) = (groups.into_iter())
+        .find_map(|(core, group)| {
+            Some((core, group, group.into_iter().find(|host| unreliable_hosts.contains(host))?))
+        })
+        .expect("each unreliable index is in a group");
+    let sharer = group.into_iter().find(|&host| host != signer).expect("a group has three hosts");
+    let package = cluster.prepare(core, PackageBuilder::compute(1));
+    request_signature(cluster, sharer, signer, &package).await;
+
+    let wipe_step = cluster.rng.random_range(0..2);
+    for step in 0..2 {
+        if step == wipe_step {
+            injector.wipe_disk(cluster, signer).await;
+            cluster.get_host(signer).behavior.lock().alters_repeated_refines = true;
+        } else {
+            tracing::info!("correcting all clocks");
+            cluster.set_clocks_ahead(0);
+        }
+        cluster.wait_slots(2).await;
+    }
+    cluster.follow_host_time(sharer);
+    cluster.wait_for_slot(slot).await;
+    request_signature(cluster, sharer, signer, &package).await;
+    cluster.get_host(signer).behavior.lock().alters_repeated_refines = false;
+}
+
+/// Shares `package` with the key of `sharer`, whose node learns nothing of it.
+async fn request_signature(
+    cluster: &mut Cluster,
+    sharer: HostIndex,
+    signer: HostIndex,
+    package: &TestPackage,
+) {
+    let header = ShareHeader {
+        core: package.signed.core,
+        shard_count: package.report.package_spec.erasure_shards,
+        mappings: package.bundle.mappings().clone(),
+    };
+    let messages = vec![codec::encode(&header), package.bundle.encoded().clone()];
+    FaultyPeer::start(cluster, sharer).send_request(signer, kind::SHARE_BUNDLE, messages).await;
+    cluster.restart([sharer]).await;
+}
+
+/// Takes packages to P2's bound: a bare quorum assures them, and the unreliable third loses its
+/// disks. Then enough of the remaining holders are silent for a while that no read can finish.
+pub async fn erode_holders(
+    cluster: &mut Cluster,
+    workload: &mut Workload,
+    injector: &mut FaultInjector,
+) {
+    *workload.counters.entry("erosions to P2's bound").or_default() += 1;
+    let (parameters, slot) = (cluster.parameters().clone(), cluster.get_slot());
+    let current_hosts = Vec::from_iter(
+        (0..parameters.validator_count).map(|index| cluster.get_holder(index, slot)),
+    );
+    let (mut holders, others): (Vec<_>, Vec<_>) =
+        injector.list_reliable_hosts().into_iter().partition(|host| current_hosts.contains(host));
+    let successors = Vec::from_iter(
+        others
+            .into_iter()
+            .filter(|&host| host > current_hosts[usize::from(cluster.get_host(host).validator)]),
+    );
+    let is_replaced = |cluster: &Cluster, host| {
+        successors
+            .iter()
+            .any(|&other| cluster.get_host(other).validator == cluster.get_host(host).validator)
+    };
+    let candidates =
+        Vec::from_iter(holders.iter().copied().filter(|&host| !is_replaced(cluster, host)));
+    let absent_count = usize::from(parameters.validator_count) - parameters.quorum();
+    let mut absent_hosts = candidates.into_iter().choose_multiple(&mut cluster.rng, absent_count);
+    holders.retain(|host| !absent_hosts.contains(host));
+    absent_hosts.extend(&successors);
+    tracing::info!(?absent_hosts, ?holders, "eroding");
+    cluster.kill(absent_hosts.iter().copied());
+    workload.run(cluster, 2.0).await;
+    workload.wait_for_submissions(cluster).await;
+    if let Some(&successor) = successors.first() {
+        let has_started = |cluster: &Cluster| {
+            cluster.get_holder(cluster.get_host(successor).validator, cluster.get_slot())
+                == successor
+        };
+        let _ = cluster.wait_until(3 * parameters.epoch_slots, has_started).await;
+    }
+    let idle_slots = cluster.rng.random_range(0..2 * parameters.epoch_slots);
+    cluster.wait_slots(idle_slots).await;
+
+    // This empties the signers' caches.
+    cluster.restart(holders.iter().copied()).await;
+    let silent_count = (holders.len() + 1).saturating_sub(parameters.recovery_threshold());
+    let weights = Vec::from_iter(
+        holders.iter().map(|&host| (host, if is_replaced(cluster, host) { 4 } else { 1 })),
+    );
+    let silent =
+        weights.choose_multiple_weighted(&mut cluster.rng, silent_count, |&(_, weight)| weight);
+    let silent_hosts =
+        Vec::from_iter(silent.expect("the weights are positive").map(|&(host, _)| host));
+    tracing::info!(?silent_hosts, "silencing");
+    cluster.kill(silent_hosts.iter().copied());
+    for host in injector.list_unreliable_hosts() {
+        injector.wipe_disk(cluster, host).await;
+    }
+    cluster.restart(absent_hosts).await;
+    cluster.wait_slots(1).await;
+    let reads = tokio::spawn(workload.read_by_receipt(cluster));
+    let silent_slots = cluster.rng.random_range(1..=MAX_SILENT_SLOTS);
+    cluster.wait_slots(silent_slots).await;
+    // An operator who acted on this answer could not restart those hosts.
+    super::retirement::list_released_hosts(cluster, workload, &injector.list_unreliable_hosts())
+        .await;
+    cluster.restart(silent_hosts).await;
+    reads.await.expect("a read does not panic");
+}
