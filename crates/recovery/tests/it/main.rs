@@ -4,4 +4,5 @@ mod bundles;
 mod cluster;
 mod hedging;
 mod lookups;
+mod repeated_requests;
 mod segments;

@@ -71,3 +71,19 @@ fn direct_and_buffered_access_agree_on_a_real_disk() {
     let report = store.scrub(usize::MAX).unwrap();
     assert_eq!((report.record_count, report.damaged_count), (86, 0));
 }
+
+/// Found by seed 4150 of the random simulation. A direct append rewrote the last block from memory,
+/// which hid its damage from the read before an assurance, although the sync had failed.
+#[test]
+fn a_failed_direct_append_does_not_hide_damage_in_the_last_block() {
+    let disk = MemoryFileSystem::new(3);
+    let (store, records) = (open_store(&disk), &create_mixed_records(1)[..2]);
+    store.append(&records[..1]).unwrap();
+    let location = locate_shard(&disk, &records[0]);
+    assert_ne!(location.range.end % 4096, 0);
+    flip_byte(&disk, &location.path, location.range.end - 1);
+    disk.set_fault(Some(Fault { kind: FaultKind::SyncError, after_operations: 0 }));
+    store.append(&records[1..]).unwrap_err();
+    let result = store.read_shard(&find_report(&store, &records[0]).unwrap());
+    assert!(matches!(result, Err(Error::Damaged { .. })));
+}
