@@ -1,5 +1,7 @@
 # A shared clock error that outlasted its correction
 
+This design was replaced by that of `slots-never-repeat.md`.
+
 All validators' clocks run four hours ahead, packages are signed, and the time source is corrected. The
 first release then refused every submission for four hours, also after restarts, and still reported
 itself ready. The tests are `simulation::clock_errors`.

@@ -42,7 +42,7 @@ impl Client {
         floors.sort_by_cached_key(|floor| Reverse(floor.now()));
         let floor = floors.get(parameters.confirmation_threshold() - 1).copied();
         let Some(floor) = floor.filter(is_ahead) else { return false };
-        self.clock.set_floor(Some(floor.now()));
+        self.clock.set_floor(floor.now());
         let offset = self.clock.get_offset();
         tracing::warn!(?offset, "following the network's time, which is ahead of the local clock");
         true

@@ -17,7 +17,7 @@ use tokio::{sync::broadcast, time::sleep};
 use crate::{
     Environment, Event, Settings, Timeline,
     addresses::Addresses,
-    chain::{Chain, ClockChecker, FloorKeeper, Peers, ScheduleFollower, ScheduleLog, load_floor},
+    chain::{Chain, ClockChecker, FloorKeeper, Peers, SavedFloor, ScheduleFollower, ScheduleLog},
     custody::{Custody, DataDirectory, DirectoryWatcher, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
@@ -109,13 +109,13 @@ impl Node {
         };
         let (directory, floor, schedule_log) = run_blocking(Pool::Short, move || {
             let directory = DataDirectory::open(file_system, store_config)?;
-            let floor = load_floor(&directory.files, &directory.signing_log, network.parameters());
+            let floor =
+                SavedFloor::load(&directory.files, &directory.signing_log, network.parameters());
             let schedule_log = ScheduleLog::load(directory.files.clone(), network);
             Ok::<_, StartError>((directory, floor, schedule_log))
         })
         .await?;
         let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
-        clock.set_floor(floor);
 
         let (schedule, chain_seed) =
             (schedule_log.schedule.clone(), seed.derive_random_seed(b"node"));
@@ -142,11 +142,11 @@ impl Node {
         let directory_watcher = directory.watch();
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
+        let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule =
             ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);
         ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
-        FloorKeeper::start(peers.clone(), files.clone(), &supervisor);
 
         let cache_bytes = (settings.cache_mib as usize) << 20;
         let custody = Custody::start(
@@ -247,6 +247,7 @@ impl Node {
             signer,
             assurer,
             schedule,
+            floor_keeper,
             retirement,
             tickets,
             addresses,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::{
     addresses::Addresses,
-    chain::{Chain, ScheduleFollower},
+    chain::{Chain, FloorKeeper, ScheduleFollower},
     custody::{Custody, Retirement, Synchronizer},
     distribution::Assurer,
     guarantor::Guarantor,
@@ -45,6 +45,7 @@ pub struct Server {
     pub reads: Reads,
     pub schedule: Arc<ScheduleFollower>,
     pub synchronizer: Arc<Synchronizer>,
+    pub floor_keeper: Arc<FloorKeeper>,
     pub retirement: Arc<Retirement>,
     pub tickets: Arc<Tickets>,
     pub addresses: Arc<Addresses>,
@@ -83,15 +84,6 @@ impl Server {
     ) -> Result<(), RequestError> {
         call.receive().await?;
         call.reply(&self.get_node_status()).await
-    }
-
-    /// Serves CE 234.
-    async fn serve_time(
-        &self,
-        mut call: Call<'_, methods::GetNetworkTime>,
-    ) -> Result<(), RequestError> {
-        call.receive().await?;
-        call.reply(&self.chain.get_network_time()).await
     }
 
     /// Serves CE 249.
@@ -145,7 +137,15 @@ impl Server {
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         let Self {
-            guarantor, reads, retirement, schedule, synchronizer, tickets, addresses, ..
+            guarantor,
+            floor_keeper,
+            reads,
+            retirement,
+            schedule,
+            synchronizer,
+            tickets,
+            addresses,
+            ..
         } = self;
         macro_rules! route {
             ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
@@ -185,7 +185,7 @@ impl Server {
             GetSegments: Anyone => reads.serve_segments,
 
             GetNodeStatus: Anyone => self.serve_status,
-            GetNetworkTime: Anyone => self.serve_time,
+            GetNetworkTime: Anyone => floor_keeper.serve_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
             GetProcessInfo: Anyone => self.serve_process_info,

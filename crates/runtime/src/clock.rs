@@ -51,23 +51,18 @@ pub struct FlooredClock {
     /// The wall clock is used while it is at most this far below the floor, so that errors of
     /// measurement do not accumulate in the floor.
     tolerance: Duration,
-    floor: RwLock<Option<TokioClock>>,
+    floor: RwLock<TokioClock>,
 }
 
 impl FlooredClock {
-    /// Creates a clock without a floor.
+    /// Creates a clock whose floor is the Unix epoch.
     pub fn new(wall_clock: Arc<dyn Clock>, tolerance: Duration) -> Self {
-        Self { wall_clock, tolerance, floor: RwLock::default() }
-    }
-
-    /// Returns the floor's present value.
-    pub fn get_floor(&self) -> Option<Duration> {
-        self.floor.read().as_ref().map(TokioClock::now)
+        Self { wall_clock, tolerance, floor: RwLock::new(TokioClock::new(Duration::ZERO)) }
     }
 
     /// Replaces the floor's present value.
-    pub fn set_floor(&self, floor: Option<Duration>) {
-        *self.floor.write() = floor.map(TokioClock::new);
+    pub fn set_floor(&self, floor: Duration) {
+        *self.floor.write() = TokioClock::new(floor);
     }
 
     /// Returns how far this clock is ahead of the wall clock.
@@ -76,7 +71,7 @@ impl FlooredClock {
     }
 
     fn get_offset_from(&self, wall_time: Duration) -> Duration {
-        let offset = self.get_floor().unwrap_or_default().saturating_sub(wall_time);
+        let offset = self.floor.read().now().saturating_sub(wall_time);
         if offset > self.tolerance { offset } else { Duration::ZERO }
     }
 }

@@ -4,7 +4,12 @@
 //! signed only at a time that a quorum has as its floor. After a correction of all wall clocks, the
 //! slot count therefore continues from the floors, also on a validator that has lost its disk.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::{Ordering, Reverse},
+    collections::BTreeMap,
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_protocol::{
     MAX_CLOCK_SKEW, Parameters, PeerDetails, Public, Reason, codec, messages::NetworkTime,
@@ -16,6 +21,7 @@ use coreguard_request::{
 use coreguard_runtime::{Clock, Pool, TokioClock, run_blocking};
 use coreguard_store::{SigningLog, StateFiles};
 use futures::StreamExt;
+use parking_lot::Mutex;
 use rand::Rng;
 use tokio::time::{sleep, timeout};
 
@@ -25,31 +31,40 @@ use super::{
     clock::{BACKOFF, CONCURRENT_QUERY_COUNT},
 };
 use crate::{
+    request::{Call, RequestError},
     supervisor::Supervisor,
     timing::{CLOCK_CHECK_INTERVAL, MIN_CLOCK_POLL_DURATION},
 };
 
-/// The floor in milliseconds since the Unix epoch, as of shortly before the newest slot.
+/// The floor and the clock's offset in milliseconds, as of shortly before the newest slot.
 const FLOOR_STATE: &str = "time-floor";
 
-/// Returns the floor at which an earlier run ended. It blocks on the disk.
-pub fn load_floor(
-    files: &StateFiles,
-    log: &SigningLog,
-    parameters: &Parameters,
-) -> Option<Duration> {
-    let saved = (files.read_state(FLOOR_STATE))
-        .inspect_err(|error| tracing::warn!(%error, "ignoring the stored time floor"));
-    let saved = saved.ok().flatten().and_then(|bytes| codec::decode(&bytes).ok());
-    // Release 0.1.0 kept no floor, and pruned the signing log by a clock that may have been ahead.
-    let pruned_end = log.get_pruned_slot_end().checked_sub(1);
-    saved.map(Duration::from_millis).max(pruned_end.map(|slot| parameters.get_slot_start(slot)))
+/// Where an earlier run ended.
+pub struct SavedFloor {
+    floor: Duration,
+    /// How far the network's time was ahead of the wall clock.
+    offset: Duration,
+}
+
+impl SavedFloor {
+    /// It blocks on the disk.
+    pub fn load(files: &StateFiles, log: &SigningLog, parameters: &Parameters) -> Self {
+        let saved = (files.read_state(FLOOR_STATE))
+            .inspect_err(|error| tracing::warn!(%error, "ignoring the stored time floor"));
+        let saved = saved.ok().flatten().and_then(|bytes| codec::decode::<[u64; 2]>(&bytes).ok());
+        let [floor, offset] = saved.unwrap_or_default().map(Duration::from_millis);
+        // Release 0.1.0 kept no floor, and pruned the signing log by a clock that may have been ahead.
+        let last_pruned_slot = log.get_pruned_slot_end().checked_sub(1);
+        let pruned_time = last_pruned_slot.map(|slot| parameters.get_slot_start(slot));
+        Self { floor: floor.max(pruned_time.unwrap_or_default()), offset }
+    }
 }
 
 /// One peer's [`NetworkTime`], relative to the local clock.
 #[derive(Clone, Copy)]
 struct Reading {
-    is_time_equal: bool,
+    /// Its time, compared with the local clock to within the skew.
+    time_order: Ordering,
     /// Whether its floor agrees too. It is then not asked again.
     is_floor_equal: bool,
     /// A lower bound on how far its floor is ahead of the local clock.
@@ -88,13 +103,33 @@ pub struct FloorKeeper {
     chain: Arc<Chain>,
     peers: Peers,
     files: Arc<StateFiles>,
+    /// What peers are told. After a start, the clock's own floor also assumes that the wall clock
+    /// was not set meanwhile, which only two thirds together can confirm.
+    proven_floor: Mutex<TokioClock>,
 }
 
 impl FloorKeeper {
-    pub fn start(peers: Peers, files: Arc<StateFiles>, supervisor: &Supervisor) {
-        let this = Arc::new(Self { chain: peers.chain.clone(), peers, files });
+    pub fn start(
+        peers: Peers,
+        files: Arc<StateFiles>,
+        saved: SavedFloor,
+        supervisor: &Supervisor,
+    ) -> Arc<Self> {
+        let (chain, proven_floor) = (peers.chain.clone(), Mutex::new(TokioClock::new(saved.floor)));
+        // A wall clock that has passed the floor may have been corrected, and needs no offset.
+        let assumed_floor = (chain.now() < saved.floor).then(|| chain.now() + saved.offset);
+        chain.clock.set_floor(saved.floor.max(assumed_floor.unwrap_or_default()));
+        let this = Arc::new(Self { chain, peers, files, proven_floor });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
-        supervisor.spawn_service("time floor storage", this.save_periodically());
+        supervisor.spawn_service("time floor storage", this.clone().save_periodically());
+        this
+    }
+
+    /// Serves CE 234.
+    pub async fn serve_time(&self, mut call: Call<'_, GetNetworkTime>) -> Result<(), RequestError> {
+        call.receive().await?;
+        let [time_ms, floor_ms] = [self.chain.now(), self.get_proven_floor()].map(to_milliseconds);
+        call.reply(&NetworkTime { time_ms, floor_ms }).await
     }
 
     async fn follow_peers(self: Arc<Self>) {
@@ -114,8 +149,8 @@ impl FloorKeeper {
 
     /// Asks each peer whose floor is not known to agree, and returns whether that had an effect.
     async fn run_round(&self, poll: &mut Poll, retry_index: u32, rng: &mut impl Rng) -> bool {
-        let (chain, quorum) = (&self.chain, self.chain.parameters().quorum());
-        poll.readings.retain(|_, reading| reading.is_time_equal);
+        let chain = &self.chain;
+        poll.readings.retain(|_, reading| reading.time_order.is_eq());
         let is_pending = |peer: &PeerDetails| {
             poll.readings.get(&peer.id.0).is_none_or(|last| !last.is_floor_equal)
         };
@@ -137,14 +172,32 @@ impl FloorKeeper {
             };
             poll.readings.extend(reading.map(|reading| (key, reading)));
         }
-        // Too few validators share this floor for any report to have been signed by it.
-        let is_outvoted = poll.readings.len() + 1 >= quorum
-            && poll.count_peers(|reading| reading.is_time_equal) + 1
-                < chain.parameters().confirmation_threshold();
-        if is_outvoted && !chain.clock.get_offset().is_zero() {
-            self.adopt_floor(poll);
-        }
+        self.give_up_floor(poll);
         false
+    }
+
+    /// Lowers the floor if too many validators are behind it for any report to have been signed by
+    /// it: a quorum would have kept it, and at most a third has lost it.
+    fn give_up_floor(&self, poll: &mut Poll) {
+        let (clock, parameters) = (&self.chain.clock, self.chain.parameters());
+        let behind_count = poll.count_peers(|reading| reading.time_order.is_lt());
+        if clock.get_offset().is_zero() {
+            return;
+        }
+        if behind_count >= parameters.quorum() - 1 {
+            self.adopt_floor(poll);
+        } else if behind_count >= parameters.confirmation_threshold() {
+            self.set_floor(self.get_proven_floor());
+        }
+    }
+
+    fn get_proven_floor(&self) -> Duration {
+        self.proven_floor.lock().now()
+    }
+
+    fn set_floor(&self, floor: Duration) {
+        *self.proven_floor.lock() = TokioClock::new(floor);
+        self.chain.clock.set_floor(floor);
     }
 
     /// Takes the next step that the readings justify, and returns whether there was one.
@@ -155,11 +208,12 @@ impl FloorKeeper {
         if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
             self.adopt_floor(poll);
         } else if !chain.agreement.is_confirmed() {
-            if poll.count_peers(|reading| reading.is_time_equal) + 1 < parameters.quorum() - 1 {
+            if poll.count_peers(|reading| reading.time_order.is_eq()) + 1 < parameters.quorum() - 1
+            {
                 return false;
             }
             self.save_floor(poll.clock.now()).await;
-            chain.clock.set_floor(Some(poll.clock.now()));
+            self.set_floor(poll.clock.now());
             chain.agreement.confirm_expiry_time(poll.clock);
         } else if poll.count_peers(|reading| reading.is_floor_equal) + 1 >= parameters.quorum() {
             // No earlier run can have signed a later anchor. Its clock was at most one skew ahead of
@@ -176,13 +230,13 @@ impl FloorKeeper {
 
     fn adopt_floor(&self, poll: &mut Poll) {
         let lead_ms = poll.select_lead_ms(self.chain.parameters());
-        let floor_ms = (self.chain.now().as_millis() as u64).saturating_add_signed(lead_ms);
-        self.chain.clock.set_floor(Some(Duration::from_millis(floor_ms)));
+        let floor_ms = (to_milliseconds(self.chain.now())).saturating_add_signed(lead_ms);
+        self.set_floor(Duration::from_millis(floor_ms));
         *poll = Poll::new(&self.chain);
     }
 
     async fn fetch_reading(&self, peer: &PeerDetails) -> Option<Reading> {
-        let get_time_ms = || self.chain.now().as_millis() as u64;
+        let get_time_ms = || to_milliseconds(self.chain.now());
         let send_ms = get_time_ms();
         let NetworkTime { time_ms, floor_ms } =
             match self.peers.call::<GetNetworkTime>(peer, &()).await {
@@ -194,11 +248,11 @@ impl FloorKeeper {
                 reply => reply.ok()?,
             };
         let (receive_ms, skew_ms) = (get_time_ms(), MAX_CLOCK_SKEW.as_millis() as u64);
-        let plausible_ms = send_ms.saturating_sub(skew_ms)..=receive_ms + skew_ms;
-        let is_time_equal = plausible_ms.contains(&time_ms);
+        let plausible_ms = send_ms.min(receive_ms).saturating_sub(skew_ms)..=receive_ms + skew_ms;
+        let time_order = time_ms.cmp(&time_ms.clamp(*plausible_ms.start(), *plausible_ms.end()));
         Some(Reading {
-            is_time_equal,
-            is_floor_equal: is_time_equal && floor_ms >= *plausible_ms.start(),
+            time_order,
+            is_floor_equal: time_order.is_eq() && floor_ms >= *plausible_ms.start(),
             floor_lead_ms: i64::try_from(floor_ms).unwrap_or(i64::MAX) - receive_ms as i64,
         })
     }
@@ -213,8 +267,8 @@ impl FloorKeeper {
             let next_start = parameters.get_slot_start(parameters.get_slot(time).saturating_add(1));
             sleep(next_start.saturating_sub(time).min(parameters.slot_duration())).await;
             if chain.agreement.is_confirmed() {
-                let floor = chain.now().max(chain.clock.get_floor().unwrap_or_default());
-                chain.clock.set_floor(Some(floor));
+                let floor = chain.now().max(self.get_proven_floor());
+                self.set_floor(floor);
                 self.save_floor(floor).await;
             }
             let offset = chain.clock.get_offset();
@@ -229,8 +283,13 @@ impl FloorKeeper {
     }
 
     async fn save_floor(&self, floor: Duration) {
-        let (files, value) = (self.files.clone(), codec::encode(&(floor.as_millis() as u64)));
+        let value = codec::encode(&[floor, self.chain.clock.get_offset()].map(to_milliseconds));
+        let files = self.files.clone();
         // The store reports a failing disk, and peers supply the floor after a restart.
         let _ = run_blocking(Pool::Short, move || files.write_state(FLOOR_STATE, &value)).await;
     }
+}
+
+fn to_milliseconds(duration: Duration) -> u64 {
+    duration.as_millis() as u64
 }

@@ -20,7 +20,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
-    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode, messages::NetworkTime,
+    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
 };
 use coreguard_runtime::{Clock, FlooredClock};
 use rand::SeedableRng;
@@ -30,7 +30,7 @@ use tokio::time::Instant;
 pub use self::{
     agreement::ClockAgreement,
     clock::ClockChecker,
-    floor::{FloorKeeper, load_floor},
+    floor::{FloorKeeper, SavedFloor},
     peers::Peers,
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
@@ -71,11 +71,6 @@ impl Chain {
     /// Returns the later of the wall clock and the floor. Peers may not have confirmed it.
     pub fn now(&self) -> Duration {
         self.clock.now()
-    }
-
-    pub fn get_network_time(&self) -> NetworkTime {
-        let floor = self.clock.get_floor().unwrap_or_default();
-        NetworkTime { time_ms: self.now().as_millis() as u64, floor_ms: floor.as_millis() as u64 }
     }
 
     pub fn get_current_slot(&self) -> Slot {

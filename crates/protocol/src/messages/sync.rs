@@ -48,9 +48,10 @@ pub struct NodeStatus {
 /// A validator's view of the time from which slots are counted, in milliseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct NetworkTime {
-    /// As in [`NodeStatus`]: the later of its wall clock and `floor_ms`.
+    /// As in [`NodeStatus`]: at least its wall clock and `floor_ms`.
     pub time_ms: u64,
-    /// A time that two thirds of the validators confirmed, plus the time that has passed since, or 0.
+    /// A time that two thirds of the validators confirmed, or else 0, plus the time for which it has
+    /// run since.
     pub floor_ms: u64,
 }
 

@@ -3,7 +3,7 @@
 
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{
-    codec,
+    Slot, codec,
     messages::{ShareHeader, kind},
 };
 use rand::{
@@ -15,7 +15,9 @@ use super::{MAX_RESYNC_SLOTS, faults::FaultInjector, workload::Workload};
 use crate::{Cluster, FaultyPeer, HostIndex, TestPackage};
 
 /// A read's timeout is 20 slots or more.
-const MAX_SILENT_SLOTS: u32 = 10;
+const MAX_SILENT_SLOTS: Slot = 10;
+/// Exceeds the length of a run.
+const LONG_ERROR_SLOTS: Slot = 1_200;
 
 /// Puts all clocks ahead and corrects them, around the loss of a guarantor's disk. That guarantor
 /// is asked twice for a signature that never becomes a guarantee.
@@ -60,6 +62,13 @@ pub async fn correct_all_clocks(
     cluster.wait_for_slot(slot).await;
     request_signature(cluster, sharer, signer, &package).await;
     cluster.get_host(signer).behavior.lock().alters_repeated_refines = false;
+
+    // An outage that is longer than the network's offset would end it, and move the slots.
+    for error_slots in [LONG_ERROR_SLOTS, 0] {
+        cluster.set_clocks_ahead(error_slots);
+        cluster.wait_slots(2).await;
+    }
+    cluster.follow_host_time(sharer);
 }
 
 /// Shares `package` with the key of `sharer`, whose node learns nothing of it.

@@ -202,6 +202,41 @@ fn failure_mode_17_saved_sync_progress_does_not_hide_missed_packages() {
     });
 }
 
+/// The validators that kept the newest floor are too few to raise the others'.
+#[test]
+fn old_floors_and_empty_disks_together_do_not_take_the_time_back() {
+    run(async |cluster| {
+        step_clocks(cluster, ERROR_SLOTS).await;
+        step_clocks(cluster, 0).await;
+        cluster.kill(0..2);
+        cluster.wait_slots(30).await;
+        cluster.kill(2..4);
+        (4..7).for_each(|host| cluster.wipe_disk(host));
+        cluster.restart([0, 1, 4, 5, 6, 7, 8]).await;
+        cluster.wait_slots(10).await;
+        cluster.restart(2..4).await;
+        certify_after_step(cluster).await;
+        assert_network_slot(cluster, cluster.list_hosts());
+    });
+}
+
+#[test]
+fn clocks_that_were_behind_until_a_restart_do_not_advance_the_slot() {
+    for (host_count, remaining_error_ms) in [(9, 0), (5, -1_800_000)] {
+        run(async |cluster| {
+            (0..host_count).for_each(|host| cluster.get_host(host).set_clock_offset(-3_600_000));
+            cluster.wait_slots(2).await;
+            certify_small(cluster, 0).await;
+            cluster.kill(0..host_count);
+            (0..host_count)
+                .for_each(|host| cluster.get_host(host).set_clock_offset(remaining_error_ms));
+            cluster.restart(0..host_count).await;
+            certify_after_step(cluster).await;
+            assert_network_slot(cluster, cluster.list_hosts());
+        });
+    }
+}
+
 #[test]
 fn faulty_third_and_a_wrong_clock_together_do_not_advance_the_slot() {
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;

@@ -1,0 +1,19 @@
+# When a replaced validator may stop
+
+`status` took the successor's word that it was complete. That rested on polls in which a predecessor that was
+down counted as holding nothing, and on a backfill that moved on after a timeout. In both
+`replaced_validator_may_not_stop_…` tests, following the operator guide lost a certified package.
+
+| Option | Why not |
+|---|---|
+| Count silence as "unknown" in the successor's polls | After the predecessor has rightly stopped, one guarantee without shards keeps the successor incomplete until it expires. It also cannot miss what it has never heard of. |
+| The predecessor collects one assurance per shard (CE 206) | 137 million signatures at full load |
+| Compare digests of slot ranges | The successor usually holds more, so the digests differ. |
+| The predecessor names its shards, 512 per request, and the successor signs each page | Chosen |
+
+A pass runs only when somebody asks (CE 236), and goes from the oldest shard to the newest. The successor copies in
+the other direction, so an early pass costs one request. A whole pass at full load is 270,000 requests, and the
+answer meanwhile is that of the last pass. That duration was not measured.
+
+The predecessor waits for the end of the epoch after its last one, in which a certificate still accepts it and it can
+still gain shards. The successor's statement covers expired packages, so the predecessor's clock decides nothing.
