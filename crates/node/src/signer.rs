@@ -41,9 +41,8 @@ impl Signer {
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
     pub fn get_first_signable_anchor(&self) -> Result<Slot, Refusal> {
+        self.check_synced()?;
         (self.chain.agreement.get_first_signable_anchor())
-            .zip(self.progress.get_caught_up_from())
-            .map(|(first_new_anchor, caught_up_from)| first_new_anchor.max(caught_up_from))
             .ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 
