@@ -15,6 +15,7 @@ mod file_system;
 mod frame;
 mod identity;
 mod index;
+#[cfg(feature = "fault-injection")]
 mod inspect;
 mod log;
 mod record;
@@ -25,10 +26,11 @@ mod store;
 mod types;
 
 pub use error::{Error, SigningError};
-pub use file_system::{
-    Fault, FaultKind, File, FileLock, FileSystem, MemoryFileSystem, OsFileSystem,
-};
+#[cfg(feature = "fault-injection")]
+pub use file_system::{Fault, FaultKind, MemoryFileSystem};
+pub use file_system::{File, FileLock, FileSystem, OsFileSystem};
 pub use identity::Identity;
+#[cfg(feature = "fault-injection")]
 pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};
 pub use log::Log;
 pub use signing::SigningLog;

@@ -1,5 +1,6 @@
 //! The file system interface. Fault injection wraps it and simulation replaces it.
 
+#[cfg(feature = "fault-injection")]
 mod memory;
 mod monitored;
 mod os;
@@ -10,6 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+#[cfg(feature = "fault-injection")]
 pub use memory::{Fault, FaultKind, MemoryFileSystem};
 pub(crate) use monitored::{Monitored, WriteFailures};
 pub use os::OsFileSystem;
