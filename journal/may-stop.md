@@ -17,3 +17,6 @@ answer meanwhile is that of the last pass. That duration was not measured.
 
 The predecessor waits for the end of the epoch after its last one, in which a certificate still accepts it and it can
 still gain shards. The successor's statement covers expired packages, so the predecessor's clock decides nothing.
+
+A faulty pair can give a shard to the predecessor alone, and the successor then excludes that report and never signs for
+it. The predecessor drops such a shard from its statement once it has read the exclusion in the seals of a quorum.

@@ -91,7 +91,7 @@ define_methods! {
     GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
     ConfirmHandover = CONFIRM_HANDOVER:
-        Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<Option<Signature>>;
+        Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<HandoverReply>;
     CheckMayStop = CHECK_MAY_STOP: () => Small<bool>;
     GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
     GetCoreQueue = GET_CORE_QUEUE: Small<CoreIndex> => Small<CoreQueue>;

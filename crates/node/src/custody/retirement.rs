@@ -1,16 +1,24 @@
 //! Decides whether this validator, once it is replaced, may stop. See `journal/may-stop.md`.
 //!
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
-//! and needs that validator's signature that it stores them too (CE 235).
+//! and needs that validator's signature that it stores them too (CE 235). The only exception is a
+//! report that a quorum has excluded, which never gets a certificate.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures,
-    messages::{HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS},
+    messages::{
+        HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS, SealScope,
+    },
 };
-use coreguard_request::methods::{CheckMayStop, ConfirmHandover};
+use coreguard_request::{
+    methods::{CheckMayStop, ConfirmHandover},
+    seals::{SealReader, SealTally, SlotVotes},
+};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
@@ -25,8 +33,8 @@ use crate::{
 
 /// CE 236 waits this long for the result of a new pass, and then answers with the last one.
 const PASS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A long pass survives this many unanswered requests in a row.
-const MAX_RETRY_COUNT: u32 = 4;
+/// A pass fails after this many unanswered requests in a row.
+const MAX_ATTEMPT_COUNT: u32 = 5;
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
 
 /// A [`HandoverStatement`] that the store's index has shown to be true.
@@ -39,13 +47,13 @@ impl VerifiedHandover {
 }
 
 impl Catalog {
-    /// Returns `None` if a shard of `statement` that is anchored from `first_anchor` on is missing.
+    /// Returns the reply to send instead if a shard of `statement` that is anchored from `first_anchor` on is missing.
     pub fn verify_handover(
         &self,
         parameters: &Parameters,
         statement: HandoverStatement,
         first_anchor: Slot,
-    ) -> Result<Option<VerifiedHandover>, RequestError> {
+    ) -> Result<Result<VerifiedHandover, HandoverReply>, RequestError> {
         for group in
             statement.positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot)
         {
@@ -53,13 +61,15 @@ impl Catalog {
             let anchors = slot..slot.saturating_add(1);
             let held =
                 self.list_held(parameters, statement.validator, anchors, None, usize::MAX)?;
-            if slot >= first_anchor
-                && group.iter().any(|position| held.binary_search(position).is_err())
-            {
-                return Ok(None);
+            let missing = group.iter().find(|position| held.binary_search(position).is_err());
+            if let Some(&position) = missing.filter(|_| slot >= first_anchor) {
+                return Ok(Err(match self.find_at(position)? {
+                    Some(_) => HandoverReply::ShardMissing,
+                    None => HandoverReply::GuaranteeMissing(position),
+                }));
             }
         }
-        Ok(Some(VerifiedHandover(statement)))
+        Ok(Ok(VerifiedHandover(statement)))
     }
 
     /// Returns the first `limit` reports after `after` whose shard of index `validator` is stored.
@@ -82,6 +92,8 @@ pub struct Retirement {
     chain: Arc<Chain>,
     peers: Peers,
     catalog: Catalog,
+    /// The stored reports that a quorum is known to have excluded.
+    excluded: Mutex<BTreeSet<ListPosition>>,
     pass_requested: Notify,
     /// When the last finished pass started, and whether every shard was confirmed in it.
     last_pass: watch::Sender<(Instant, bool)>,
@@ -93,6 +105,7 @@ impl Retirement {
             chain: peers.chain.clone(),
             peers,
             catalog,
+            excluded: Mutex::default(),
             pass_requested: Notify::new(),
             last_pass: watch::Sender::new((Instant::now(), false)),
         });
@@ -139,7 +152,7 @@ impl Retirement {
                 let positions = run_blocking(Pool::Background, list).await?;
                 let is_last = positions.len() < MAX_REQUESTED_POSITIONS;
                 after = positions.last().copied();
-                self.confirm_page(&successor, &HandoverStatement { validator, positions }).await?;
+                self.confirm_page(&successor, HandoverStatement { validator, positions }).await?;
                 if is_last {
                     break;
                 }
@@ -166,20 +179,64 @@ impl Retirement {
     async fn confirm_page(
         &self,
         successor: &Validator,
-        statement: &HandoverStatement,
+        mut statement: HandoverStatement,
     ) -> Result<(), RequestError> {
-        let (peer, network) = (successor.to_peer(), self.chain.network());
-        for retry_index in 0..=MAX_RETRY_COUNT {
-            match self.peers.call::<ConfirmHandover>(&peer, statement).await {
-                Ok(Some(signature))
-                    if statement.is_signed_by(network, successor.ed25519, signature) =>
+        loop {
+            statement.positions.retain(|position| !self.excluded.lock().contains(position));
+            match self.request_signature(successor, &statement).await? {
+                HandoverReply::Signed(signature)
+                    if statement.is_signed_by(
+                        self.chain.network(),
+                        successor.ed25519,
+                        signature,
+                    ) =>
                 {
                     return Ok(());
                 }
-                Ok(_) => return Err(Reason::NotFound.into()),
+                HandoverReply::GuaranteeMissing(position)
+                    if statement.positions.contains(&position)
+                        && self.is_excluded(position).await =>
+                {
+                    self.excluded.lock().insert(position);
+                }
+                _ => return Err(Reason::NotFound.into()),
+            }
+        }
+    }
+
+    async fn request_signature(
+        &self,
+        successor: &Validator,
+        statement: &HandoverStatement,
+    ) -> Result<HandoverReply, RequestError> {
+        for retry_index in 0..MAX_ATTEMPT_COUNT {
+            match self.peers.call::<ConfirmHandover>(&successor.to_peer(), statement).await {
+                Ok(reply) => return Ok(reply),
                 Err(_) => sleep(BACKOFF.get_delay(retry_index, self.chain.own_key)).await,
             }
         }
         Err(Reason::Timeout.into())
+    }
+
+    /// Returns whether the seals of a quorum of the current validators exclude `position`.
+    async fn is_excluded(&self, ListPosition { anchor_slot, report_hash }: ListPosition) -> bool {
+        let parameters = self.chain.parameters();
+        let scope =
+            SealScope::new(parameters, anchor_slot..anchor_slot.saturating_add(1), BTreeSet::new());
+        let reader =
+            SealReader::new(&self.peers.endpoint, TrafficClass::Background, parameters, scope);
+        let count_votes = |tally: &SealTally| {
+            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
+            listed.get(&report_hash).copied().unwrap_or(unlisted)
+        };
+        let epoch =
+            self.chain.get_latest_epoch(parameters.get_epoch_index(self.chain.get_current_slot()));
+        let queries = Vec::from_iter(
+            (epoch.roster().validators.iter())
+                .map(|validator| reader.query_index(validator.to_peer(), &[])),
+        );
+        let is_known = |tally: &SealTally| count_votes(tally).is_exclusion_known(parameters);
+        reader.run(queries, parameters.confirmation_threshold(), is_known).await;
+        count_votes(&reader.into_tally()).is_excluded_by_quorum(parameters)
     }
 }

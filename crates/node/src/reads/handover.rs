@@ -3,7 +3,7 @@
 use coreguard_protocol::{
     Reason,
     codec::Encode,
-    messages::{ListPosition, ShardParts},
+    messages::{HandoverReply, ListPosition, ShardParts},
 };
 use coreguard_request::methods::{CheckShards, ConfirmHandover, CopyShards};
 
@@ -61,9 +61,11 @@ impl Reads {
         let verify = move |catalog: &Catalog| {
             catalog.verify_handover(chain.parameters(), statement, chain.get_expired_anchor_end())
         };
-        let handover = read.run_job(verify).await?;
-        read.reply(&handover.map(|handover| self.signer.sign_handover(&handover)).transpose()?)
-            .await
+        let reply = match read.run_job(verify).await? {
+            Ok(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),
+            Err(reply) => reply,
+        };
+        read.reply(&reply).await
     }
 }
 

@@ -17,6 +17,17 @@ pub struct HandoverStatement {
     pub positions: Vec<ListPosition>,
 }
 
+/// The answer of an index's current holder to a [`HandoverStatement`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum HandoverReply {
+    /// The statement is true.
+    Signed(Signature),
+    /// The first shard that it lacks is one whose guarantee it stores.
+    ShardMissing,
+    /// The first shard that it lacks is of this report, which it may have excluded.
+    GuaranteeMissing(ListPosition),
+}
+
 impl HandoverStatement {
     /// Signs the statement. The shards must already be durable.
     pub fn sign(&self, network: &Network, key: &SigningKey) -> Signature {

@@ -98,7 +98,7 @@ pub const CHECK_SHARDS: u8 = 232;
 pub const GET_SCHEDULE_RANGE: u8 = 233;
 /// `-> FIN`, `<- NetworkTime`.
 pub const GET_NETWORK_TIME: u8 = 234;
-/// `-> HandoverStatement`, `<- Option<Ed25519 Signature>`: the acceptor's, if the statement is true.
+/// `-> HandoverStatement`, `<- HandoverReply`, from a replaced validator to its successor.
 pub const CONFIRM_HANDOVER: u8 = 235;
 /// `-> FIN`, `<- Bool`: whether the acceptor is a replaced validator that may stop.
 pub const CHECK_MAY_STOP: u8 = 236;

@@ -2,8 +2,13 @@
 
 use std::slice::from_ref;
 
+use coreguard_protocol::Slot;
+
 use super::workload::Workload;
 use crate::{Cluster, HostIndex, Violation};
+
+const RELEASE_POLL_INTERVAL_SLOTS: Slot = 8;
+const MAX_RELEASE_POLL_COUNT: usize = 8;
 
 /// Returns the hosts that `status` says may stop. The successor of each must have its shards, unless
 /// it is one of `unreliable_hosts`.
@@ -41,4 +46,31 @@ pub async fn list_released_hosts(
         }
     }
     hosts
+}
+
+/// Requires that each replaced validator that still runs is told to stop.
+pub async fn wait_until_released(cluster: &mut Cluster, workload: &mut Workload) {
+    let oldest_anchor =
+        |cluster: &Cluster| cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
+    // `status` lists it from the end of its last epoch until the end of retention.
+    let is_due = |cluster: &Cluster, host| {
+        let (validator, slot) = (cluster.get_host(host).validator, cluster.get_slot());
+        let earlier_slot = slot.saturating_sub(2 * cluster.parameters().epoch_slots);
+        cluster.get_holder(validator, earlier_slot) > host
+            && cluster.get_holder(validator, oldest_anchor(cluster)) <= host
+    };
+    let mut hosts = cluster.list_running_hosts();
+    for _ in 0..MAX_RELEASE_POLL_COUNT {
+        hosts.retain(|&host| is_due(cluster, host));
+        if hosts.is_empty() {
+            return;
+        }
+        let released_hosts = list_released_hosts(cluster, workload, &[]).await;
+        hosts.retain(|host| !released_hosts.contains(host));
+        cluster.wait_slots(RELEASE_POLL_INTERVAL_SLOTS).await;
+    }
+    hosts.retain(|&host| is_due(cluster, host));
+    if !hosts.is_empty() {
+        cluster.observer.report(Violation::NoProgress(format!("hosts {hosts:?} may not stop")));
+    }
 }

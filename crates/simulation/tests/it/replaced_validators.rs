@@ -5,8 +5,13 @@
 use std::slice::from_ref;
 
 use coreguard_client::Source;
-use coreguard_protocol::{Signature, Slot, codec, messages::kind};
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_protocol::{
+    Signature, Slot, codec,
+    messages::{HandoverReply, kind},
+};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, TestPackage,
+};
 
 use crate::{history_admission::stall_replies, support::*};
 
@@ -107,7 +112,7 @@ fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards
         assert!(may_stop().await);
 
         cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            let forged = codec::encode(&Some(Signature([1; 64].into())));
+            let forged = codec::encode(&HandoverReply::Signed(Signature([1; 64].into())));
             Some(if context.kind == kind::CONFIRM_HANDOVER { forged } else { message })
         }));
         assert!(!may_stop().await);
@@ -125,5 +130,34 @@ fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards
         );
         assert!(!may_stop().await);
         cluster.get_host(successor).behavior.lock().rewrite = None;
+    });
+}
+
+#[test]
+fn shard_of_a_report_that_a_quorum_has_excluded_does_not_keep_a_replaced_validator() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+        let (package, predecessor) =
+            (certify_small(cluster, 0).await, list_non_guarantors(cluster, 0)[0]);
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, slot);
+        let successor = cluster.replace_validator(predecessor, 100);
+        cluster.publish_schedule().await;
+        // No other validator copies a guarantee of a slot that is this old.
+        cluster.wait_slots(6).await;
+        FaultyPeer::start(cluster, pair[0]).push_shard(predecessor, &forgery).await.unwrap();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
+        cluster.restart([pair[0], successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+
+        let client = cluster.create_client();
+        assert_eq!(
+            cluster
+                .list_assurers(&client, &forgery.guarantee)
+                .await
+                .iter()
+                .find(|&&host| host == successor),
+            None
+        );
+        assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
     });
 }
