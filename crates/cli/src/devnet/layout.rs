@@ -185,10 +185,10 @@ impl Layout {
         let mut config = String::from(
             "network_file = \"../network.json\"\nkey_file = \"validator.key\"\ndata_directory = \"data\"\n",
         );
-        config += &format!("link_mbit = {LOOPBACK_MBIT}\n");
         if usize::from(validator_count) > available_parallelism()?.get() {
             config += "worker_threads = 1\n";
         }
+        config += &format!("\n[settings]\nlink_mbit = {LOOPBACK_MBIT}\n");
         if validator_count > MAX_VALIDATORS_WITH_RPC && index >= LARGE_NETWORK_RPC_COUNT {
             config += "\n[rpc]\nis_enabled = false\n";
         }
