@@ -39,10 +39,6 @@ mod supervisor;
 mod tickets;
 mod timing;
 
-fn is_switched(name: &str) -> bool {
-    std::env::var("EXPERIMENT").is_ok_and(|names| names.split(',').any(|other| other == name))
-}
-
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;
 pub use events::{CpuTimes, Event, Milestone, Timeline};

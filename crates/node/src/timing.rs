@@ -180,7 +180,6 @@ impl Timing {
             prefault_delay: slot / 3,
             commit_interval: match parameters.validator_count {
                 ..MIN_PACED_VALIDATOR_COUNT => Duration::ZERO,
-                _ if crate::is_switched("nocommitwait") => Duration::ZERO,
                 _ => MAX_COMMIT_INTERVAL.min(slot / 100),
             },
         };

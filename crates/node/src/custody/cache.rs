@@ -114,9 +114,6 @@ impl PackageCache {
     /// `delay` after each large package, touches the memory that the next one will need. The
     /// allocator retains it, so the page faults do not happen on that package's critical path.
     pub async fn prefault_memory(&self, delay: Duration) {
-        while crate::is_switched("noprefault") {
-            sleep(delay).await;
-        }
         loop {
             self.large_insertion.notified().await;
             sleep(delay).await;

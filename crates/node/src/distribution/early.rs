@@ -62,7 +62,7 @@ impl Distributor {
         let (bundle_shards, segment_shards, is_worthwhile) = match shards {
             EarlyShards::DuringRefine { bundle_shards, has_spare_cpu } => {
                 let min_len =
-                    if has_spare_cpu || crate::is_switched("during") { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
+                    if has_spare_cpu { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
                 (bundle_shards, None, bundle_shard_len >= min_len)
             }
             EarlyShards::AfterRefine(bundle_shards, segment_shards) => (
@@ -71,7 +71,7 @@ impl Distributor {
                 bundle_shard_len + segment_shards_len >= MIN_EARLY_LEN,
             ),
         };
-        if crate::is_switched("noearly") || !is_worthwhile || task.collector.borrow().has_quorum() {
+        if !is_worthwhile || task.collector.borrow().has_quorum() {
             return;
         }
         let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };

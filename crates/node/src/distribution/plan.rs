@@ -245,7 +245,6 @@ impl ScatterPlan {
             (Some(push_start), _) => push_start,
             (None, _) if state.attempt_count > 0 => return Some(self.start),
             (None, Presence::Absent) => return Some(self.start),
-            (None, Presence::Unsigned) if crate::is_switched("nounsigned") => self.start,
             (None, Presence::Unsigned) => {
                 return Some(self.median_instant? + self.timing.forward_delay);
             }

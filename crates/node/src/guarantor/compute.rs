@@ -57,7 +57,6 @@ impl Computation<'_> {
         let send_bundle_shards = async {
             // Assurers receive their own cores' bundles at about this time, and for about as long.
             let delay = job.get_age().min(self.chain.timing.max_early_delay);
-            let delay = if crate::is_switched("nodelay") { delay * 0 } else { delay };
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
             let has_spare_cpu = self.reservation.has_spare_cpu();
             let shards = EarlyShards::DuringRefine { bundle_shards: &shards, has_spare_cpu };
