@@ -97,6 +97,7 @@ impl Relay {
             VerifiedGuarantee::verify(&*self.chain, codec::decode(&encoded_guarantee)?)?;
         let (message, memory) = request.receive_reserved(&self.memory, MAX_BATCH_LEN).await?;
         request.receive_end().await?;
+        request.sender.set_dormant(true);
         let shards = split_shards(&message)?;
         let holders = self.chain.get_assuring_epoch(&guarantee)?;
         let members = Rows::new(self.chain.parameters())

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use coreguard_coding::run_with_threads;
 use coreguard_protocol::{
     Assurance, Certificate, Parameters, Signature, ValIndex, VerifiedGuarantee,
 };
@@ -123,7 +124,10 @@ impl Collector {
         let epoch = chain.parameters().get_epoch_index(guarantee.slot());
         let assurances: Vec<_> = entries.iter().map(|&(assurance, _)| assurance).collect();
         let (chain, guarantee) = (chain.clone(), guarantee.clone());
-        let verify = move || Assurance::verify_all(&*chain, &guarantee, epoch, &assurances);
+        // Waking helper threads costs more CPU time than a batch takes.
+        let verify = move || {
+            run_with_threads(1, || Assurance::verify_all(&*chain, &guarantee, epoch, &assurances))
+        };
         let validity = run_blocking(Pool::Short, verify).await;
         self.assurances.send_modify(|set| {
             for ((assurance, provenance), &is_valid) in entries.into_iter().zip(&validity) {

@@ -38,6 +38,9 @@ pub struct ScatterPlan {
     /// When half of the own third had answered, which measures how long a healthy third takes.
     median_instant: Option<Instant>,
     quorum_instant: Option<Instant>,
+    /// When to ask the retry budget again after it has refused. A timer per target would wake an
+    /// overloaded node hundreds of times per package.
+    budget_instant: Instant,
 }
 
 struct TargetState {
@@ -47,8 +50,6 @@ struct TargetState {
     push_start: Option<Instant>,
     attempt_count: u32,
     last_completion: Instant,
-    /// When to ask the retry budget again after it has refused.
-    budget_instant: Instant,
 }
 
 /// Shards to send in one stream.
@@ -94,7 +95,6 @@ impl ScatterPlan {
             push_start: None,
             attempt_count: 0,
             last_completion: start,
-            budget_instant: start,
         };
         Self {
             quorum: parameters.quorum(),
@@ -106,6 +106,7 @@ impl ScatterPlan {
             targets: targets.into_iter().map(to_state).collect(),
             median_instant: None,
             quorum_instant: None,
+            budget_instant: start,
         }
     }
 
@@ -151,6 +152,9 @@ impl ScatterPlan {
                 (Urgency::Critical, shortfall.div_ceil(2))
             }
         };
+        if now < self.budget_instant {
+            actions.timeout = actions.timeout.map(|timeout| timeout.max(self.budget_instant));
+        }
         ready.sort_unstable();
         let (backoff, push_timeout) = (self.get_backoff(), self.get_expectation_timeout());
         for (is_takeover, attempt_count, presence, target_index) in ready {
@@ -160,12 +164,14 @@ impl ScatterPlan {
             }
             // An owner that has signed and is late may be waiting for a faulty relay.
             let is_duplicate = is_takeover && presence == Presence::Signed;
-            if (attempt_count > 0 || is_duplicate)
-                && !view.try_retry(state.count_unassured(), urgency)
-            {
-                state.budget_instant = now + backoff.get_delay(0, state.get_seed());
-                actions.limit_timeout(Some(state.budget_instant));
-                continue;
+            if attempt_count > 0 || is_duplicate {
+                if now >= self.budget_instant && !view.try_retry(state.count_unassured(), urgency) {
+                    self.budget_instant = now + backoff.get_delay(0, state.get_seed());
+                }
+                if now < self.budget_instant {
+                    actions.limit_timeout(Some(self.budget_instant));
+                    continue;
+                }
             }
             if is_takeover {
                 takeover_count = takeover_count.saturating_sub(state.count_unassured());
@@ -227,7 +233,7 @@ impl ScatterPlan {
         let delay = retry_index.map(|index| self.get_backoff().get_delay(index, state.get_seed()));
         let delay =
             delay.unwrap_or_default() * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
-        Some(not_before.max(state.last_completion + delay).max(state.budget_instant))
+        Some(not_before.max(state.last_completion + delay))
     }
 
     fn get_backoff(&self) -> Backoff {

@@ -120,23 +120,21 @@ impl<'a> Pusher<'a> {
         let Distributor { chain, endpoint, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
         let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
-        let list_relays = || -> Vec<PeerDetails> {
-            (Rows::new(chain.parameters()).list_relays(validators[0], holders.index()))
-                .map(|index| holders.get_validator(index).to_peer())
-                .filter(|peer| !is_unreachable(peer))
-                .collect()
-        };
+        let candidates = Rows::new(chain.parameters()).list_relays(validators[0], holders.index());
+        let reachable_relays = candidates
+            .map(|index| holders.get_validator(index).to_peer())
+            .filter(|peer| !is_unreachable(peer));
         loop {
-            let relays = list_relays();
-            let position = rank.checked_rem(relays.len()).ok_or(Reason::Timeout)?;
+            let mut relays = reachable_relays.clone().cycle().skip(rank);
+            let relay = relays.next().ok_or(Reason::Timeout)?;
             tokio::select! {
                 biased;
-                result = self.send_to_relay(&relays[position], validators, class) => return result,
-                () = self.wait_until_lost(&relays[position], validators.len()) => {}
+                result = self.send_to_relay(&relay, validators, class) => return result,
+                () = self.wait_until_lost(&relay, validators.len()) => {}
             }
             // A dead peer is noticed only by sending to it. Its successors may be dead too, and
             // finding that out one after another would take the slot.
-            for successor in relays.into_iter().skip(position + 1).take(PROBED_RELAY_COUNT) {
+            for successor in relays.take(PROBED_RELAY_COUNT) {
                 let endpoint = endpoint.clone();
                 supervisor.spawn("relay probe", async move {
                     let probe = call::<GetNodeStatus>(&endpoint, &successor, class, &());
@@ -152,14 +150,12 @@ impl<'a> Pusher<'a> {
         loop {
             endpoint.wait_until_unreachable(&relay.id).await;
             let start = Instant::now();
-            while endpoint.get_peer_state(&relay.id).is_unreachable {
-                if start.elapsed() >= load.get_queueing_delay() * UNREACHABLE_DELAY_FACTOR
-                    && load.try_retry(shard_count, Urgency::Critical)
-                {
-                    return;
-                }
-                sleep(RELAY_CHECK_INTERVAL).await;
+            sleep(load.get_queueing_delay() * UNREACHABLE_DELAY_FACTOR).await;
+            let has_answered = endpoint.get_peer_state(&relay.id).answered_at > Some(start);
+            if !has_answered && load.try_retry(shard_count, Urgency::Critical) {
+                return;
             }
+            sleep(RELAY_CHECK_INTERVAL).await;
         }
     }
 
@@ -174,6 +170,8 @@ impl<'a> Pusher<'a> {
             .map(|&validator| (validator, self.get_shard(validator).into()))
             .collect();
         let mut stream = self.distributor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
+        // Pings for every waiting row would keep an overloaded relay from catching up.
+        stream.set_dormant(true);
         stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {

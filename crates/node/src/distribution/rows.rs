@@ -59,7 +59,7 @@ impl Rows {
         self,
         member: ValIndex,
         epoch: EpochIndex,
-    ) -> impl Iterator<Item = ValIndex> {
+    ) -> impl Iterator<Item = ValIndex> + Clone {
         let members = self.get_members(member);
         let member_count = members.len();
         members.cycle().skip(epoch as usize % member_count).take(member_count)
