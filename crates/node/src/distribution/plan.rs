@@ -222,6 +222,10 @@ impl ScatterPlan {
             Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
             None if duty == Duty::Own => self.start,
             None if is_served => self.start + timing.slot / 2,
+            // Another relay has no batches to add the row to, so it wakes every member for one shard.
+            None if self.is_relayed && owner_presence == Presence::Signed => {
+                self.start + self.get_expectation_timeout()? + timing.relay_retry_delay
+            }
             // The first backup goes first, and a late owner needs its downlink for the bundle.
             None if duty == Duty::SecondBackup || state.is_owner() => {
                 self.start + self.get_expectation_timeout()?
