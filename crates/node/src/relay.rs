@@ -32,6 +32,10 @@ use crate::{
 
 /// A member's answer waits for the rest of its row for `relay_interval / LINGER_DIVISOR`.
 const LINGER_DIVISOR: u32 = 16;
+/// A member commits one batch of a relay at a time, so more would queue there without bound once a
+/// commit takes longer than `relay_interval`. Here, waiting shards merge into one batch. The second
+/// covers a round trip that exceeds `relay_interval`.
+const MAX_BATCHES_IN_FLIGHT: usize = 2;
 const QUEUE_MEMORY_BYTES: usize = 128 << 20;
 
 pub struct Relay {
@@ -40,10 +44,15 @@ pub struct Relay {
     load: Arc<LoadMonitor>,
     supervisor: Supervisor,
     assurer: Arc<Assurer>,
-    /// The next batch for each assurer.
-    queues: Mutex<BTreeMap<Public, (PeerDetails, Vec<QueuedShard>)>>,
+    queues: Mutex<BTreeMap<Public, MemberQueue>>,
     shard_queued: Notify,
     memory: MemoryBudget,
+}
+
+struct MemberQueue {
+    holder: PeerDetails,
+    shards: Vec<QueuedShard>,
+    in_flight_count: usize,
 }
 
 struct QueuedShard {
@@ -117,7 +126,10 @@ impl Relay {
         for (validator, encoded_shard) in shards {
             let holder = holders.get_validator(validator).to_peer();
             let queued = QueuedShard { validator, encoded_shard, row: row.clone() };
-            self.queues.lock().entry(holder.id.0).or_insert((holder, Vec::new())).1.push(queued);
+            let mut queues = self.queues.lock();
+            let entry = queues.entry(holder.id.0);
+            let empty_queue = MemberQueue { holder, shards: Vec::new(), in_flight_count: 0 };
+            entry.or_insert(empty_queue).shards.push(queued);
         }
         drop(row);
         self.shard_queued.notify_one();
@@ -153,21 +165,30 @@ impl Relay {
     async fn forward_batches(self: Arc<Self>) {
         loop {
             self.shard_queued.notified().await;
-            for (holder, mut queue) in std::mem::take(&mut *self.queues.lock()).into_values() {
-                while !queue.is_empty() {
-                    let batch = take_batch(&mut queue);
-                    let (relay, holder) = (self.clone(), holder.clone());
-                    self.supervisor.spawn("relay batch", async move {
-                        // The guarantor sends again whatever stays unassured.
-                        let _ = timeout(
-                            relay.load.scale_duration(RELAY_BATCH_TIMEOUT),
-                            relay.forward(&holder, batch),
-                        )
-                        .await;
-                    });
+            self.queues.lock().retain(|_, queue| {
+                if queue.in_flight_count < MAX_BATCHES_IN_FLIGHT {
+                    while !queue.shards.is_empty() {
+                        queue.in_flight_count += 1;
+                        let batch = take_batch(&mut queue.shards);
+                        let task = self.clone().run_batch(queue.holder.clone(), batch);
+                        self.supervisor.spawn("relay batch", task);
+                    }
                 }
-            }
+                queue.in_flight_count > 0
+            });
             sleep(self.get_scaled_interval()).await;
+        }
+    }
+
+    async fn run_batch(self: Arc<Self>, holder: PeerDetails, batch: Vec<QueuedShard>) {
+        let batch_timeout = self.load.scale_duration(RELAY_BATCH_TIMEOUT);
+        // The guarantor sends again whatever stays unassured.
+        let _ = timeout(batch_timeout, self.forward(&holder, batch)).await;
+        let mut queues = self.queues.lock();
+        let queue = queues.get_mut(&holder.id.0).expect("a queue outlasts its batches");
+        queue.in_flight_count -= 1;
+        if !queue.shards.is_empty() {
+            self.shard_queued.notify_one();
         }
     }
 
