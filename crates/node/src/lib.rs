@@ -39,13 +39,6 @@ mod supervisor;
 mod tickets;
 mod timing;
 
-static COUNTS: parking_lot::Mutex<std::collections::BTreeMap<(&str, usize), usize>> =
-    parking_lot::Mutex::new(std::collections::BTreeMap::new());
-
-fn count_event(name: &'static str, key: usize, amount: usize) {
-    *COUNTS.lock().entry((name, key)).or_default() += amount;
-}
-
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;
 pub use events::{CpuTimes, Event, Milestone, Timeline};

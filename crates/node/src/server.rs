@@ -57,7 +57,6 @@ impl Server {
     pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
         while let Some(incoming) = endpoint.accept().await {
             let (server, mut request) = (self.clone(), Request::new(incoming));
-            crate::count_event("k", request.kind.into(), 1);
             supervisor.spawn("stream handler", async move {
                 if let Err(RequestError(refusal)) = server.handle(&mut request).await {
                     let Request { peer, kind, .. } = request;

@@ -23,18 +23,6 @@ impl Synchronizer {
         for round in 1u64.. {
             sleep(slot_duration).await;
             self.custody.cache.release_encoding();
-            crate::count_event("delay", 0, self.load.get_queueing_delay().as_millis() as usize);
-            let schedule = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
-            let fields: Vec<usize> =
-                schedule.split(' ').map(|field| field.parse().unwrap_or(0)).collect();
-            crate::count_event("CPU", 0, fields[13] + fields[14]);
-            crate::count_event("MB", 0, fields[23] / 256);
-            let counts = std::mem::take(&mut *crate::COUNTS.lock());
-            let slot = self.chain.get_current_slot();
-            let lines = counts
-                .iter()
-                .map(|((name, key), count)| format!("DBG {slot} {name}{key} {count}\n"));
-            eprint!("{}", lines.collect::<String>());
             let anchor_end = self.chain.get_expired_anchor_end();
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;

@@ -132,7 +132,6 @@ impl<'a> Pusher<'a> {
                 result = self.send_to_relay(&relay, validators, class) => return result,
                 () = self.wait_until_lost(&relay, validators.len()) => {}
             }
-            crate::count_event("lost", 0, 1);
             // A dead peer is noticed only by sending to it. Its successors may be dead too, and
             // finding that out one after another would take the slot.
             for successor in relays.take(PROBED_RELAY_COUNT) {

@@ -87,8 +87,6 @@ impl Distributor {
             }
             for push in actions.pushes {
                 let target_index = push.target_index;
-                let name = if plan.quorum_instant().is_some() { "post" } else { "pre" };
-                crate::count_event(name, push.relay_rank.map_or(9, |rank| rank.min(1)), 1);
                 let (delivery, abort_handle) = abortable(pusher.deliver(push, class));
                 abort_handles.insert(target_index, abort_handle);
                 pushes.push(delivery.map(move |_| target_index));
