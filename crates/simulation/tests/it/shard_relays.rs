@@ -1,11 +1,22 @@
 //! Small shards reach their assurers whatever the relay of their row does.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use coreguard_client::PackageBuilder;
+use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
-use coreguard_protocol::{Assurance, Signature, codec, messages::kind};
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_protocol::{
+    Assurance, Signature, codec,
+    messages::{RelayReply, ShardParts, kind},
+};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
@@ -44,6 +55,40 @@ fn make_relay_lie(cluster: &Cluster, relay: HostIndex) {
             }
             _ => Some(message),
         }));
+}
+
+#[test]
+fn shards_for_a_slow_member_merge_into_fewer_batches() {
+    const ROW_COUNT: u32 = 40;
+    const MEMBER: HostIndex = 1;
+    run_with_relay(async |cluster, relay, package| {
+        let guarantee = certify(cluster, &package).await.guarantee().encode();
+        let shard_index = cluster.parameters().get_shard_index(package.signed.core, MEMBER);
+        let shard = ShardParts::from(package.shards.get_shard(shard_index).unwrap());
+        let messages = vec![guarantee, codec::encode(&vec![(MEMBER, shard)])];
+        let batch_count = Arc::new(AtomicUsize::new(0));
+        let counter = batch_count.clone();
+        cluster.get_host(relay).behavior.lock().rewrite =
+            Some(Box::new(move |context, message| {
+                if (context.kind, context.peer) == (kind::PUSH_SHARDS, get_peer(MEMBER).id) {
+                    counter.fetch_add(1, Ordering::Relaxed);
+                }
+                Some(message)
+            }));
+        let slow_link = Link { delay: Duration::from_millis(900), ..cluster.link };
+        cluster.network.set_link(MEMBER, slow_link);
+
+        let sender = FaultyPeer::start(cluster, 8);
+        let replies = join_all((0..ROW_COUNT).map(async |row_index| {
+            sleep(Duration::from_millis(150) * row_index).await;
+            sender.send_request(relay, kind::RELAY_SHARDS, messages.clone()).await.unwrap()
+        }));
+        for reply in replies.await {
+            assert_eq!(RelayReply::decode(&reply).unwrap().assurances.len(), 1);
+        }
+        // Two batches per round trip, for 6 s and a last round trip.
+        assert!(batch_count.load(Ordering::Relaxed) <= 16, "{batch_count:?}");
+    });
 }
 
 #[test]
