@@ -143,6 +143,20 @@ fn five_times_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
 }
 
 #[test]
+fn endless_package_leaves_the_next_ones_of_its_builder_inside_their_slots() {
+    run_with(build_config(), async |cluster| {
+        let builder = Builder::new(cluster, get_builder_key(), 0);
+        drop(builder.offer(cluster, 100 * SLOT));
+        let mut offers = Offers::new();
+        for _ in 0..6 {
+            cluster.wait_slots(1).await;
+            offers.push(builder.offer(cluster, LIGHT_REFINE_TIME));
+        }
+        assert_all_within(offers, SLOT).await;
+    });
+}
+
+#[test]
 fn overload_with_a_dead_guarantor_keeps_the_throughput() {
     run_with(build_config(), async |cluster| {
         cluster.kill([cluster.get_guarantors(0)[0]]);

@@ -15,6 +15,9 @@ pub const MAX_STARTED_COUNT: usize = 4;
 /// Builders' CPU times count as equal within this fraction of a slot, so that two ordinary packages
 /// run in sequence and not interleaved.
 const QUANTA_PER_SLOT: u32 = 4;
+/// After running for this many quanta, a committed job lets its builder's newest package try for one,
+/// since that may be a short one. Each failed try wastes a seventh of the CPU time at most.
+const PROTECTED_QUANTA: u32 = 6;
 /// A job that gets no CPU for this long is cancelled, so that its builder can go elsewhere.
 const MAX_WAIT_SLOTS: u32 = 2;
 /// A builder's history is forgotten after this many slots without a package.
@@ -75,9 +78,9 @@ struct Entry {
     run_time: Duration,
     /// When it last ran, or else was queued.
     wait_start: Instant,
-    /// Whether it was fresh when it started. If its builder's next package could then preempt it,
-    /// no package that takes longer than a slot would ever finish.
-    is_committed: bool,
+    /// Present if it is committed: the `run_time` up to which no package of its builder preempts it.
+    /// Otherwise no package that takes longer than a slot would ever finish.
+    protection_end: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -142,8 +145,9 @@ impl Queue {
         let mut work = BTreeMap::from([(claim.account, job_time * receiving_count)]);
         for entry in self.entries.values().filter(|entry| self.may_precede(entry, claim)) {
             let account = entry.claim.account;
-            *work.entry(account).or_default() +=
-                self.estimate_job_time(account).saturating_sub(entry.run_time);
+            let protection_end = entry.protection_end.filter(|_| entry.is_older_than(claim));
+            let end = self.estimate_job_time(account).min(protection_end.unwrap_or(Duration::MAX));
+            *work.entry(account).or_default() += end.saturating_sub(entry.run_time);
         }
         // Another builder gets no more CPU time than this one meanwhile.
         let own_work = work[&claim.account] + job_time;
@@ -172,7 +176,7 @@ impl Queue {
         let (phase, run_time) = (Phase::Queued, Duration::ZERO);
         self.entries.insert(
             id,
-            Entry { claim, phase, memory: None, run_time, wait_start, is_committed: false },
+            Entry { claim, phase, memory: None, run_time, wait_start, protection_end: None },
         );
         id
     }
@@ -218,12 +222,10 @@ impl Queue {
                 }
                 phase => phase,
             };
-            let is_fresh = self.is_fresh(&self.entries[&id].claim);
-            let entry = self.entries.get_mut(&id).expect("`order` lists entries");
-            entry.is_committed |= phase == Phase::Running && is_fresh;
-            entry.phase = phase;
+            self.entries.entry(id).and_modify(|entry| entry.phase = phase);
             running_count += usize::from(phase == Phase::Running);
         }
+        self.update_protections();
         self.list_phases() != previous_phases
     }
 
@@ -260,10 +262,30 @@ impl Queue {
     }
 
     fn may_precede(&self, entry: &Entry, claim: &Claim) -> bool {
-        let is_overtaken = entry.claim.account == claim.account
-            && !entry.is_committed
-            && entry.claim.anchor_slot < claim.anchor_slot;
-        entry.needs_cpu() && self.time.slot < entry.claim.term_end_slot && !is_overtaken
+        entry.needs_cpu()
+            && self.time.slot < entry.claim.term_end_slot
+            && (entry.is_protected() || !entry.is_older_than(claim))
+    }
+
+    /// Commits each job that runs while it is fresh, unless it has preempted a committed one. That
+    /// one is protected again once the newer has run for a quantum without finishing.
+    fn update_protections(&mut self) {
+        let quantum = self.slot_duration / QUANTA_PER_SLOT;
+        let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
+        for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
+            let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
+            let is_fresh = self.is_fresh(&claim);
+            let preempted = self.entries.values_mut().find(|entry| {
+                entry.phase == Phase::Paused && entry.is_committed() && entry.is_older_than(&claim)
+            });
+            match preempted {
+                Some(entry) if run_time >= quantum => entry.protect(quantum),
+                None if is_fresh && protection_end.is_none() => {
+                    self.entries.entry(id).and_modify(|entry| entry.protect(quantum));
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Returns whether `claim` has its builder's newest anchor, and can still be on time. The previous
@@ -280,7 +302,7 @@ impl Queue {
         Rank {
             is_for_earlier_core: self.time.slot >= claim.term_end_slot,
             used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
-            is_preemptible: !entry.is_committed,
+            is_preemptible: !entry.is_protected(),
             anchor_slot: Reverse(claim.anchor_slot),
             package_hash: claim.package_hash,
         }
@@ -289,8 +311,7 @@ impl Queue {
     /// Returns whether `id` got a thread and memory, after cancelling as many of `later_entries` as
     /// that takes. Committed work for the current core is spared, or builders would undo each other's.
     fn acquire_resources(&mut self, id: EntryId, later_entries: &[(Rank, EntryId)]) -> bool {
-        let mut victims = (later_entries.iter().rev())
-            .filter(|(rank, _)| rank.is_for_earlier_core || rank.is_preemptible);
+        let mut later_entries = later_entries.iter().rev();
         loop {
             let started_count = self.entries.values().filter(|entry| entry.is_started()).count();
             if started_count < MAX_STARTED_COUNT
@@ -299,7 +320,11 @@ impl Queue {
                 self.entries.entry(id).and_modify(|entry| entry.memory = Some(permit));
                 return true;
             }
-            let Some((_, victim)) = victims.find(|(_, id)| self.entries[id].is_started()) else {
+            let victim = later_entries.find(|(rank, id)| {
+                let entry = &self.entries[id];
+                entry.is_started() && (rank.is_for_earlier_core || !entry.is_committed())
+            });
+            let Some((_, victim)) = victim else {
                 return false;
             };
             self.entries.entry(*victim).and_modify(Entry::cancel);
@@ -310,6 +335,23 @@ impl Queue {
 impl Entry {
     fn cancel(&mut self) {
         (self.phase, self.memory) = (Phase::Cancelled, None);
+    }
+
+    fn protect(&mut self, quantum: Duration) {
+        self.protection_end = Some(self.run_time + quantum * PROTECTED_QUANTA);
+    }
+
+    fn is_committed(&self) -> bool {
+        self.protection_end.is_some()
+    }
+
+    fn is_protected(&self) -> bool {
+        self.protection_end.is_some_and(|end| self.run_time < end)
+    }
+
+    /// Returns whether `claim` is of the same builder, and has a newer anchor.
+    fn is_older_than(&self, claim: &Claim) -> bool {
+        self.claim.account == claim.account && self.claim.anchor_slot < claim.anchor_slot
     }
 
     fn is_started(&self) -> bool {

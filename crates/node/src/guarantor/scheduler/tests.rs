@@ -113,6 +113,24 @@ fn new_package_preempts_a_backlog_but_not_one_that_started_fresh() {
 }
 
 #[test]
+fn long_package_lets_a_newer_one_try_for_a_quantum_after_each_one_and_a_half_slots() {
+    let mut harness = Harness::new(1);
+    let long = harness.insert(1, 0, 1);
+    harness.advance_to(SLOT_MS);
+    let ids = [long, harness.insert(1, 1, 1)];
+    for (time_ms, expected) in [
+        (8_999, [Running, Queued]),
+        (9_000, [Paused, Running]),
+        (10_500, [Paused, Running]),
+        (10_501, [Running, Paused]),
+        (19_500, [Running, Paused]),
+    ] {
+        harness.advance_to(time_ms);
+        assert_eq!(harness.get_phases(ids), expected, "{time_ms}");
+    }
+}
+
+#[test]
 fn current_core_preempts_an_earlier_one_at_once() {
     let mut harness = Harness::new(1);
     harness.advance_to(10 * SLOT_MS - 1);
