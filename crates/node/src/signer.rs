@@ -93,7 +93,8 @@ impl Signer {
 
     /// Refuses until R peers agree with the clock and the newest guarantees are fetched.
     fn check_synced(&self) -> Result<(), Refusal> {
-        let synced = self.chain.agreement.get_agreed_time().and(self.progress.get_caught_up_from());
+        let synced =
+            self.chain.agreement.get_agreed_time().filter(|_| self.progress.is_caught_up());
         synced.map(drop).ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 

@@ -128,8 +128,21 @@ impl Cluster {
         DiskContent { stats, missing_shard_counts: absent_count..=unreadable_count }
     }
 
+    /// Opens the disk of host `index`, which must have no process.
+    pub fn open_store(&self, index: HostIndex) -> Store {
+        self.open_disk(index, self.get_host(index).disk.clone()).expect("the disk is usable")
+    }
+
     /// Opens a copy of the disk as a starting node would.
     fn open_disk_copy(&self, index: HostIndex) -> Result<Store, coreguard_store::Error> {
+        self.open_disk(index, self.get_host(index).disk.snapshot())
+    }
+
+    fn open_disk(
+        &self,
+        index: HostIndex,
+        disk: MemoryFileSystem,
+    ) -> Result<Store, coreguard_store::Error> {
         let host = self.get_host(index);
         let config = StoreConfig {
             directory: DATA_DIRECTORY.into(),
@@ -139,7 +152,7 @@ impl Cluster {
             },
             retention_slots: self.parameters().retention_slots,
         };
-        Store::open(Arc::new(host.disk.snapshot()), config)
+        Store::open(Arc::new(disk), config)
     }
 
     pub(crate) fn find_missing_shards(

@@ -21,8 +21,8 @@ pub struct SyncProgress {
 
 #[derive(Default)]
 struct Progress {
-    /// Guarantees from this anchor slot on were fetched from peers after the start.
-    caught_up_from: Option<Slot>,
+    /// Whether the guarantees from the previous slot on were fetched from peers after the start.
+    is_caught_up: bool,
     /// Anchor slots below this one are closed, and their missing shards are counted.
     settled_end: Slot,
     /// The newest anchor slots that were compared with peers without a gap.
@@ -37,8 +37,8 @@ impl SyncProgress {
         }
     }
 
-    pub fn get_caught_up_from(&self) -> Option<Slot> {
-        self.progress.borrow().caught_up_from
+    pub fn is_caught_up(&self) -> bool {
+        self.progress.borrow().is_caught_up
     }
 
     /// Waits until there are slots that are neither closed nor recent, as after an outage.
@@ -76,8 +76,8 @@ impl SyncProgress {
         self.progress.borrow().settled_end
     }
 
-    pub(super) fn set_caught_up_from(&self, anchor_slot: Slot) {
-        self.progress.send_modify(|progress| progress.caught_up_from = Some(anchor_slot));
+    pub(super) fn set_caught_up(&self) {
+        self.progress.send_modify(|progress| progress.is_caught_up = true);
     }
 
     pub(super) fn set_recent(&self, recent: Range<Slot>) {

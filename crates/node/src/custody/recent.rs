@@ -39,7 +39,7 @@ impl Synchronizer {
         // `Signer` signs no anchor before `first_slot`, so older history can wait for spare time.
         let first_slot = slot.saturating_sub(RECENT_AGE_SLOTS);
         self.retry(|| self.compare_listings(first_slot..Slot::MAX)).await;
-        progress.set_caught_up_from(first_slot);
+        progress.set_caught_up();
         tracing::info!(slot, "synced with peers");
         let mut recent = 0..0;
         loop {

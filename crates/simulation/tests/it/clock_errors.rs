@@ -237,6 +237,26 @@ fn clocks_that_were_behind_until_a_restart_do_not_advance_the_slot() {
     }
 }
 
+/// Release 0.1.0 pruned the signing log by its clock, and refused every anchor before that mark.
+#[test]
+fn network_whose_signing_logs_were_pruned_into_the_future_continues_from_there() {
+    run(async |cluster| {
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(1).await;
+        for host in cluster.list_hosts() {
+            let (store, anchor_slot) =
+                (cluster.open_store(host), ERROR_SLOTS + Slot::from(host % 2));
+            store.signing_log().record([1; 32], [2; 32], anchor_slot, 0).unwrap();
+            store.signing_log().prune(0).unwrap();
+        }
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(2).await;
+        cluster.follow_host_time(0);
+        let (package, _) = certify_after_step(cluster).await;
+        assert!(package.signed.anchor_slot > ERROR_SLOTS);
+    });
+}
+
 #[test]
 fn faulty_third_and_a_wrong_clock_together_do_not_advance_the_slot() {
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
