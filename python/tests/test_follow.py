@@ -64,8 +64,9 @@ async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_p
                 assert not follower.cursor.finished
                 assert [each.is_certified for each in await client.list_packages(0)] == [True] * 3
 
-                # Validator 2 completes the quorum of clocks, but confirms no shard.
+                # Validator 2 completes the quorum of clocks and seals, but confirms no shard.
                 replies = {209: [encode_int(1 << 60, 8) + bytes(9)], 208: [], 232: []}
+                replies[214] = [bytes(4) + 8 * b"\xff" + b"\1\0"]
                 async with (
                     devnet.mock_validators([0, 2], replies) as (mock_network, _),
                     Client(mock_network) as other_client,
@@ -189,3 +190,19 @@ async def test_first_request_after_a_restart_replaces_the_stale_connections():
                 cursor = Cursor.create(devnet.network, [0])
                 await read_hashes(other_client.follow_packages(cursor), 1)
                 assert (await client.collect_receipt(guarantee)).guarantee == guarantee
+
+
+async def test_follower_keeps_a_sealed_report_that_every_lister_omits(monkeypatch):
+    async def request_empty_page(*_):
+        return ()
+
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6) as devnet:
+        parameters = devnet.network.parameters
+        async with Client(devnet.network) as client:
+            hashes = await submit_blocks(devnet, client, [0], "omitted")
+            end = Position(parameters.get_current_slot() + 1)
+            monkeypatch.setattr("coreguard.listing._request_page", request_empty_page)
+            follower = client.follow_packages(Cursor.create(devnet.network, [0]))
+            assert await read_hashes(follower, 1) == hashes
+            await assert_idle_until(follower, lambda cursor: cursor.boundary >= end)
+            assert not follower.cursor.undecided

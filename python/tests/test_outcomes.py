@@ -26,7 +26,7 @@ from coreguard import (
     build_package,
 )
 from coreguard.journal import JournalEntry
-from coreguard.outcome import get_denial_slots
+from coreguard.outcome import get_settled_slot
 
 CRASHING_BUILDER = """
 import asyncio, os, signal, sys
@@ -75,16 +75,15 @@ async def test_killed_builder_resumes_inside_and_after_the_signing_window(
     assert not path.exists()
 
 
-async def test_expiry_needs_every_guarantor_and_permits_a_new_anchor(rotating_devnet, tmp_path):
+async def test_expiry_needs_a_quorum_of_seals_and_permits_a_new_anchor(rotating_devnet, tmp_path):
     devnet = rotating_devnet
     package = devnet.build_package(0, b"unsent", anchor_slot=0)
-    await devnet.wait_for_slot(get_denial_slots(devnet.network.parameters, 0).start)
+    await devnet.wait_for_slot(get_settled_slot(devnet.network.parameters, 0))
     with Journal(tmp_path / "journal") as journal:
         journal.append_entry(JournalEntry(0, 0, package.hash))
-        # The other five validators are a quorum.
-        guarantor = min(devnet.network.get_guarantors(0, 0))
+        # The other four validators are one short of a quorum.
         async with (
-            devnet.mock_validators([guarantor], {209: []}) as (network, _),
+            devnet.mock_validators([0, 1], {214: []}) as (network, _),
             Client(network) as client,
         ):
             with pytest.raises(OutcomeUnknownError):

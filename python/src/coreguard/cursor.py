@@ -32,7 +32,7 @@ class Cursor:
     finished: frozenset[Position] = frozenset()
     """The positions from `boundary` on that are done."""
     undecided: frozenset[Position] = frozenset()
-    """Guaranteed reports of settled slots, which a quorum may still confirm."""
+    """Reports of closed slots that a quorum has neither confirmed nor excluded."""
 
     @classmethod
     def create(

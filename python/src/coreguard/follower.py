@@ -13,16 +13,20 @@ from .cursor import Cursor
 from .errors import CoreguardError, ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
 from .lookup import fetch_guarantee, request_node_status
-from .outcome import get_denial_slots
 from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position, Report
+from .seals import ClosedSlots, fetch_closed_slots, get_max_scope_slots
 from .search import fetch_header
 
 _logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECS = 0.1
+# With a very short retention, the boundary passes slots this long before they expire unclosed.
+_EXPIRY_MARGIN_SLOTS = 8
+# Liars can list reports that do not exist. The boundary waits rather than record more of them.
+_MAX_UNDECIDED_COUNT = 4096
 
 
 class Follower:
@@ -73,33 +77,63 @@ class Follower:
             await asyncio.sleep(_POLL_INTERVAL_SECS)
 
     async def _run_pass(self, *, is_complete: bool) -> AsyncIterator[Guarantee]:
-        settled_end_slot = 0
-        if is_complete:
-            with suppress(UnavailableError):
-                settled_end_slot = await self._fetch_settled_end_slot()
-            async for guarantee in self._resolve_undecided():
+        """Lists one scope of seals at a time, so that the boundary keeps up with the listing."""
+        has_closed_scope = True
+        while has_closed_scope:
+            cursor, end_slot = self._cursor, self._parameters.get_anchor_end_slot()
+            start = max(cursor.boundary.anchor_slot, self._parameters.get_first_retained_slot())
+            scope = range(start, end_slot)[: get_max_scope_slots(self._parameters, cursor.cores)]
+            closed = ClosedSlots(0, frozenset())
+            if is_complete:
+                with suppress(UnavailableError):
+                    closed = await self._fetch_closed_slots(scope)
+                async for guarantee in self._resolve_undecided():
+                    yield guarantee
+            has_closed_scope = scope.stop <= closed.end_slot < end_slot
+            slots = scope if has_closed_scope else range(start, end_slot)
+            async for guarantee in self._list_slots(slots, closed, is_complete=is_complete):
                 yield guarantee
-        cursor = self._cursor
+            has_closed_scope &= self._cursor.boundary.anchor_slot >= scope.stop
+
+    async def _list_slots(
+        self, slots: range, closed: ClosedSlots, *, is_complete: bool
+    ) -> AsyncIterator[Guarantee]:
+        cursor, closed_end_slot = self._cursor, closed.end_slot
         listing = Listing(self._peers, cursor.cores, cursor.is_new, is_complete=is_complete)
-        slots = range(cursor.boundary.anchor_slot, self._parameters.get_anchor_end_slot())
+        sealed_positions = sorted(closed.positions, reverse=True)
         async for guarantees, end_slot in listing.fetch_batches(slots):
             # The caller may have paused since the previous batch for longer than retention.
             if self._has_expired(self._parameters.get_current_slot()):
-                await self._fetch_settled_end_slot()
+                await self._apply_retention()
                 raise UnavailableError("the cursor has expired by the local clock only")
-            async for guarantee in self._select_certified(guarantees, settled_end_slot):
+            # A report that the listing lacks may still be certified, unless a quorum excludes it.
+            while sealed_positions and sealed_positions[-1].anchor_slot < end_slot:
+                position = sealed_positions.pop()
+                if position in guarantees or not self._cursor.is_new(position):
+                    continue
+                if len(self._cursor.undecided) < _MAX_UNDECIDED_COUNT:
+                    self._cursor = self._cursor.mark_undecided(position)
+                else:
+                    closed_end_slot = min(closed_end_slot, position.anchor_slot)
+            async for guarantee in self._select_certified(guarantees, closed_end_slot):
                 yield guarantee
-            self._cursor = self._cursor.advance_boundary(min(end_slot, settled_end_slot))
+            self._cursor = self._cursor.advance_boundary(min(end_slot, closed_end_slot))
 
-    async def _fetch_settled_end_slot(self) -> int:
-        """Returns the first unsettled anchor slot, and applies retention, by a quorum's clocks."""
-        parameters, confirmed_slot = self._parameters, await self._fetch_confirmed_slot()
+    async def _fetch_closed_slots(self, scope: range) -> ClosedSlots:
+        expiry_slot = await self._apply_retention() + _EXPIRY_MARGIN_SLOTS
+        start = max(scope.start, expiry_slot + 1 - self._parameters.get_retention_end_slot(0))
+        slots = range(start, max(start, scope.stop))
+        return await fetch_closed_slots(self._peers, self._cursor.cores, slots)
+
+    async def _apply_retention(self) -> int:
+        """Drops what has expired by a quorum's clocks, and returns the slot of those clocks."""
+        confirmed_slot = await self._fetch_confirmed_slot()
         if self._has_expired(confirmed_slot):
             raise ExpiredCursorError(self._cursor.boundary.anchor_slot)
         for position in self._cursor.undecided:
-            if parameters.get_retention_end_slot(position.anchor_slot) <= confirmed_slot:
+            if self._parameters.get_retention_end_slot(position.anchor_slot) <= confirmed_slot:
                 self._cursor = self._cursor.mark_done(position)
-        return confirmed_slot + 1 - get_denial_slots(parameters, 0).start
+        return confirmed_slot
 
     async def _fetch_confirmed_slot(self) -> int:
         parameters, times_ms = self._parameters, []
@@ -122,34 +156,34 @@ class Follower:
     async def _resolve_undecided(self) -> AsyncIterator[Guarantee]:
         peers, guarantees = self._peers, []
         for position, count in (await count_holders(peers, sorted(self._cursor.undecided))).items():
-            if count.minimum >= self._parameters.quorum:
-                validators = await peers.fetch_current_validators()
-                guarantee = await fetch_guarantee(peers, validators, position.report_hash)
-                if self._has_builder(guarantee.report):
-                    guarantees.append(guarantee)
-                    continue
-            elif count.maximum >= self._parameters.recovery_threshold:
+            # Repair may certify the others at any time during retention.
+            if count.minimum < self._parameters.quorum:
                 continue
-            self._cursor = self._cursor.mark_done(position)
+            validators = await peers.fetch_current_validators()
+            guarantee = await fetch_guarantee(peers, validators, position.report_hash)
+            if guarantee.report.core in self._cursor.cores and self._has_builder(guarantee.report):
+                guarantees.append(guarantee)
+            else:
+                self._cursor = self._cursor.mark_done(position)
         for _, group in groupby(guarantees, lambda each: each.report.anchor_slot):
             for guarantee in await self._sort_by_imports(list(group)):
                 yield guarantee
 
     async def _select_certified(
-        self, guarantees: Mapping[Position, Guarantee], settled_end_slot: int
+        self, guarantees: Mapping[Position, Guarantee], closed_end_slot: int
     ) -> AsyncIterator[Guarantee]:
         candidates = [p for p, each in guarantees.items() if self._has_builder(each.report)]
         counts = await count_holders(self._peers, candidates)
         for slot, positions in groupby(guarantees, lambda position: position.anchor_slot):
             # Advancing at each slot keeps `Cursor.finished` short while catching up.
-            self._cursor = self._cursor.advance_boundary(min(slot, settled_end_slot))
+            self._cursor = self._cursor.advance_boundary(min(slot, closed_end_slot))
             certified = []
             for position in positions:
                 if position not in counts:
                     self._cursor = self._cursor.mark_done(position)
                 elif counts[position].minimum >= self._parameters.quorum:
                     certified.append(guarantees[position])
-                elif slot < settled_end_slot:
+                elif slot < closed_end_slot:
                     self._cursor = self._cursor.mark_undecided(position)
             for guarantee in await self._sort_by_imports(certified):
                 yield guarantee

@@ -7,11 +7,12 @@ from .codec import encode_int
 from .errors import ExpiredError, OutcomeUnknownError, Reason, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback
 from .imports import find_import_beyond_exports
-from .lookup import collect_receipt, request_guarantees, request_node_status
+from .lookup import collect_receipt, fetch_guarantee, request_guarantees
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .package import Package, PackageHeader, verify_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
+from .seals import fetch_closed_slots
 from .search import find_guarantee
 from .transport import Connection
 
@@ -36,12 +37,10 @@ async def submit_package(
     raise failover.build_unknown_error()
 
 
-def get_denial_slots(parameters: Parameters, anchor_slot: int) -> range:
-    """Returns the slots in which a validator that lacks a guarantee has never assured it, and
-    accepts no push of it any more."""
+def get_settled_slot(parameters: Parameters, anchor_slot: int) -> int:
+    """Returns the first slot in which validators refuse every push of `anchor_slot`."""
     end_slot = parameters.get_signing_window(anchor_slot).stop + _DISTRIBUTION_SLOTS
-    first_slot = end_slot + 2 * MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1
-    return range(first_slot, parameters.get_retention_end_slot(anchor_slot))
+    return end_slot + 2 * MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1
 
 
 class _Resolver:
@@ -56,8 +55,7 @@ class _Resolver:
         self._failover = failover
         self._parameters = peers.network.parameters
         self._window = self._parameters.get_signing_window(header.anchor_slot)
-        self._denial_slots = get_denial_slots(self._parameters, header.anchor_slot)
-        self._denying_indices: set[int] = set()
+        self._settled_slot = get_settled_slot(self._parameters, header.anchor_slot)
 
     async def resolve_outcome(self) -> Receipt:
         failover = self._failover
@@ -71,6 +69,7 @@ class _Resolver:
             if guarantee := await self._poll_guarantee():
                 failover.record_guarantee(guarantee)
                 break
+            await self._check_exclusion()
             self._check_absence()
             await self._sleep_one_slot()
         guarantee = failover.guarantee
@@ -80,6 +79,7 @@ class _Resolver:
                 return await collect_receipt(self._peers, guarantee)
             except UnavailableError as error:
                 failover.record_error(error)
+            await self._check_exclusion()
             # `guarantee` came from one validator, and another report may be the certified one.
             guarantee = await self._search_guarantee() or guarantee
             await self._sleep_one_slot()
@@ -102,28 +102,23 @@ class _Resolver:
             raise RejectedError(Reason.UNKNOWN_CODE, "the schedule does not list its programs")
 
     async def _poll_guarantee(self) -> Guarantee | None:
-        """Asks each validator that is not in `_denying_indices`, and extends that set."""
-        indices = {
-            validator: index
-            for index, validator in enumerate(await self._peers.fetch_current_validators())
-            if index not in self._denying_indices
-        }
+        validators = await self._peers.fetch_current_validators()
         has_reports = False
 
-        async def look_up_package(connection: Connection, validator: Validator) -> Guarantee | None:
+        async def look_up_package(connection: Connection, _: Validator) -> Guarantee | None:
             nonlocal has_reports
-            # The status comes first, so that its time is a lower bound for that of the lookup.
-            status = await request_node_status(connection, validator)
             guarantees = await request_guarantees(self._peers, connection, self._package_hash)
-            if not guarantees and self._parameters.get_slot(status.time_ms) in self._denial_slots:
-                self._denying_indices.add(indices[validator])
             has_reports |= bool(guarantees)
             return next(filter(self._failover.is_expected, guarantees), None)
 
-        async with aclosing(self._peers.poll_validators(indices, look_up_package)) as guarantees:
+        # Any quorum has an honest holder of a certified report.
+        quorum, answer_count = self._parameters.quorum, 0
+        async with aclosing(self._peers.poll_pooled(validators, look_up_package)) as guarantees:
             async for guarantee in guarantees:
                 if guarantee:
                     return guarantee
+                if (answer_count := answer_count + 1) == quorum:
+                    break
         # Four newer reports hide the expected one from CE 205.
         return await self._search_guarantee() if has_reports else None
 
@@ -134,30 +129,34 @@ class _Resolver:
                 return guarantee
         return None
 
+    async def _check_exclusion(self) -> None:
+        """Raises `ExpiredError` if a quorum has excluded every report of the package."""
+        peers, slot = self._peers, self._header.anchor_slot
+        if self._parameters.get_current_slot() < self._settled_slot:
+            return
+        with suppress(UnavailableError):
+            closed = await fetch_closed_slots(peers, [self._header.core], range(slot, slot + 1))
+            validators = await peers.fetch_current_validators()
+            # A list has only report hashes, so each one must prove to be another package's.
+            for position in closed.positions:
+                guarantee = await fetch_guarantee(peers, validators, position.report_hash)
+                if guarantee.report.package_hash == self._package_hash:
+                    return
+            if closed.end_slot > slot:
+                raise ExpiredError(self._package_hash, self._failover.cause)
+
     def _check_absence(self) -> None:
         """Raises the outcome of a package without a guarantee, unless waiting can change it."""
         failover, slot = self._failover, self._parameters.get_current_slot()
-        if self._has_expired():
-            raise ExpiredError(self._package_hash, failover.cause)
+        retention_end_slot = self._parameters.get_retention_end_slot(self._header.anchor_slot)
         if slot < self._window.stop and failover.count_refusals(Reason.STALE_ANCHOR) < 2:
             raise failover.build_unknown_error()
-        if slot >= self._denial_slots.stop:
-            cause = UnavailableError(f"its retention ended at slot {self._denial_slots.stop}")
+        if slot >= retention_end_slot:
+            cause = UnavailableError(f"its retention ended at slot {retention_end_slot}")
             raise OutcomeUnknownError(self._package_hash, cause)
         failover.cause = failover.cause or UnavailableError(
-            f"its signing window ended at slot {self._window.stop}, and a quorum that includes all "
-            f"its guarantors must deny a guarantee from slot {self._denial_slots.start} on"
-        )
-
-    def _has_expired(self) -> bool:
-        network, core = self._peers.network, self._header.core
-        return (
-            len(self._denying_indices) >= self._parameters.quorum
-            and self._is_window_covered()
-            and all(
-                self._denying_indices.issuperset(network.get_guarantors(core, slot))
-                for slot in self._window
-            )
+            f"its signing window ended at slot {self._window.stop}, and a quorum must exclude it "
+            f"from slot {self._settled_slot} on"
         )
 
     def _list_epochs(self) -> range:
