@@ -1,24 +1,19 @@
 //! Asks all validators which guarantees they hold their shards of (CE 232 and 251).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use coreguard_protocol::{
-    Epoch, Validator, VerifiedGuarantee,
+    Epoch, PeerDetails, VerifiedGuarantee,
     messages::{HoldingsRequest, ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::{
-    Fanout,
-    methods::{CheckShards, ConfirmHoldings},
-};
-use futures::StreamExt;
-use tokio::time::{Instant, timeout_at};
+use coreguard_request::methods::{CheckShards, ConfirmHoldings};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
 
-use crate::{Client, Error};
+use crate::{Client, Error, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
 
 /// Fewer positions are sent one by one, which never needs a second round trip.
 const MIN_SUMMARIZED_COUNT: usize = 16;
-/// How long the remaining validators are awaited once a quorum has answered.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 impl Client {
     /// Returns whether each of `guarantees` is certified: a quorum of validators confirms, over
@@ -45,49 +40,46 @@ impl Client {
 
     /// Counts the holders of each guarantee of `page`, at least up to a quorum.
     async fn poll_holders(&self, epoch: &Epoch, page: &[VerifiedGuarantee]) -> Vec<usize> {
-        let (parameters, validators) = (self.parameters(), &epoch.roster().validators);
+        let parameters = self.parameters();
         let positions = Vec::from_iter(page.iter().map(ListPosition::from));
         let summary = HoldingsRequest::new(page).filter(|summary| {
             page.len() >= MIN_SUMMARIZED_COUNT && summary.is_within_limit(parameters)
         });
-        let mut replies = Fanout::all(
-            validators
-                .iter()
-                .map(|validator| self.fetch_holdings(validator, &positions, summary.as_ref())),
-        );
-        let (mut counts, mut answer_count) = (vec![0; page.len()], 0);
-        let mut deadline = None;
-        while counts.iter().any(|&count| count < parameters.quorum()) {
-            let reply = match deadline {
-                Some(deadline) => timeout_at(deadline, replies.next()).await.unwrap_or(None),
-                None => replies.next().await,
-            };
-            let Some(reply) = reply else { break };
-            let Some(holdings) = reply else { continue };
+        let (counts, all_certified) = (Mutex::new(vec![0; page.len()]), Notify::new());
+        let ask = async |peer| {
+            let holdings =
+                self.fetch_holdings(peer, &positions, summary.as_ref()).await.ok_or(())?;
+            let mut counts = counts.lock();
             counts
                 .iter_mut()
                 .zip(holdings)
                 .for_each(|(count, is_held)| *count += usize::from(is_held));
-            answer_count += 1;
-            if answer_count == parameters.quorum() {
-                deadline = Some(Instant::now() + STRAGGLER_TIMEOUT);
+            if counts.iter().all(|&count| count >= parameters.quorum()) {
+                all_certified.notify_one();
             }
+            Ok::<_, ()>(())
+        };
+        let deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
+        tokio::select! {
+            biased;
+            () = all_certified.notified() => {}
+            _ = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, |_, peer| ask(peer)) => {}
         }
-        counts
+        counts.into_inner()
     }
 
-    /// Returns whether `validator` holds each of `positions`, which `summary` describes.
+    /// Returns whether `peer` holds each of `positions`, which `summary` describes.
     async fn fetch_holdings(
         &self,
-        validator: &Validator,
+        peer: PeerDetails,
         positions: &Vec<ListPosition>,
         summary: Option<&HoldingsRequest>,
     ) -> Option<Vec<bool>> {
         if let Some(summary) = summary
-            && self.call::<ConfirmHoldings>(validator.to_peer(), summary).await.ok()?
+            && self.call::<ConfirmHoldings>(peer.clone(), summary).await.ok()?
         {
             return Some(vec![true; positions.len()]);
         }
-        self.call::<CheckShards>(validator.to_peer(), positions).await.ok()
+        self.call::<CheckShards>(peer, positions).await.ok()
     }
 }
