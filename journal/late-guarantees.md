@@ -87,3 +87,7 @@ The settled pass took the word of three synced peers, so three faulty ones made 
 now needs a weight of 4V/3: more than a faulty third at 3 each, plus the unsynced validators outside a quorum at 1.
 The cap of 40 is 14 synced peers. To keep its cost, the pass runs every 10 slots instead of 4, and peers with an equal
 page answer with two bytes (CE 252). Certainty at 1,023 would take 682 answers per page, and was not built.
+
+## Superseded
+
+Seals have replaced the confirmation poll, the page digests and the weights. See `closed-slots.md`.

@@ -31,6 +31,8 @@ const SAMPLED_LISTER_COUNT: usize = 3;
 /// Liars can list reports that do not exist, and that stay undecided while validators are down.
 /// The boundary waits rather than add more of them than this to the cursor.
 const MAX_UNDECIDED_COUNT: usize = 4_096;
+/// The pairs of a core and an anchor slot in one poll, which bound its memory.
+const MAX_CORE_SLOTS_PER_POLL: Slot = 16_384;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 
 /// The certified packages that a [`Cursor`] selects. See [`Client::follow`].
@@ -150,11 +152,9 @@ impl Follower {
         // A guarantor's clock may already be in the next slot.
         let (start, live_end) =
             (first_slot.max(oldest_retained), client.get_current_slot().saturating_add(2));
-        let scope = SealScope::new(
-            parameters,
-            start..live_end.max(start),
-            self.cursor.filter().cores.clone(),
-        );
+        let cores = self.cursor.filter().cores.clone();
+        let max_end = start.saturating_add(MAX_CORE_SLOTS_PER_POLL / cores.len().max(1) as Slot);
+        let scope = SealScope::new(parameters, start..live_end.clamp(start, max_end), cores);
         let tally =
             client.fetch_seals(scope, quorum, |tally| is_sufficient(parameters, tally)).await?;
         let actual = tally.count_indices();

@@ -62,19 +62,25 @@ impl OwnSeal {
             .collect()
     }
 
-    /// Returns whether no further answer would change what this validator does.
+    /// Returns whether two thirds have answered, and every absent report has a decision.
     fn is_decided(&self, parameters: &Parameters, tally: &SealTally) -> bool {
         tally.anchor_slots().all(|slot| {
             let (votes, is_sealed) = (tally.count_votes(slot), slot < self.bounds.sealed_end);
             let answer_count =
                 if is_sealed { votes.sealed_count } else { votes.unlisted.count_all() };
             answer_count >= parameters.two_thirds()
-                && self.list_absent(slot, votes).into_iter().all(|(_, votes, has_excluded)| {
-                    matches!(
-                        votes.decide(parameters, has_excluded),
-                        Decision::Admit | Decision::Exclude
-                    )
-                })
+                && self.list_absent(slot, votes).into_iter().all(
+                    |(position, votes, has_excluded)| {
+                        match votes.decide(parameters, has_excluded) {
+                            Decision::Admit | Decision::Exclude => true,
+                            // In a closed slot it is unsure, perhaps for its quota, which more holders lift.
+                            Decision::AdmitWithinQuota => {
+                                position.anchor_slot >= self.bounds.closed_end
+                            }
+                            Decision::Undecided => false,
+                        }
+                    },
+                )
         })
     }
 }
@@ -149,7 +155,7 @@ impl Synchronizer {
             return Err(Reason::NotSynced.into());
         }
         let is_decided = |own: &OwnSeal, tally: &SealTally| own.is_decided(parameters, tally);
-        let (own, tally) = self.read_seals(anchors, parameters.two_thirds(), is_decided).await?;
+        let (own, tally) = self.read_seals(anchors, parameters.quorum(), is_decided).await?;
         let mut plan = Plan::new(parameters, &own, &tally);
 
         let mut stored = self.copy_admitted(&tally, &plan.admitted).await?;
@@ -166,6 +172,7 @@ impl Synchronizer {
         let closure =
             plan.apply(closure, tally.anchor_slots(), self.chain.get_expired_anchor_end());
         run_blocking(Pool::Short, move || seals.publish(closure)).await?;
+        self.publish_progress().await;
         Ok(answered_end)
     }
 
@@ -201,12 +208,12 @@ impl Synchronizer {
         validators.sort_by_key(|&validator| Some(validator) != chain.get_own_index());
         let (limiter, shared_reader) = (&tokio::sync::Mutex::default(), &reader);
         let queries = validators.into_iter().map(|validator| async move {
-            self.wait_for_query_turn(limiter).await;
             let tenures = list_tenures(chain, validator, chain.get_current_slot());
             if let Some((current, predecessors)) = tenures.split_first()
                 && let peer = current.holder.to_peer()
                 && !endpoint.get_peer_state(&peer.id).is_unreachable
             {
+                self.wait_for_query_turn(limiter).await;
                 shared_reader.query_index(peer, predecessors).await;
             }
         });

@@ -9,15 +9,19 @@ use std::sync::Arc;
 use coreguard_protocol::{Reason, Slot, codec};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use rand::Rng;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Synchronizer, progress::SWEEP_STATE};
 use crate::{request::RequestError, timing::SYNC_RETRY_DELAY};
 
 const MIN_INTERVAL_SLOTS: Slot = 4;
 /// A round asks two thirds of the validators, so the interval grows with their number. At 1,023 it
-/// is 63 slots, and the sweep covers 28 days in 9.
+/// is 63 slots.
 const VALIDATORS_PER_INTERVAL_SLOT: Slot = 16;
+/// Anyone can ask for a round, so demand raises their rate by at most this factor.
+const MAX_ROUNDS_PER_INTERVAL: u32 = 4;
+/// The pairs of a slot and a core in one step. At 1,023 validators, 28 days take 9 to sweep.
+const CORE_SLOTS_PER_SWEEP_STEP: Slot = 1 << 16;
 
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
@@ -27,16 +31,15 @@ impl Synchronizer {
         let mut rng = self.chain.create_rng("history");
         let (mut unsure_cursor, mut sweep_cursor) = (0, progress.saved_sweep_cursor);
         // Validators that start together must not run their rounds together.
-        let mut delay = interval.mul_f64(rng.random());
+        let mut due_time = Instant::now() + interval.mul_f64(rng.random());
         loop {
-            let _ = timeout(delay, progress.wait_for_gap()).await;
-            delay = interval.mul_f64(rng.random_range(0.5..1.5));
+            let _ = timeout_at(due_time, progress.wait_for_demand()).await;
             while !self.retry(|| self.close_slots()).await {}
             // After an error, these two continue at the next interval.
             unsure_cursor = self.revisit_unsure(unsure_cursor).await.unwrap_or(unsure_cursor);
             sweep_cursor = self.sweep(sweep_cursor).await.unwrap_or(sweep_cursor);
-            // After the time has gone back, a gap remains until `recent` notices.
-            sleep(SYNC_RETRY_DELAY).await;
+            due_time = Instant::now() + interval.mul_f64(rng.random_range(0.5..1.5));
+            sleep(interval / MAX_ROUNDS_PER_INTERVAL).await;
         }
     }
 
@@ -49,19 +52,25 @@ impl Synchronizer {
             self.custody.progress.set_settled_end(0);
             run_blocking(Pool::Short, move || seals.reopen()).await?;
         }
-        let get_open_start =
-            || self.custody.seals.get_closure().closed_end.max(self.chain.get_expired_anchor_end());
-        let start = get_open_start();
-        if start < end {
-            self.run_round(start..end).await?;
+        let start = self.get_first_open_anchor();
+        if start >= end {
+            self.publish_progress().await;
+            return Ok(true);
         }
-        let closed_end = get_open_start();
-        if closed_end == start && start < end {
-            return Err(Reason::NotSynced.into());
-        }
+        self.run_round(start..end).await?;
+        let closed_end = self.get_first_open_anchor();
+        if closed_end > start { Ok(closed_end >= end) } else { Err(Reason::NotSynced.into()) }
+    }
+
+    pub(super) fn get_first_open_anchor(&self) -> Slot {
+        self.custody.seals.get_closure().closed_end.max(self.chain.get_expired_anchor_end())
+    }
+
+    /// Reports the closed slots as settled, once their missing shards are counted.
+    pub(super) async fn publish_progress(&self) {
+        let closed_end = self.get_first_open_anchor();
         self.wait_for_inventory().await;
         self.custody.progress.set_settled_end(closed_end);
-        Ok(closed_end >= end)
     }
 
     /// Runs a round from the first unsure report at or after `cursor`, cyclically. Returns its end.
@@ -75,7 +84,10 @@ impl Synchronizer {
     /// Sweeps closed slots from `cursor` on, and returns the next cursor, which survives a restart.
     async fn sweep(&self, cursor: Slot) -> Result<Slot, RequestError> {
         let closed_end = self.custody.seals.get_closure().closed_end;
-        let anchors = cursor.max(self.chain.get_expired_anchor_end())..closed_end;
+        let start = cursor.max(self.chain.get_expired_anchor_end());
+        let step_slots =
+            CORE_SLOTS_PER_SWEEP_STEP / Slot::from(self.chain.parameters().core_count());
+        let anchors = start..closed_end.min(start.saturating_add(step_slots));
         let end = if anchors.is_empty() { closed_end } else { self.sweep_slots(anchors).await? };
         let next_cursor = if end < closed_end { end } else { 0 };
         if next_cursor != cursor {

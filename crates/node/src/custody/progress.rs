@@ -25,6 +25,8 @@ struct Progress {
     is_caught_up: bool,
     /// Anchor slots below this one are closed, and their missing shards are counted.
     settled_end: Slot,
+    /// Whether a client has waited for a later slot since `settled_end` was last set.
+    is_closing_requested: bool,
     /// The newest anchor slots that were compared with peers without a gap.
     recent: Option<Range<Slot>>,
 }
@@ -41,13 +43,23 @@ impl SyncProgress {
         self.progress.borrow().is_caught_up
     }
 
-    /// Waits until there are slots that are neither closed nor recent, as after an outage.
-    pub(super) async fn wait_for_gap(&self) {
-        let has_gap = |Progress { settled_end, recent, .. }: &Progress| {
-            recent.as_ref().is_some_and(|recent| *settled_end < recent.start)
+    /// Asks for the slots up to `anchor_slot` to be closed before their turn.
+    pub fn request_closing(&self, anchor_slot: Slot) {
+        self.progress.send_if_modified(|progress| {
+            let is_open = anchor_slot >= progress.settled_end;
+            progress.is_closing_requested |= is_open;
+            is_open
+        });
+    }
+
+    /// Waits for that, or for slots that are neither closed nor recent, as after an outage.
+    pub(super) async fn wait_for_demand(&self) {
+        let has_demand = |Progress { settled_end, recent, is_closing_requested, .. }: &Progress| {
+            *is_closing_requested
+                || recent.as_ref().is_some_and(|recent| *settled_end < recent.start)
         };
         // The sender is in `self`, so the channel cannot close.
-        let _ = self.progress.subscribe().wait_for(has_gap).await;
+        let _ = self.progress.subscribe().wait_for(has_demand).await;
     }
 
     /// Returns the anchor slot from which all guarantees that peers hold are stored.
@@ -85,7 +97,9 @@ impl SyncProgress {
     }
 
     pub(super) fn set_settled_end(&self, settled_end: Slot) {
-        self.progress.send_modify(|progress| progress.settled_end = settled_end);
+        self.progress.send_modify(|progress| {
+            (progress.settled_end, progress.is_closing_requested) = (settled_end, false);
+        });
     }
 }
 

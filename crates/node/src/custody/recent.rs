@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
-    messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES},
+    messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES, SealScope},
 };
 use coreguard_request::{Fanout, methods::ListGuarantees};
 use coreguard_runtime::{Pool, run_blocking};
@@ -65,10 +65,16 @@ impl Synchronizer {
         let has_late_entries = recent.end < end && self.compare_listings(recent.end..end).await?;
         check_connections()?;
         let late_end = end.min(slot.saturating_sub(DISTRIBUTION_SLOTS));
-        while has_late_entries && recent.end < late_end {
-            let answered_end = self.run_round(recent.end..late_end).await?;
-            recent.end =
-                Some(answered_end).filter(|&end| end > recent.end).ok_or(Reason::NotSynced)?;
+        if has_late_entries {
+            // After a short outage, one round also closes the settled slots.
+            let open_start = self.get_first_open_anchor().min(recent.end);
+            let scope = SealScope::new(self.chain.parameters(), open_start..late_end, [].into());
+            let mut start =
+                if scope.anchor_slots.end == late_end { open_start } else { recent.end };
+            while start < late_end {
+                let answered_end = self.run_round(start..late_end).await?;
+                start = Some(answered_end).filter(|&end| end > start).ok_or(Reason::NotSynced)?;
+            }
         }
         Ok(recent.start..end.max(recent.end))
     }

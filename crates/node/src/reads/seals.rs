@@ -1,5 +1,7 @@
 //! This validator's seal, for peers that close slots and clients that need a final answer.
 
+use std::ops::Range;
+
 use coreguard_protocol::{Reason, messages::Seal};
 use coreguard_request::methods::{GetSeal, GetSlotLists};
 
@@ -12,6 +14,15 @@ impl Reads {
         let request = call.receive().await?;
         if !request.scope.is_within_limit(self.chain.parameters()) {
             return Err(Reason::Oversize.into());
+        }
+        let (Range { start, end }, slot) =
+            (request.scope.anchor_slots.clone(), self.chain.get_current_slot());
+        // A builder that waits for the outcome of one package asks for its slot alone.
+        if !call.request.is_validator
+            && start.checked_add(1) == Some(end)
+            && end < self.chain.parameters().get_settled_anchor_end(slot)
+        {
+            self.custody.progress.request_closing(start);
         }
         let (read, seals) = (self.start_read(call), self.custody.seals.clone());
         let seal = read.run_job(move |_| {

@@ -16,7 +16,7 @@ use crate::{
 /// The most anchor slots in one [`SealScope`].
 const MAX_SCOPE_SLOTS: Slot = 4_096;
 /// The most pairs of a slot and a core that one [`SealScope`] selects.
-const MAX_SELECTED_CORE_SLOTS: Slot = 1 << 16;
+const MAX_SELECTED_CORE_SLOTS: Slot = 1 << 18;
 /// The most pairs of a slot and a core whose index rows one request may make a validator scan.
 pub(super) const MAX_SCANNED_CORE_SLOTS: Slot = 1 << 20;
 

@@ -135,6 +135,19 @@ fn package_expires_only_once_a_quorum_has_excluded_it() {
     });
 }
 
+/// Without the builder's request, these validators close slots every 3 to 9 slots.
+#[test]
+fn waiting_builder_has_its_slot_closed_early() {
+    run_with(ClusterConfig::new(1, 96), async |cluster| {
+        let (package, client) = (prepare_small(cluster, 0), cluster.create_client());
+        let settled_slot = cluster.parameters().get_settled_slot(package.signed.anchor_slot);
+        cluster.wait_for_slot(settled_slot + 1).await;
+        let result = client.submit(&package.signed, SubmitOptions::default()).await;
+        assert_failure(result, EXPIRED, "signing window");
+        assert!(cluster.get_slot() <= settled_slot + 3, "{settled_slot}, {}", cluster.get_slot());
+    });
+}
+
 /// The two signers keep the guarantee and all its shards.
 #[test]
 fn guarantee_that_expired_behind_a_partition_gets_no_receipt() {
