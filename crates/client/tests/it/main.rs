@@ -3,6 +3,7 @@
 mod authority;
 mod cluster;
 mod discovery;
+mod programs;
 mod reads;
 mod rollup;
 mod statuses;
