@@ -4,7 +4,7 @@
 //! It must be its package's first item. 3,072 imports leave only 4 KiB of a package for the program,
 //! so it does without `jam-pvm-common` and a heap.
 #![no_std]
-#![cfg(target_env = "polkavm")]
+#![cfg(target_arch = "riscv64")]
 
 mod mixing;
 
