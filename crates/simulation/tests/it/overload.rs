@@ -4,6 +4,7 @@
 
 use std::{
     num::NonZeroU32,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -113,7 +114,14 @@ async fn assert_all_within(offers: Offers, max_latency: Duration) {
 
 /// Core 0 is offered two packages of `refine_time` per slot, across a rotation, and then one light
 /// package per slot. Core 1 has one light package per slot throughout.
-async fn check_overload(cluster: &mut Cluster, refine_time: Duration, min_receipt_count: usize) {
+///
+/// Simulated jobs do not slow each other, so more receipts than fit into the 14 slots before the last
+/// builder gives up mean that a guarantor ran two refines on its one CPU.
+async fn check_overload(
+    cluster: &mut Cluster,
+    refine_time: Duration,
+    expected_counts: RangeInclusive<usize>,
+) {
     let [heavy, quiet] = [0, 1].map(|core| Builder::new(cluster, get_builder_key(), core));
     let [mut overloaded, mut recovered, mut quiet_offers] = [(); 3].map(|()| Offers::new());
     cluster.wait_slots(5).await;
@@ -129,17 +137,17 @@ async fn check_overload(cluster: &mut Cluster, refine_time: Duration, min_receip
     assert_all_within(quiet_offers, LIGHT_REFINE_TIME + Duration::from_millis(500)).await;
     assert_all_within(recovered, SLOT).await;
     let receipt_count = collect_latencies(overloaded).await.len();
-    assert!(receipt_count >= min_receipt_count, "{receipt_count} of 20 have a receipt");
+    assert!(expected_counts.contains(&receipt_count), "{receipt_count} of 20 have a receipt");
 }
 
 #[test]
 fn twice_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
-    run_with(build_config(), async |cluster| check_overload(cluster, SLOT, 9).await);
+    run_with(build_config(), async |cluster| check_overload(cluster, SLOT, 9..=14).await);
 }
 
 #[test]
 fn five_times_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
-    run_with(build_config(), async |cluster| check_overload(cluster, SLOT * 5 / 2, 3).await);
+    run_with(build_config(), async |cluster| check_overload(cluster, SLOT * 5 / 2, 3..=5).await);
 }
 
 #[test]
@@ -160,7 +168,7 @@ fn endless_package_leaves_the_next_ones_of_its_builder_inside_their_slots() {
 fn overload_with_a_dead_guarantor_keeps_the_throughput() {
     run_with(build_config(), async |cluster| {
         cluster.kill([cluster.get_guarantors(0)[0]]);
-        check_overload(cluster, SLOT, 9).await;
+        check_overload(cluster, SLOT, 9..=14).await;
     });
 }
 
