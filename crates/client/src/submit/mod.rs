@@ -90,7 +90,8 @@ pub enum EventKind {
 pub enum Lateness {
     /// The guarantor sends no statuses, or sends them late.
     Silent,
-    /// The guarantor has stayed in this stage for at least a third of a slot.
+    /// The guarantor has not advanced in this stage for a third of a slot (half a slot in its queue),
+    /// or is the only one to claim an advance in it for a whole slot.
     Stalled(Stage),
 }
 

@@ -12,13 +12,13 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Handles,
+    assignment::Assignment,
     handle::Job,
     job::JobState,
     overload::OverloadCounters,
     rate_limit::{Arrival, RateLimiter},
     scheduler::{Claim, Scheduler},
     table::Jobs,
-    term::Term,
 };
 use crate::{Settings, chain::Chain, limits::LoadMonitor, signer::Signer};
 
@@ -48,13 +48,13 @@ pub struct CheckedPackage {
     package: Package,
     authorizer: BuilderAuthorizer,
     quota: Quota,
-    term: Term,
+    assignment: Assignment,
     origin: Origin,
 }
 
 impl CheckedPackage {
     pub fn get_job_key(&self) -> (WorkPackageHash, Slot) {
-        (self.package.hash(), self.term.guarantee_slot())
+        (self.package.hash(), self.assignment.guarantee_slot())
     }
 }
 
@@ -92,17 +92,17 @@ impl Admission {
             return Err(Reason::WrongCore.into());
         }
         let first_signable_anchor = self.signer.get_first_signable_anchor()?;
-        let term = self.await_term(core, package.anchor_slot(), origin).await?;
-        self.check_authorization(&term, authorizer, &package)?;
+        let assignment = self.await_assignment(core, package.anchor_slot(), origin).await?;
+        self.check_authorization(&assignment, authorizer, &package)?;
         if package.anchor_slot() < first_signable_anchor && !self.signer.has_signed(&package) {
             return Err(Reason::AnchoredBeforeStart.into());
         }
-        let quota = term.epoch.roster().get_quota(core, authorizer.hash());
+        let quota = assignment.epoch.roster().get_quota(core, authorizer.hash());
         // Each rotation's guarantors would admit one such package, however small the quota.
         if quota.bytes_per_slot.is_some_and(|limit| get_data_len(&package) > limit.get() as usize) {
             return Err(Reason::Oversize.into());
         }
-        Ok(CheckedPackage { package, authorizer, quota, term, origin })
+        Ok(CheckedPackage { package, authorizer, quota, assignment, origin })
     }
 
     /// Returns a job for `checked`, if there is capacity for it beside `jobs`.
@@ -111,45 +111,48 @@ impl Admission {
         self.check_capacity(&checked, &claim, jobs)
             .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
         let was_signed = self.signer.has_signed(&checked.package);
-        Ok(Job::new(&self.chain, claim, checked.package, checked.term, is_lead, was_signed))
+        Ok(Job::new(&self.chain, claim, checked.package, checked.assignment, is_lead, was_signed))
     }
 
-    /// Finds the term. A package that is early by less than the allowed skew is held, not refused.
-    async fn await_term(
+    /// Finds the assignment. A package that is early by less than the allowed skew is held, not refused.
+    async fn await_assignment(
         &self,
         core: CoreIndex,
         anchor_slot: Slot,
         origin: Origin,
-    ) -> Result<Term, Reason> {
-        let find_term = |slot| {
-            let term = Term::find(&*self.chain, &self.chain.own_key, core, anchor_slot, slot)?;
+    ) -> Result<Assignment, Reason> {
+        let find_assignment = |slot| {
+            let assignment =
+                Assignment::find(&*self.chain, &self.chain.own_key, core, anchor_slot, slot)?;
             match origin {
-                Origin::CoGuarantor(key) if term.find_co_guarantor(&key).is_none() => {
+                Origin::CoGuarantor(key) if assignment.find_co_guarantor(&key).is_none() => {
                     Err(Reason::Forbidden)
                 }
-                _ => Ok(term),
+                _ => Ok(assignment),
             }
         };
         let slot = self.chain.get_current_slot();
-        let reason = match find_term(slot) {
-            Ok(term) => return Ok(term),
+        let reason = match find_assignment(slot) {
+            Ok(assignment) => return Ok(assignment),
             Err(reason) => reason,
         };
         // A share may have been sent just before the rotation.
-        if let (Origin::CoGuarantor(_), Ok(term)) = (origin, find_term(slot.saturating_sub(1))) {
-            return Ok(term);
+        if let (Origin::CoGuarantor(_), Ok(assignment)) =
+            (origin, find_assignment(slot.saturating_sub(1)))
+        {
+            return Ok(assignment);
         }
         let latest_slot = self.chain.parameters().get_slot(self.chain.now() + MAX_CLOCK_SKEW);
-        let (slot, term) = (slot.saturating_add(1)..=latest_slot)
-            .find_map(|slot| Some((slot, find_term(slot).ok()?)))
+        let (slot, assignment) = (slot.saturating_add(1)..=latest_slot)
+            .find_map(|slot| Some((slot, find_assignment(slot).ok()?)))
             .ok_or(reason)?;
         sleep(self.chain.get_time_until(slot)).await;
-        Ok(term)
+        Ok(assignment)
     }
 
     fn check_authorization(
         &self,
-        term: &Term,
+        assignment: &Assignment,
         authorizer: BuilderAuthorizer,
         package: &Package,
     ) -> Result<(), Reason> {
@@ -157,7 +160,7 @@ impl Admission {
             return Err(Reason::Unauthorized);
         }
         let contents = package.contents();
-        authorizer.check_roster(term.epoch.roster(), contents)?;
+        authorizer.check_roster(assignment.epoch.roster(), contents)?;
         authorizer.verify_token(contents)?;
         if !can_refine(&*self.refiner, contents) {
             return Err(Reason::UnknownCode);
@@ -166,15 +169,15 @@ impl Admission {
     }
 
     fn build_claim(&self, checked: &CheckedPackage) -> Claim {
-        let CheckedPackage { package, authorizer, term, .. } = checked;
+        let CheckedPackage { package, authorizer, assignment, .. } = checked;
         let code = self.chain.parameters().code();
         let data_len = get_data_len(package);
         Claim {
             account: (authorizer.core, authorizer.builder),
             anchor_slot: package.anchor_slot(),
             package_hash: package.hash(),
-            term_end_slot: term.end_slot(),
-            release_deadline: self.chain.get_instant(term.release_end_slot()),
+            assignment_end_slot: assignment.end_slot(),
+            release_deadline: self.chain.get_instant(assignment.release_end_slot()),
             memory_len: data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())),
         }
     }

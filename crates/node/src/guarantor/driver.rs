@@ -163,9 +163,9 @@ impl Driver {
         report_hash: WorkReportHash,
     ) -> Result<ReportSignature, RequestError> {
         let signed = self.signer.sign_report(&job.package, report_hash).await?;
-        job.term.check_release(self.chain.parameters(), self.chain.now())?;
+        job.assignment.check_release(self.chain.parameters(), self.chain.now())?;
         job.record(Milestone::Signed);
-        job.update(|state| state.handle_signature(job.term.own_index, signed));
+        job.update(|state| state.handle_signature(job.assignment.own_index, signed));
         Ok(signed)
     }
 
@@ -182,9 +182,10 @@ impl Driver {
             signatures = job.wait_for(|state| state.select_signatures(report_hash)) => signatures,
         };
         // The guarantee may be the first message in which this validator's signature leaves.
-        job.term.check_release(self.chain.parameters(), self.chain.now())?;
+        job.assignment.check_release(self.chain.parameters(), self.chain.now())?;
         let signatures = signatures.try_into().expect("a guarantee has room for three signatures");
-        let guarantee = ReportGuarantee { report, slot: job.term.guarantee_slot(), signatures };
+        let guarantee =
+            ReportGuarantee { report, slot: job.assignment.guarantee_slot(), signatures };
         Ok(job.set_guarantee(VerifiedGuarantee::verify(&*self.chain, guarantee)?))
     }
 }

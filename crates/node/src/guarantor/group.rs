@@ -48,7 +48,7 @@ impl GroupUpdates {
         work: impl Future<Output = T>,
     ) -> T {
         let finished = CancellationToken::new();
-        for receiver in job.term.get_co_guarantors() {
+        for receiver in job.assignment.get_co_guarantors() {
             let (this, job, finished) = (self.clone(), job.clone(), finished.clone());
             self.supervisor.spawn("group updates", async move {
                 let (chain, mut retry_index) = (&this.chain, 0);
@@ -82,10 +82,11 @@ impl GroupUpdates {
     ) -> Result<(), RequestError> {
         let mut stream = self
             .endpoint
-            .open(&job.term.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical)
+            .open(&job.assignment.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical)
             .await?;
         stream.send(codec::encode(&job.package.hash())).await?;
-        let is_released = job.term.check_release(self.chain.parameters(), self.chain.now()).is_ok();
+        let is_released =
+            job.assignment.check_release(self.chain.parameters(), self.chain.now()).is_ok();
         if is_released {
             stream.send(codec::encode(&GroupUpdate::Signed(signed))).await?;
         }

@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use super::{
+    assignment::Assignment,
     bundle::Assembly,
     job::{JobState, Reception},
     scheduler::Claim,
-    term::Term,
 };
 use crate::{
     CpuTimes, Milestone, Timeline,
@@ -26,7 +26,7 @@ use crate::{
 pub struct Job {
     pub core: CoreIndex,
     pub package: Package,
-    pub term: Term,
+    pub assignment: Assignment,
     pub claim: Claim,
     pub admission_instant: Instant,
     /// When a signature may no longer leave.
@@ -44,7 +44,7 @@ impl Job {
         chain: &Chain,
         claim: Claim,
         package: Package,
-        term: Term,
+        assignment: Assignment,
         is_lead: bool,
         was_signed: bool,
     ) -> Self {
@@ -60,10 +60,10 @@ impl Job {
             refusal: None,
         };
         Self {
-            state: watch::Sender::new(JobState::new(term.own_index, was_signed)),
+            state: watch::Sender::new(JobState::new(assignment.own_index, was_signed)),
             core,
             package,
-            term,
+            assignment,
             claim,
             admission_instant: Instant::now(),
             release_deadline,
@@ -128,7 +128,7 @@ impl Job {
         }
         // One verification takes less time than a hand-over to another thread.
         let claim = SignedMessage {
-            signer: self.term.epoch.get_validator(signer).ed25519,
+            signer: self.assignment.epoch.get_validator(signer).ed25519,
             message: get_guarantee_message(signed.report_hash),
             signature: signed.signature,
         };
@@ -153,8 +153,8 @@ impl Job {
                 bundle_len: bundle.encoded().len() as u32,
                 export_count: self.package.export_count() as u16,
             },
-            group: self.term.group,
-            own_index: self.term.own_index,
+            group: self.assignment.group,
+            own_index: self.assignment.own_index,
             deadline: self.deadline,
             group_view: self.state.subscribe(),
             collector: &self.collector,

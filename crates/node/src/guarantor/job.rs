@@ -1,4 +1,4 @@
-//! One package in one term: a state machine without I/O. The driver and the job's streams feed it.
+//! One package in one assignment: a state machine without I/O. The driver and the job's streams feed it.
 
 use std::collections::BTreeMap;
 

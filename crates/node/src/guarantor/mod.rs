@@ -5,7 +5,7 @@
 //!
 //! | Step | Component | Modules |
 //! |---|---|---|
-//! | Check the package and find or create its job | `Admission` | `admission`, `term`, `rate_limit` |
+//! | Check the package and find or create its job | `Admission` | `admission`, `assignment`, `rate_limit` |
 //! | Hold the jobs | `JobTable` | `table`, `job`, `handle` |
 //! | Receive the bundle, fetch its imports and share it | `BundleTransfer` | `bundle` |
 //! | Order the jobs' use of CPUs and memory | `Scheduler` | `scheduler` |
@@ -14,6 +14,7 @@
 //! | Report to the builder and the operator | `OverloadCounters` | `status`, `overload` |
 
 mod admission;
+mod assignment;
 mod bundle;
 mod compute;
 mod driver;
@@ -25,7 +26,6 @@ mod rate_limit;
 mod scheduler;
 mod status;
 mod table;
-mod term;
 
 use std::{collections::BTreeMap, io, sync::Arc};
 

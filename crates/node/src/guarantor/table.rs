@@ -49,7 +49,7 @@ impl JobTable {
         package_hash: WorkPackageHash,
         peer: PeerId,
     ) -> Result<(Arc<Job>, ValIndex), Reason> {
-        let find_peer = |job: &Job| job.term.find_co_guarantor(&peer.0);
+        let find_peer = |job: &Job| job.assignment.find_co_guarantor(&peer.0);
         let job = self.find_job(package_hash, |job| find_peer(job).is_some()).await;
         job.and_then(|job| Some((job.clone(), find_peer(&job)?))).ok_or(Reason::NotFound)
     }

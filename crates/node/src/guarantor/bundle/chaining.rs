@@ -77,7 +77,7 @@ impl BundleTransfer {
         self.supervisor.spawn("share forwarding", async move {
             let receiver = get_third(&job, lead);
             let forward = async {
-                let (endpoint, peer) = (&transfer.endpoint, job.term.get_peer(receiver));
+                let (endpoint, peer) = (&transfer.endpoint, job.assignment.get_peer(receiver));
                 let stream =
                     endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
                 let (mut sender, _replies) = stream.split();
@@ -202,7 +202,7 @@ impl BundleTransfer {
         offset: usize,
     ) -> Result<ReceiveHalf, RequestError> {
         tracing::debug!(lead, offset, "asking the lead for the rest of a chained share");
-        let (peer, request) = (job.term.get_peer(lead), (job.package.hash(), offset as u32));
+        let (peer, request) = (job.assignment.get_peer(lead), (job.package.hash(), offset as u32));
         let replies =
             start_call::<ResumeShare>(&self.endpoint, &peer, TrafficClass::Critical, &request);
         Ok(replies.await?.into_receiver())
@@ -268,6 +268,6 @@ async fn wait_for_lag(writer: &BundleWriter<'_>, lens: &mut ReceiveHalf, interva
 
 /// Returns the co-guarantor that is not `lead`.
 fn get_third(job: &Job, lead: ValIndex) -> ValIndex {
-    let [first, second] = job.term.get_co_guarantors();
+    let [first, second] = job.assignment.get_co_guarantors();
     if first == lead { second } else { first }
 }

@@ -1,4 +1,4 @@
-//! Passes an upload that outlasts the lead's term on to the next group.
+//! Passes an upload that outlasts the lead's assignment on to the next group.
 //!
 //! On a slow link a second upload would take as long as the first, and could meet the next rotation
 //! too. The former lead acts as a builder, which anyone may, so the next group need not trust it.
@@ -22,7 +22,7 @@ use crate::{
 };
 
 impl BundleTransfer {
-    /// Waits for the end of the term. If `extrinsics` are still arriving then, returns them and a
+    /// Waits for the end of the assignment. If `extrinsics` are still arriving then, returns them and a
     /// stream to the next group.
     pub(super) async fn prepare_forwarding(
         &self,
@@ -30,7 +30,7 @@ impl BundleTransfer {
         extrinsics: &Mutex<Option<BundleReader>>,
     ) -> Option<(Stream, BundleReader)> {
         let slot = self.chain.timing.slot;
-        // A fast upload that starts at the end of the term can still be signed in the slot of grace.
+        // A fast upload that starts at the end of the assignment can still be signed in the slot of grace.
         sleep_until((job.release_deadline - slot).max(job.admission_instant + slot / 3)).await;
         let get_partial_reader = || extrinsics.lock().clone().filter(BundleReader::is_partial);
         get_partial_reader()?;
@@ -39,7 +39,7 @@ impl BundleTransfer {
 
     /// Returns a stream on which a current guarantor has admitted the job's package.
     async fn find_next_lead(&self, job: &Job) -> Option<Stream> {
-        let slot = self.chain.get_current_slot().max(job.term.release_end_slot() - 1);
+        let slot = self.chain.get_current_slot().max(job.assignment.release_end_slot() - 1);
         let epoch = self.chain.get_epoch_at(slot)?;
         for index in epoch.get_guarantors(job.core, slot)? {
             let submission = self.start_submission(job, epoch.get_validator(index).to_peer());

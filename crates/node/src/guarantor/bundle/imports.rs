@@ -84,7 +84,8 @@ impl BundleTransfer {
         let (job, max_duration) = (job.clone(), self.chain.timing.slot);
         self.supervisor.spawn("import retention", async move {
             let _imports = imports;
-            let waits = job.term.get_co_guarantors().map(|index| wait_until_supplied(&job, index));
+            let waits =
+                job.assignment.get_co_guarantors().map(|index| wait_until_supplied(&job, index));
             // A later request is refused, and its sender fetches the stripe itself.
             let _ = timeout(max_duration, join_all(waits)).await;
         });

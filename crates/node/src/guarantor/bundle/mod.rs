@@ -97,10 +97,10 @@ impl BundleTransfer {
 
     /// Returns the round-trip time to a member of the job's group, or zero without a connection.
     fn get_round_trip(&self, job: &Job, index: ValIndex) -> Duration {
-        self.endpoint.get_peer_state(&job.term.get_peer(index).id).rtt.unwrap_or_default()
+        self.endpoint.get_peer_state(&job.assignment.get_peer(index).id).rtt.unwrap_or_default()
     }
 
     fn is_reachable(&self, job: &Job, index: ValIndex) -> bool {
-        !self.endpoint.get_peer_state(&job.term.get_peer(index).id).is_unreachable
+        !self.endpoint.get_peer_state(&job.assignment.get_peer(index).id).is_unreachable
     }
 }

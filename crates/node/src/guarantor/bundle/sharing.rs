@@ -40,9 +40,12 @@ enum Body {
 impl BundleTransfer {
     /// Sends the package and the bytes of `reader` to both co-guarantors, in the background.
     pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, reader: BundleReader) {
-        let mut co_guarantors = job.term.get_co_guarantors();
+        let mut co_guarantors = job.assignment.get_co_guarantors();
         co_guarantors.sort_by_key(|&index| {
-            self.endpoint.get_peer_state(&job.term.get_peer(index).id).rtt.unwrap_or(Duration::MAX)
+            self.endpoint
+                .get_peer_state(&job.assignment.get_peer(index).id)
+                .rtt
+                .unwrap_or(Duration::MAX)
         });
         let is_chained =
             is_long(&reader) && co_guarantors.iter().all(|&index| self.is_reachable(job, index));
@@ -75,7 +78,7 @@ impl BundleTransfer {
         loop {
             sleep(delay).await;
             delay = self.chain.timing.slot.min(delay * 2);
-            for index in job.term.get_co_guarantors() {
+            for index in job.assignment.get_co_guarantors() {
                 if job.read(|state| state.needs_share(index))
                     && load.try_retry(shard_count, Urgency::Critical)
                 {
@@ -151,7 +154,7 @@ impl BundleTransfer {
         messages: Vec<Bytes>,
         body: Body,
     ) -> Result<(), RequestError> {
-        let peer = job.term.get_peer(receiver);
+        let peer = job.assignment.get_peer(receiver);
         let stream = self.endpoint.open(&peer, stream_kind, TrafficClass::Critical).await?;
         let (mut sender, mut replies) = stream.split();
         let upload = async {

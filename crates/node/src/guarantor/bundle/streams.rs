@@ -77,7 +77,7 @@ impl Guarantor {
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
         let Request { peer, receiver, .. } = request;
         let job = self.admit(plan.core, package, Origin::CoGuarantor(peer.0)).await?;
-        let lead = job.term.find_co_guarantor(&peer.0).ok_or(Reason::Forbidden)?;
+        let lead = job.assignment.find_co_guarantor(&peer.0).ok_or(Reason::Forbidden)?;
         let share = self.bundles.read_share(&job, lead, plan, receiver);
         let was_read = self.bundles.race_source(&job, *peer, share).await?;
         self.reply_with_signature(&job, request, was_read).await
@@ -120,7 +120,7 @@ impl Guarantor {
             request.receiver.stop(CANCELLED);
         }
         let signed = job.wait_for(JobState::get_signature_outcome).await?;
-        job.term.check_release(self.chain.parameters(), self.chain.now())?;
+        job.assignment.check_release(self.chain.parameters(), self.chain.now())?;
         request.reply(&signed).await
     }
 }

@@ -120,10 +120,11 @@ impl<'a> StripedFetch<'a> {
     /// Returns each guarantor's stripe. The own one is first, since the co-guarantors wait for it.
     /// The order is cyclic, so that each uplink serves one copy at a time.
     fn cut_stripes<'b>(&self, ids: &'b [SegmentId]) -> Vec<(ValIndex, &'b [SegmentId])> {
-        let term = &self.job.term;
-        let stripe_len = ids.len().div_ceil(term.group.len());
-        let mut stripes = Vec::from_iter(term.group.into_iter().zip(ids.chunks(stripe_len)));
-        let own_position = stripes.iter().position(|&(importer, _)| importer == term.own_index);
+        let assignment = &self.job.assignment;
+        let stripe_len = ids.len().div_ceil(assignment.group.len());
+        let mut stripes = Vec::from_iter(assignment.group.into_iter().zip(ids.chunks(stripe_len)));
+        let own_position =
+            stripes.iter().position(|&(importer, _)| importer == assignment.own_index);
         stripes.rotate_left(own_position.unwrap_or_default());
         stripes
     }
@@ -132,11 +133,11 @@ impl<'a> StripedFetch<'a> {
     /// while the own stripe occupies the downlink.
     fn is_worth_copying(&self, importer: ValIndex) -> bool {
         let Self { transfer, job, .. } = self;
-        importer != job.term.own_index
+        importer != job.assignment.own_index
             && transfer.is_striped(job)
             && transfer.is_reachable(job, importer)
             && transfer.get_round_trip(job, importer)
-                < self.get_transfer_time(job.package.import_count() / job.term.group.len())
+                < self.get_transfer_time(job.package.import_count() / job.assignment.group.len())
     }
 
     /// Copies the first of `stripes`, or else downloads it. It follows `previous_count` segments.
@@ -236,7 +237,7 @@ impl<'a> StripedFetch<'a> {
     /// The importer answers when it has the segments.
     async fn copy_chunk(&self, importer: ValIndex, ids: &[SegmentId]) -> Result<(), RequestError> {
         let ids = ids.to_vec();
-        let (endpoint, peer) = (&self.transfer.endpoint, self.job.term.get_peer(importer));
+        let (endpoint, peer) = (&self.transfer.endpoint, self.job.assignment.get_peer(importer));
         let request = (self.job.package.hash(), ids.clone());
         let replies =
             start_call::<CopyImports>(endpoint, &peer, TrafficClass::Critical, &request).await?;

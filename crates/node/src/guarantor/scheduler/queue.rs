@@ -42,7 +42,7 @@ pub struct Claim {
     pub anchor_slot: Slot,
     pub package_hash: WorkPackageHash,
     /// The first slot in which this validator guards another core. It may sign during that slot.
-    pub term_end_slot: Slot,
+    pub assignment_end_slot: Slot,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
     /// The bytes that its exports and shards occupy, until the entry is removed.
@@ -157,10 +157,9 @@ impl Queue {
         let now = self.time.instant;
         // With nothing ahead it is admitted whatever the estimate, which only a run can correct.
         if !wait.is_zero() && now + wait + job_time > claim.release_deadline {
-            let term_end = claim.release_deadline - self.slot_duration;
-            return Err(
-                Reason::Overloaded.retry_after(wait.min(term_end - now).min(self.slot_duration))
-            );
+            let assignment_end = claim.release_deadline - self.slot_duration;
+            return Err(Reason::Overloaded
+                .retry_after(wait.min(assignment_end - now).min(self.slot_duration)));
         }
         match wait.saturating_sub(self.slot_duration) {
             Duration::ZERO => Ok(()),
@@ -263,7 +262,7 @@ impl Queue {
 
     fn may_precede(&self, entry: &Entry, claim: &Claim) -> bool {
         entry.needs_cpu()
-            && self.time.slot < entry.claim.term_end_slot
+            && self.time.slot < entry.claim.assignment_end_slot
             && (entry.is_protected() || !entry.is_older_than(claim))
     }
 
@@ -300,7 +299,7 @@ impl Queue {
         let quantum = self.slot_duration / QUANTA_PER_SLOT;
         let recent_run_time = self.accounts[&claim.account].recent_run_time;
         Rank {
-            is_for_earlier_core: self.time.slot >= claim.term_end_slot,
+            is_for_earlier_core: self.time.slot >= claim.assignment_end_slot,
             used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
             is_preemptible: !entry.is_protected(),
             anchor_slot: Reverse(claim.anchor_slot),

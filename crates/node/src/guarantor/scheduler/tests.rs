@@ -10,8 +10,8 @@ use super::queue::{Phase::*, *};
 
 const SLOT_MS: u64 = 6_000;
 const MEMORY_CAPACITY: usize = 100;
-/// The term of [`Harness::build_claim`] ends here.
-const TERM_END_SLOT: Slot = 10;
+/// The assignment of [`Harness::build_claim`] ends here.
+const ASSIGNMENT_END_SLOT: Slot = 10;
 
 struct Harness {
     queue: Queue,
@@ -31,12 +31,12 @@ impl Harness {
     }
 
     fn build_claim(&self, builder_byte: u8, anchor_slot: Slot, hash_byte: u8) -> Claim {
-        let release_ms = u64::from(TERM_END_SLOT + 1) * SLOT_MS;
+        let release_ms = u64::from(ASSIGNMENT_END_SLOT + 1) * SLOT_MS;
         Claim {
             account: (0, [builder_byte; 32].into()),
             anchor_slot,
             package_hash: [hash_byte; 32].into(),
-            term_end_slot: TERM_END_SLOT,
+            assignment_end_slot: ASSIGNMENT_END_SLOT,
             release_deadline: self.start_instant + Duration::from_millis(release_ms),
             memory_len: 1,
         }
@@ -136,7 +136,8 @@ fn current_core_preempts_an_earlier_one_at_once() {
     harness.advance_to(10 * SLOT_MS - 1);
     let earlier = harness.insert(1, 9, 1);
     harness.advance_to(10 * SLOT_MS);
-    let current = harness.insert_claim(Claim { term_end_slot: 20, ..harness.build_claim(2, 5, 2) });
+    let current =
+        harness.insert_claim(Claim { assignment_end_slot: 20, ..harness.build_claim(2, 5, 2) });
     harness.advance_to(11 * SLOT_MS - 1);
     assert_eq!(harness.get_phases([earlier, current]), [Paused, Running]);
     harness.finish(current);

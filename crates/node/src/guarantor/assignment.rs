@@ -1,4 +1,4 @@
-//! The rule of who is current: one group's turn on one core, as it applies to one package.
+//! The rule of who is current: one group's time on one core, as it applies to one package.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use crate::timing::RELEASE_MARGIN;
 
 /// The slots in which this validator and two others are the guarantors of one package.
 #[derive(Clone, Debug)]
-pub struct Term {
+pub struct Assignment {
     pub epoch: Arc<Epoch>,
     pub group: Group,
     pub own_index: ValIndex,
@@ -18,8 +18,8 @@ pub struct Term {
     slots: Range<Slot>,
 }
 
-impl Term {
-    /// Returns the term of the validator with `key` that contains `slot`.
+impl Assignment {
+    /// Returns the assignment of the validator with `key` that contains `slot`.
     pub fn find(
         chain: &dyn ChainView,
         key: &Public,
@@ -45,17 +45,17 @@ impl Term {
         Ok(Self { epoch, group, own_index, slots })
     }
 
-    /// Returns the slot of this term's guarantee. All three guarantors derive the same one.
+    /// Returns the slot of this assignment's guarantee. All three guarantors derive the same one.
     pub fn guarantee_slot(&self) -> Slot {
         self.slots.start
     }
 
-    /// Returns the first slot after this term.
+    /// Returns the first slot after this assignment.
     pub fn end_slot(&self) -> Slot {
         self.slots.end
     }
 
-    /// Returns the first slot in which a signature may no longer leave: the term gets one slot of grace.
+    /// Returns the first slot in which a signature may no longer leave: the assignment gets one slot of grace.
     pub fn release_end_slot(&self) -> Slot {
         self.slots.end.saturating_add(1)
     }
