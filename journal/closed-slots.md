@@ -55,10 +55,14 @@ admitted it. So a client never asks a retired key, and a validator takes only ho
 ## Cost
 
 A round asks 2f validators, which per slot would be 700,000 streams at 1,023. So one round closes
-max(4, V / 16) slots, at a random phase: 11 requests per validator and slot, where the settled pass had
-1.4 and live traffic has 52. A request and its reply have 54 bytes together if the lists are
-equal, and the acceptor answers from cached digests. Otherwise each distinct list is fetched once. A
-builder that waits for an outcome starts the round early, at most four times per interval.
+max(4, V / 8) slots, at a random phase: 5.4 requests per validator and slot, where the settled pass had
+1.4 and live traffic has 52. A request and its reply have 54 bytes together if the lists are equal,
+and the acceptor answers from cached digests without leaving its executor. Otherwise each distinct
+list is fetched once. A builder that waits for an outcome starts the round early, at most eight times
+per interval.
+
+`NotSynced` and `Unknown` are not final, so they still rest on samples. After a start, a validator
+counts as synced if 48 seals show nothing that it lacks, and closes those slots in its turn.
 
 A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days, each of at least
 14 s. The confirmation poll took 7 s for each of 33,600 pages, two at a time. These are calculations.
@@ -69,8 +73,11 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   it as unsure then stopped hearing the one key that could decide it.
 - The digest cache was invalidated at the end of a round. A round that failed after its commit would
   have left a validator stating an exclusion of a report that it held. Ingest now invalidates it.
-- One round first covered 192 slots. A network that starts in epoch 1, as in the testbed, then needed
-  three rounds of every validator before its first package.
+- I took a round after each start for negligible, and one round covered 192 slots. The testbed starts
+  in epoch 1, so in one run of `full-count` on 32 cores all validators ran three rounds at once: more
+  than 1.2 million streams, 270,000 per slot with all CPUs busy, until well after slot 0. That is
+  about 0.7 ms per stream between idle processes, several times my estimate. So a round now covers 768
+  slots, a start runs one only if a sample shows a need, and the interval has doubled.
 
 ## What remains
 

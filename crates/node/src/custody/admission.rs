@@ -38,8 +38,6 @@ const CONCURRENT_BATCH_COUNT: usize = 2;
 const GUARANTEES_PER_REQUEST: usize = 16;
 /// With this many unsure reports, a slot that would add more stays open.
 const MAX_UNSURE_COUNT: usize = 65_536;
-/// The sweep reads the seals of this many validators, and starts a round if most hold more.
-const SWEEP_SAMPLE_SIZE: usize = 3;
 
 /// This validator's seal at the start of a round.
 struct OwnSeal {
@@ -155,7 +153,8 @@ impl Synchronizer {
             return Err(Reason::NotSynced.into());
         }
         let is_decided = |own: &OwnSeal, tally: &SealTally| own.is_decided(parameters, tally);
-        let (own, tally) = self.read_seals(anchors, parameters.quorum(), is_decided).await?;
+        let (own, tally) =
+            self.read_seals(anchors, usize::MAX, parameters.quorum(), is_decided).await?;
         let mut plan = Plan::new(parameters, &own, &tally);
 
         let mut stored = self.copy_admitted(&tally, &plan.admitted).await?;
@@ -176,22 +175,35 @@ impl Synchronizer {
         Ok(answered_end)
     }
 
-    /// Runs a round on the first slots of the closed `anchors` if a sample of the validators holds
-    /// a report that this one lacks. Returns the end of those slots.
-    pub(super) async fn sweep_slots(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
-        let (own, tally) = self.read_seals(anchors, SWEEP_SAMPLE_SIZE + 1, |_, _| true).await?;
-        let mut absent =
-            tally.anchor_slots().flat_map(|slot| own.list_absent(slot, tally.count_votes(slot)));
-        if absent.any(|(_, votes, _)| votes.get_count(Statement::Held) > SWEEP_SAMPLE_SIZE / 2) {
-            self.run_round(tally.anchor_slots()).await?;
+    /// Returns whether a sample of the validators suggests that a round would admit a report of
+    /// `anchors`, which fit one scope. It fails unless two thirds of the sample answer.
+    pub(super) async fn find_absence(
+        &self,
+        anchors: Range<Slot>,
+        sample_size: usize,
+    ) -> Result<bool, RequestError> {
+        let sample_size = sample_size.min(self.chain.parameters().validator_count.into());
+        let min_count = (2 * sample_size).div_ceil(3);
+        let (own, tally) = self.read_seals(anchors, sample_size, min_count, |_, _| true).await?;
+        if tally.count_indices() < min_count {
+            return Err(Reason::NotSynced.into());
         }
-        Ok(tally.anchor_slots().end)
+        Ok(tally.anchor_slots().any(|slot| {
+            let votes = tally.count_votes(slot);
+            votes.unlisted.count_all() < min_count
+                // One validator's word does not reopen a decision.
+                || (own.list_absent(slot, votes).into_iter()).any(|(_, votes, has_excluded)| {
+                    votes.get_count(Statement::Held) > usize::from(has_excluded)
+                })
+        }))
     }
 
-    /// Asks the indices in random order, until `min_count` have answered and `is_sufficient` holds.
+    /// Asks up to `max_count` indices in random order, until `min_count` have answered and
+    /// `is_sufficient` holds.
     async fn read_seals(
         &self,
         anchors: Range<Slot>,
+        max_count: usize,
         min_count: usize,
         is_sufficient: impl Fn(&OwnSeal, &SealTally) -> bool,
     ) -> Result<(OwnSeal, SealTally), RequestError> {
@@ -207,7 +219,7 @@ impl Synchronizer {
         validators.shuffle(&mut chain.create_rng("seals"));
         validators.sort_by_key(|&validator| Some(validator) != chain.get_own_index());
         let (limiter, shared_reader) = (&tokio::sync::Mutex::default(), &reader);
-        let queries = validators.into_iter().map(|validator| async move {
+        let queries = validators.into_iter().take(max_count).map(|validator| async move {
             let tenures = list_tenures(chain, validator, chain.get_current_slot());
             if let Some((current, predecessors)) = tenures.split_first()
                 && let peer = current.holder.to_peer()

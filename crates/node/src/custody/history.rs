@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{Reason, Slot, codec};
+use coreguard_protocol::{Reason, Slot, codec, messages::SealScope};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -16,12 +16,13 @@ use crate::{request::RequestError, timing::SYNC_RETRY_DELAY};
 
 const MIN_INTERVAL_SLOTS: Slot = 4;
 /// A round asks two thirds of the validators, so the interval grows with their number. At 1,023 it
-/// is 63 slots.
-const VALIDATORS_PER_INTERVAL_SLOT: Slot = 16;
+/// is 127 slots.
+const VALIDATORS_PER_INTERVAL_SLOT: Slot = 8;
 /// Anyone can ask for a round, so demand raises their rate by at most this factor.
-const MAX_ROUNDS_PER_INTERVAL: u32 = 4;
+const MAX_ROUNDS_PER_INTERVAL: u32 = 8;
 /// The pairs of a slot and a core in one step. At 1,023 validators, 28 days take 9 to sweep.
-const CORE_SLOTS_PER_SWEEP_STEP: Slot = 1 << 16;
+const CORE_SLOTS_PER_SWEEP_STEP: Slot = 1 << 17;
+const SWEEP_SAMPLE_SIZE: usize = 6;
 
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
@@ -87,8 +88,12 @@ impl Synchronizer {
         let start = cursor.max(self.chain.get_expired_anchor_end());
         let step_slots =
             CORE_SLOTS_PER_SWEEP_STEP / Slot::from(self.chain.parameters().core_count());
-        let anchors = start..closed_end.min(start.saturating_add(step_slots));
-        let end = if anchors.is_empty() { closed_end } else { self.sweep_slots(anchors).await? };
+        let step = start..closed_end.min(start.saturating_add(step_slots));
+        let anchors = SealScope::new(self.chain.parameters(), step, [].into()).anchor_slots;
+        let end = anchors.end;
+        if !anchors.is_empty() && self.find_absence(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
+            self.run_round(anchors).await?;
+        }
         let next_cursor = if end < closed_end { end } else { 0 };
         if next_cursor != cursor {
             let files = self.custody.catalog.store.files().clone();

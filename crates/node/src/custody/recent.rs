@@ -23,6 +23,9 @@ const RECENT_AGE_SLOTS: Slot = 1;
 const SYNCED_LISTER_COUNT: usize = 2;
 /// The listings that suffice otherwise, as after a restart of all validators.
 const MAX_LISTER_COUNT: usize = 6;
+/// The seals that show whether an interruption has missed anything. If all validators ran a round
+/// after a common start, 1,023 of them would open 700,000 streams.
+const GAP_SAMPLE_SIZE: usize = 48;
 /// The unsettled slots of 1,023 validators fill two pages.
 const MAX_PAGE_COUNT: usize = 8;
 
@@ -55,13 +58,21 @@ impl Synchronizer {
         let slot = self.wait_for_agreed_slot().await;
         let (settled_limit, end) =
             (self.get_settled_limit(slot), slot.saturating_sub(RECENT_AGE_SLOTS));
-        if !(settled_limit..=slot).contains(&recent.end) {
-            recent = settled_limit..settled_limit;
-        }
         // Peers on the small side of a partition miss the same guarantees.
         let check_connections =
             || self.peers.is_connected_to_two_thirds().then_some(()).ok_or(Reason::NotSynced);
         check_connections()?;
+        if !(settled_limit..=slot).contains(&recent.end) {
+            let gap = self.get_first_open_anchor().min(settled_limit)..settled_limit;
+            let scope = SealScope::new(self.chain.parameters(), gap.clone(), [].into());
+            let is_sample_cheaper = GAP_SAMPLE_SIZE < self.chain.parameters().quorum();
+            // Otherwise `history` closes the gap at once.
+            let is_complete = gap.is_empty()
+                || is_sample_cheaper
+                    && scope.anchor_slots == gap
+                    && !self.find_absence(gap.clone(), GAP_SAMPLE_SIZE).await?;
+            recent = if is_complete { gap } else { settled_limit..settled_limit };
+        }
         let has_late_entries = recent.end < end && self.compare_listings(recent.end..end).await?;
         check_connections()?;
         let late_end = end.min(slot.saturating_sub(DISTRIBUTION_SLOTS));

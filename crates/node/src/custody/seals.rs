@@ -73,6 +73,18 @@ struct State {
 }
 
 impl State {
+    /// Returns the cached digests of `slots`, and the shortest range that has all the other slots.
+    fn collect_digests(&self, slots: Range<Slot>) -> (SlotDigests, Option<Range<Slot>>) {
+        let (mut digests, mut uncached) = (SlotDigests::new(), None::<Range<Slot>>);
+        for slot in slots {
+            match self.digests.get(&slot) {
+                Some(digest) => digests.extend(digest.map(|digest| (slot, digest))),
+                None => uncached.get_or_insert(slot..slot).end = slot + 1,
+            }
+        }
+        (digests, uncached)
+    }
+
     fn invalidate(&mut self, slots: impl IntoIterator<Item = Slot>) {
         for slot in slots {
             self.digests.remove(&slot);
@@ -134,6 +146,13 @@ impl Seals {
         Ok((bounds, self.build_lists(scope, &closure)?))
     }
 
+    /// As [`Self::read_digests`], if that needs no disk.
+    pub fn get_cached_digests(&self, scope: &SealScope) -> Option<(SealBounds, SlotDigests)> {
+        let (bounds, _) = self.take_snapshot();
+        let (digests, uncached) = self.state.lock().collect_digests(scope.anchor_slots.clone());
+        (scope.cores.is_empty() && uncached.is_none()).then_some((bounds, digests))
+    }
+
     /// Returns the digests of those lists. It blocks on the disk.
     pub fn read_digests(
         &self,
@@ -144,15 +163,7 @@ impl Seals {
         if !scope.cores.is_empty() {
             return Ok((bounds, compute_slot_digests(&self.build_lists(scope, &closure)?)));
         }
-        let (mut digests, mut uncached) = (SlotDigests::new(), None::<Range<Slot>>);
-        let state = self.state.lock();
-        for slot in scope.anchor_slots.clone() {
-            match state.digests.get(&slot) {
-                Some(digest) => digests.extend(digest.map(|digest| (slot, digest))),
-                None => uncached.get_or_insert(slot..slot).end = slot + 1,
-            }
-        }
-        drop(state);
+        let (mut digests, uncached) = self.state.lock().collect_digests(scope.anchor_slots.clone());
         let Some(anchor_slots) = uncached else { return Ok((bounds, digests)) };
         let scope = SealScope { anchor_slots, cores: BTreeSet::new() };
         digests.extend(compute_slot_digests(&self.build_lists(&scope, &closure)?));

@@ -25,12 +25,14 @@ impl Reads {
             self.custody.progress.request_closing(start);
         }
         let (read, seals) = (self.start_read(call), self.custody.seals.clone());
-        let seal = read.run_job(move |_| {
-            let (bounds, digests) = seals.read_digests(&request.scope)?;
-            Ok(Seal::new(&request, bounds, digests))
-        });
-        let seal = seal.await?;
-        read.reply(&seal).await
+        let (bounds, digests) = match seals.get_cached_digests(&request.scope) {
+            Some(cached) => cached,
+            None => {
+                let scope = request.scope.clone();
+                read.run_job(move |_| seals.read_digests(&scope)).await?
+            }
+        };
+        read.reply(&Seal::new(&request, bounds, digests)).await
     }
 
     /// Serves CE 215, from the index alone.

@@ -2,7 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::slice::from_ref;
+use std::{
+    slice::from_ref,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use coreguard_client::Source;
 use coreguard_protocol::messages::kind;
@@ -150,4 +156,32 @@ fn control_faulty_third_of_39_validators_cannot_make_a_backfill_skip_a_page() {
 #[test]
 fn faulty_third_of_42_validators_cannot_make_a_backfill_skip_a_page() {
     check_backfill_with_empty_listings(42);
+}
+
+#[test]
+fn validators_that_restart_together_ask_only_a_sample_if_they_missed_nothing() {
+    const VALIDATOR_COUNT: HostIndex = 96;
+    run_with(ClusterConfig::new(1, VALIDATOR_COUNT), async |cluster| {
+        cluster.kill(0..VALIDATOR_COUNT);
+        cluster.wait_slots(600).await;
+        let request_count = Arc::new(AtomicUsize::new(0));
+        for host in &cluster.hosts {
+            let request_count = request_count.clone();
+            host.behavior.lock().rewrite = Some(Box::new(move |context, message| {
+                let is_request = context.kind == kind::GET_SEAL && context.is_initiator;
+                request_count.fetch_add(is_request.into(), Ordering::Relaxed);
+                Some(message)
+            }));
+        }
+        cluster.restart(0..VALIDATOR_COUNT).await;
+        let is_synced = |cluster: &Cluster| {
+            cluster
+                .hosts
+                .iter()
+                .all(|host| host.get_status().unwrap().sync.first_synced_anchor == 0)
+        };
+        assert!(cluster.wait_until(2, is_synced).await);
+        let mean_count = request_count.load(Ordering::Relaxed) / usize::from(VALIDATOR_COUNT);
+        assert!(mean_count < cluster.parameters().two_thirds(), "mean_count = {mean_count}");
+    });
 }
