@@ -191,7 +191,14 @@ impl Transfers {
             return Vec::new();
         }
         self.sample_rates(now);
-        self.list_surplus(now, deficit + self.surplus_count)
+        let surplus = self.list_surplus(now, deficit + self.surplus_count);
+        if !surplus.is_empty() {
+            // The transfers that advance have beaten a rival, so it was the link that slowed them.
+            for transfer in self.transfers.values_mut() {
+                transfer.is_overdue &= transfer.remaining_secs.is_infinite();
+            }
+        }
+        surplus
     }
 
     fn get_silence_time(&self, transfer: &Transfer) -> Option<Instant> {
@@ -243,8 +250,7 @@ impl Transfers {
         }
         let is_surplus = |(&candidate, transfer): (&usize, &Transfer)| {
             let leaders = self.transfers.iter().filter(|&(&other_candidate, other)| {
-                !other.is_overdue
-                    && other.remaining_secs.is_finite()
+                other.remaining_secs.is_finite()
                     && other.remaining_secs <= transfer.remaining_secs
                     && (other.remaining_len, other_candidate) < (transfer.remaining_len, candidate)
             });

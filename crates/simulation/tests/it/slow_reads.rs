@@ -185,3 +185,22 @@ fn crowd_of_readers_succeeds_beside_a_builder() {
 fn full_crowd_succeeds_beside_a_builder() {
     check_crowd(300, 12_000_000);
 }
+
+/// A router's queue of 128 KiB holds half a second at 2 Mbit/s.
+#[test]
+fn read_behind_a_long_queue_takes_little_more_than_its_transfer_time() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.link.delay = Duration::ZERO;
+    config.link.mbit = 10_000;
+    config.settings.link_mbit = 10_000.try_into().unwrap();
+    run_with(config, async |cluster| {
+        let package = publish_file(cluster, 12_000_000).await;
+        for mbit in [20, 5, 2] {
+            let (reader, queue) = (cluster.create_client(), get_transfer_time(128 << 10, mbit));
+            let link = Link { mbit: mbit.into(), queue, ..cluster.link };
+            cluster.network.set_link(*cluster.list_clients().end(), link);
+            let elapsed = time_read(&reader, &package).await;
+            check_slowdown(elapsed, 12_000_000, mbit, 1.3);
+        }
+    });
+}
