@@ -114,7 +114,7 @@ impl Admission {
         Ok(Job::new(&self.chain, claim, checked.package, checked.assignment, is_lead, was_signed))
     }
 
-    /// Finds the assignment. A package that is early by less than the allowed skew is held, not refused.
+    /// A package that is early by less than the allowed skew is held, not refused.
     async fn await_assignment(
         &self,
         core: CoreIndex,
@@ -205,12 +205,18 @@ impl Admission {
         (rate_limiter.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         if !is_share {
-            let receiving_jobs = jobs.values().filter(|job| {
-                job.claim.account == account
-                    && job.claim.anchor_slot >= anchor_slot
-                    && job.read(JobState::get_source_count) > 0
-            });
-            self.scheduler.check_admission(claim, receiving_jobs.count() as u32)?;
+            let receiving_anchors: Vec<_> = (jobs.values())
+                .filter(|job| {
+                    job.claim.account == account && job.read(JobState::get_source_count) > 0
+                })
+                .map(|job| job.claim.anchor_slot)
+                .collect();
+            // The queue orders no transfers, so a backlog would take the link from the newest package.
+            if !arrival.is_recent() && !receiving_anchors.is_empty() {
+                return Err(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay));
+            }
+            let preceding = receiving_anchors.iter().filter(|&&other| other >= anchor_slot);
+            self.scheduler.check_admission(claim, preceding.count() as u32)?;
             self.check_load(arrival, jobs.values())?;
         }
         rate_limiter.charge(arrival);

@@ -13,6 +13,7 @@ use std::{
 };
 
 use coreguard_client::{Client, EventKind, SubmitOptions};
+use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
     ChainView, CoreIndex, Quota, Reason, SigningKey, development, messages::CoreQueue,
 };
@@ -205,6 +206,29 @@ fn flood_gets_the_rest_of_the_rate_and_does_not_harm_another_builder() {
             assert!(expected_counts.contains(&flood_count), "{flood_count}");
         });
     }
+}
+
+#[test]
+fn backlog_of_large_packages_leaves_the_link_to_the_newest_one() {
+    run_with(build_config(), async |cluster| {
+        let (builder, len) = (Builder::new(cluster, get_builder_key(), 0), 6_000_000);
+        let backlog = [(); 4].map(|()| builder.prepare(cluster, len, LIGHT_REFINE_TIME));
+        let lead = cluster.get_guarantors(0)[0];
+        cluster.wait_slots(2).await;
+        let submit = async |package: &TestPackage| {
+            let start = Instant::now();
+            submit_to(&builder.client, lead, &package.signed).await.map(|_| start.elapsed())
+        };
+        let baseline = submit(&builder.prepare(cluster, len, LIGHT_REFINE_TIME)).await.unwrap();
+        cluster.wait_slots(1).await;
+        let newest = builder.prepare(cluster, len, LIGHT_REFINE_TIME);
+        let results =
+            join_all(backlog.iter().chain([&newest]).map(|package| submit(package))).await;
+        let latency = results[4].unwrap();
+        let backlog_time = get_transfer_time(backlog.len() * len, cluster.link.mbit as u32);
+        assert!(latency < baseline + backlog_time, "{latency:?}, {baseline:?}");
+        assert_eq!(results[..4].iter().flatten().count(), 1);
+    });
 }
 
 #[test]
