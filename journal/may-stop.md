@@ -20,3 +20,6 @@ still gain shards. The successor's statement covers expired packages, so the pre
 
 A faulty pair can give a shard to the predecessor alone, and the successor then excludes that report and never signs for
 it. The predecessor drops such a shard from its statement once it has read the exclusion in the seals of a quorum.
+If the validators are split, so that neither two thirds hold the report nor a quorum excludes it, the predecessor is needed
+until that report expires (random seed 271, with two lying validators of six). Its assurance could still complete a
+certificate, so releasing it on weaker evidence would cost P2 one holder.

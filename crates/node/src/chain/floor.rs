@@ -38,6 +38,8 @@ use crate::{
 
 /// The floor and the clock's offset in milliseconds, as of shortly before the newest slot.
 const FLOOR_STATE: &str = "time-floor";
+/// After this many rounds without effect, peers that could confirm their time have done so.
+const ALIGNMENT_RETRY_INDEX: u32 = 6;
 
 /// Where an earlier run ended.
 pub struct SavedFloor {
@@ -67,8 +69,9 @@ struct Reading {
     time_order: Ordering,
     /// Whether its floor agrees too. It is then not asked again.
     is_floor_equal: bool,
-    /// A lower bound on how far its floor is ahead of the local clock.
-    floor_lead_ms: i64,
+    /// Bounds on how far its floor is ahead of the local clock, which differ by the round trip.
+    min_lead_ms: i64,
+    max_lead_ms: i64,
 }
 
 /// The readings since the local clock last jumped.
@@ -91,9 +94,8 @@ impl Poll {
 
     /// Returns the highest floor that more than a third of the validators have reached, and so an
     /// honest one. That many must have answered.
-    fn select_lead_ms(&self, parameters: &Parameters) -> i64 {
-        let mut leads_ms =
-            Vec::from_iter(self.readings.values().map(|reading| reading.floor_lead_ms));
+    fn select_lead_ms(&self, parameters: &Parameters, get_lead_ms: fn(&Reading) -> i64) -> i64 {
+        let mut leads_ms = Vec::from_iter(self.readings.values().map(get_lead_ms));
         let index = parameters.confirmation_threshold() - 1;
         *leads_ms.select_nth_unstable_by_key(index, |&lead_ms| Reverse(lead_ms)).1
     }
@@ -173,6 +175,9 @@ impl FloorKeeper {
             poll.readings.extend(reading.map(|reading| (key, reading)));
         }
         self.give_up_floor(poll);
+        if retry_index >= ALIGNMENT_RETRY_INDEX {
+            self.align_floor(poll);
+        }
         false
     }
 
@@ -203,8 +208,7 @@ impl FloorKeeper {
     /// Takes the next step that the readings justify, and returns whether there was one.
     async fn apply_readings(&self, poll: &mut Poll) -> bool {
         let (chain, parameters) = (&self.chain, self.chain.parameters());
-        let is_ahead =
-            |reading: &Reading| reading.floor_lead_ms > MAX_CLOCK_SKEW.as_millis() as i64;
+        let is_ahead = |reading: &Reading| reading.min_lead_ms > MAX_CLOCK_SKEW.as_millis() as i64;
         if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
             self.adopt_floor(poll);
         } else if !chain.agreement.is_confirmed() {
@@ -219,7 +223,9 @@ impl FloorKeeper {
             // No earlier run can have signed a later anchor. Its clock was at most one skew ahead of
             // the peers' floors, and the second skew covers the time that their replies took.
             let time = poll.start_time
-                + Duration::from_millis(poll.select_lead_ms(parameters).max(0) as u64);
+                + Duration::from_millis(
+                    poll.select_lead_ms(parameters, |reading| reading.min_lead_ms).max(0) as u64,
+                );
             let last_signed_slot = parameters.get_slot(time + 2 * MAX_CLOCK_SKEW);
             chain.agreement.confirm_floor(last_signed_slot.saturating_add(1));
         } else {
@@ -229,7 +235,30 @@ impl FloorKeeper {
     }
 
     fn adopt_floor(&self, poll: &mut Poll) {
-        let lead_ms = poll.select_lead_ms(self.chain.parameters());
+        let lead_ms = poll.select_lead_ms(self.chain.parameters(), |reading| reading.min_lead_ms);
+        self.shift_floor(poll, lead_ms);
+    }
+
+    /// Removes a small, provable difference from the peers' floors. No time source keeps floors
+    /// together, so two can differ by more than the skew although each agreed with a quorum once.
+    fn align_floor(&self, poll: &mut Poll) {
+        let parameters = self.chain.parameters();
+        // Until two thirds agree, most floors may be those of the disks, which are old.
+        if !self.chain.agreement.is_confirmed()
+            || self.chain.clock.get_offset().is_zero()
+            || poll.readings.len() + 1 < parameters.quorum()
+        {
+            return;
+        }
+        let min_lead_ms = poll.select_lead_ms(parameters, |reading| reading.min_lead_ms);
+        let max_lead_ms = poll.select_lead_ms(parameters, |reading| reading.max_lead_ms);
+        let lead_ms = max_lead_ms.min(0).max(min_lead_ms);
+        if (1..=to_milliseconds(2 * MAX_CLOCK_SKEW)).contains(&lead_ms.unsigned_abs()) {
+            self.shift_floor(poll, lead_ms);
+        }
+    }
+
+    fn shift_floor(&self, poll: &mut Poll, lead_ms: i64) {
         let floor_ms = (to_milliseconds(self.chain.now())).saturating_add_signed(lead_ms);
         self.set_floor(Duration::from_millis(floor_ms));
         *poll = Poll::new(&self.chain);
@@ -250,10 +279,13 @@ impl FloorKeeper {
         let (receive_ms, skew_ms) = (get_time_ms(), MAX_CLOCK_SKEW.as_millis() as u64);
         let plausible_ms = send_ms.min(receive_ms).saturating_sub(skew_ms)..=receive_ms + skew_ms;
         let time_order = time_ms.cmp(&time_ms.clamp(*plausible_ms.start(), *plausible_ms.end()));
+        let get_lead_ms =
+            |time_ms: u64| i64::try_from(floor_ms).unwrap_or(i64::MAX) - time_ms as i64;
         Some(Reading {
             time_order,
             is_floor_equal: time_order.is_eq() && floor_ms >= *plausible_ms.start(),
-            floor_lead_ms: i64::try_from(floor_ms).unwrap_or(i64::MAX) - receive_ms as i64,
+            min_lead_ms: get_lead_ms(receive_ms),
+            max_lead_ms: get_lead_ms(send_ms),
         })
     }
 

@@ -88,7 +88,10 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         check_recovery(cluster, &mut workload).await;
         let followed_count = follower.check_complete(cluster, &workload).await;
         workload.check_final_failures(cluster, &follower);
-        retirement::wait_until_released(cluster, &mut workload).await;
+        // A withheld guarantee can stay undecided, and a predecessor must then keep its shard.
+        if injector.collusion.withheld.is_empty() {
+            retirement::wait_until_released(cluster, &mut workload).await;
+        }
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
         cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;

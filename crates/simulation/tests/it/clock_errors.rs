@@ -257,6 +257,21 @@ fn network_whose_signing_logs_were_pruned_into_the_future_continues_from_there()
     });
 }
 
+/// Each restart shifts a floor by as much as its wall clock has moved, which is within the skew.
+#[test]
+fn floors_that_differ_by_more_than_the_skew_are_aligned() {
+    run(async |cluster| {
+        step_clocks(cluster, ERROR_SLOTS).await;
+        step_clocks(cluster, 0).await;
+        for (host, offset_ms) in [(0, -400), (1, -400), (2, -400), (3, 400)] {
+            cluster.kill([host]);
+            cluster.get_host(host).set_clock_offset(offset_ms);
+            cluster.restart([host]).await;
+            assert!(cluster.wait_until_signing(4).await, "host {host}");
+        }
+    });
+}
+
 #[test]
 fn faulty_third_and_a_wrong_clock_together_do_not_advance_the_slot() {
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
