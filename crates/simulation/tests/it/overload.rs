@@ -215,15 +215,19 @@ fn backlog_of_large_packages_leaves_the_link_to_the_newest_one() {
         let backlog = [(); 4].map(|()| builder.prepare(cluster, len, LIGHT_REFINE_TIME));
         let lead = cluster.get_guarantors(0)[0];
         cluster.wait_slots(2).await;
-        let submit = async |package: &TestPackage| {
+        // One client would send its uploads in sequence.
+        let clients = [(); 5].map(|()| cluster.create_client());
+        join_all(clients.iter().map(|client| client.warm_up(0))).await;
+        let submit = async |(client, package): (&Client, &Arc<TestPackage>)| {
             let start = Instant::now();
-            submit_to(&builder.client, lead, &package.signed).await.map(|_| start.elapsed())
+            submit_to(client, lead, &package.signed).await.map(|_| start.elapsed())
         };
-        let baseline = submit(&builder.prepare(cluster, len, LIGHT_REFINE_TIME)).await.unwrap();
+        let alone = builder.prepare(cluster, len, LIGHT_REFINE_TIME);
+        let baseline = submit((&clients[4], &alone)).await.unwrap();
         cluster.wait_slots(1).await;
         let newest = builder.prepare(cluster, len, LIGHT_REFINE_TIME);
         let results =
-            join_all(backlog.iter().chain([&newest]).map(|package| submit(package))).await;
+            join_all(clients.iter().zip(backlog.iter().chain([&newest])).map(submit)).await;
         let latency = results[4].unwrap();
         let backlog_time = get_transfer_time(backlog.len() * len, cluster.link.mbit as u32);
         assert!(latency < baseline + backlog_time, "{latency:?}, {baseline:?}");
