@@ -53,7 +53,7 @@ pub struct SealTally {
 /// The statements about one anchor slot.
 #[derive(Default)]
 pub struct SlotVotes {
-    /// The indices whose current holder refuses pushes for the slot.
+    /// The indices whose current holder refuses pushes for the slot, and whose list is complete.
     pub sealed_count: usize,
     /// The votes on any report that nobody lists.
     pub unlisted: Votes,
@@ -102,7 +102,8 @@ impl SealTally {
         let (mut votes, mut view_counts) = (SlotVotes::default(), BTreeMap::<_, usize>::new());
         for (seal, &count) in &self.index_counts {
             let Some(view) = self.build_view(seal, slot) else { continue };
-            votes.sealed_count += if slot < seal.current.bounds.sealed_end { count } else { 0 };
+            // A silent predecessor may be the only one of this index that holds a certified report.
+            votes.sealed_count += if view.statement == Statement::Open { 0 } else { count };
             votes.unlisted.add(view.statement, count);
             *view_counts.entry(view).or_default() += count;
         }

@@ -161,3 +161,21 @@ fn shard_of_a_report_that_a_quorum_has_excluded_does_not_keep_a_replaced_validat
         assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
     });
 }
+
+/// Found by seed 743 of the random simulation. The successor, the two empty disks and host 5 are two
+/// thirds, and none of them has heard of the package.
+#[test]
+fn successor_of_a_silent_holder_does_not_help_to_close_a_slot() {
+    run_replacement(async |cluster, package, successor| {
+        cluster.kill([PREDECESSOR]);
+        for host in [3, 4] {
+            stall_replies(cluster, host, &[kind::GET_SEAL]);
+        }
+        [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
+        cluster.restart([0, 1, 5, successor]).await;
+        cluster.wait_slots(10).await;
+        [3, 4].into_iter().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        cluster.restart([PREDECESSOR]).await;
+        wait_for_shards(cluster, 5, &[cluster.observer.register(package.signed.clone())], 60).await;
+    });
+}
