@@ -73,6 +73,8 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   it as unsure then stopped hearing the one key that could decide it.
 - The digest cache was invalidated at the end of a round. A round that failed after its commit would
   have left a validator stating an exclusion of a report that it held. Ingest now invalidates it.
+- The sweep's sample ended at its first answers. Peers that agree need no list fetched, so a third that
+  lacked a report only ever heard each other. One of 490 seeds found that.
 - I took a round after each start for negligible, and one round covered 192 slots. The testbed starts
   in epoch 1, so in one run of `full-count` on 32 cores all validators ran three rounds at once: more
   than 1.2 million streams, 270,000 per slot with all CPUs busy, until well after slot 0. That is

@@ -184,7 +184,8 @@ impl Synchronizer {
     ) -> Result<bool, RequestError> {
         let sample_size = sample_size.min(self.chain.parameters().validator_count.into());
         let min_count = (2 * sample_size).div_ceil(3);
-        let (own, tally) = self.read_seals(anchors, sample_size, min_count, |_, _| true).await?;
+        // Peers that hold more answer a round trip later, so the whole sample is awaited.
+        let (own, tally) = self.read_seals(anchors, sample_size, sample_size, |_, _| true).await?;
         if tally.count_indices() < min_count {
             return Err(Reason::NotSynced.into());
         }

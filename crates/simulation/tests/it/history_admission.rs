@@ -11,10 +11,14 @@ use std::{
 };
 
 use coreguard_client::Source;
-use coreguard_protocol::messages::kind;
+use coreguard_protocol::{
+    ChainView, codec,
+    messages::{ListPosition, kind},
+};
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
 };
+use coreguard_store::{Identity, Store, StoreConfig};
 use futures::future::join_all;
 
 use crate::support::*;
@@ -183,5 +187,33 @@ fn validators_that_restart_together_ask_only_a_sample_if_they_missed_nothing() {
         assert!(cluster.wait_until(2, is_synced).await);
         let mean_count = request_count.load(Ordering::Relaxed) / usize::from(VALIDATOR_COUNT);
         assert!(mean_count < cluster.parameters().two_thirds(), "mean_count = {mean_count}");
+    });
+}
+
+/// They agree with each other, and so answer each other sooner than the holders do.
+#[test]
+fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
+    run(async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(30).await;
+        let (network, retention_slots) =
+            (cluster.schedule.network().id(), cluster.parameters().retention_slots);
+        let closure =
+            codec::encode(&(packages[0].signed.anchor_slot + 1, Vec::<ListPosition>::new()));
+        for host in 0..3 {
+            cluster.wipe_disk(host);
+            let machine = cluster.get_host(host);
+            let identity = Identity {
+                network_id: network,
+                validator_key: machine.get_key().public().to_bytes(),
+            };
+            let config = StoreConfig { directory: "/data".into(), identity, retention_slots };
+            let store = Store::open(Arc::new(machine.disk.clone()), config).unwrap();
+            store.files().write_state("closed-slots", &closure).unwrap();
+        }
+        cluster.restart(0..3).await;
+        for host in 0..3 {
+            wait_for_shards(cluster, host, &packages, 8).await;
+        }
     });
 }
