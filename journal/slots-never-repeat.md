@@ -40,6 +40,8 @@ poll for expiry.
   restart would otherwise move the network ahead. It is ignored once the wall clock has passed the saved floor.
 - Floors within the skew of a quorum were never corrected, so two could be almost two skews apart, and a third validator
   then agreed with no quorum (random seed 409). One that is stuck now moves by a provable difference of at most a second.
+- A peer that had agreed was never asked again. Replies over a link with a delay of seconds agreed with a wrong floor, and the
+  remaining peers were too few to correct it (random seeds 784 and 873). Readings now expire.
 - A margin of three skews for the first signable anchor cost a restarted guarantor one more slot, and
   `restart_beside_a_dead_guarantor_costs_less_than_a_slot` failed. The margin now counts from the peers' floors.
 

@@ -245,10 +245,15 @@ impl Probe {
             });
             window.contains(&slot) && index.is_some()
         };
-        // A validator whose wall clock is behind follows its floor, which is within the skew.
+        // A validator whose wall clock is behind follows its floor, which is within the skew. If
+        // most floors come from disks, they are up to a slot older.
         let (wall_time, network_time) = (self.clock.now(), self.network_clock.now());
         let [first_slot, slot] = match wall_time < network_time {
-            true => [wall_time.max(network_time - MAX_CLOCK_SKEW), network_time + MAX_CLOCK_SKEW],
+            true => [
+                wall_time
+                    .max(network_time - MAX_CLOCK_SKEW - schedule.parameters().slot_duration()),
+                network_time + MAX_CLOCK_SKEW,
+            ],
             false => [wall_time; 2],
         }
         .map(|time| schedule.parameters().get_slot(time));

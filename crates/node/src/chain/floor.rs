@@ -38,8 +38,9 @@ use crate::{
 
 /// The floor and the clock's offset in milliseconds, as of shortly before the newest slot.
 const FLOOR_STATE: &str = "time-floor";
-/// After this many rounds without effect, peers that could confirm their time have done so.
-const ALIGNMENT_RETRY_INDEX: u32 = 6;
+/// After this many rounds without effect, every peer is asked again. Those that could confirm their
+/// time have done so by then.
+const RETRIES_PER_POLL: u32 = 7;
 
 /// Where an earlier run ended.
 pub struct SavedFloor {
@@ -152,7 +153,9 @@ impl FloorKeeper {
     /// Asks each peer whose floor is not known to agree, and returns whether that had an effect.
     async fn run_round(&self, poll: &mut Poll, retry_index: u32, rng: &mut impl Rng) -> bool {
         let chain = &self.chain;
-        poll.readings.retain(|_, reading| reading.time_order.is_eq());
+        // A reply that took seconds agrees with almost any time, so none is kept for good.
+        let is_expired = retry_index % RETRIES_PER_POLL == RETRIES_PER_POLL - 1;
+        poll.readings.retain(|_, reading| reading.time_order.is_eq() && !is_expired);
         let is_pending = |peer: &PeerDetails| {
             poll.readings.get(&peer.id.0).is_none_or(|last| !last.is_floor_equal)
         };
@@ -175,7 +178,7 @@ impl FloorKeeper {
             poll.readings.extend(reading.map(|reading| (key, reading)));
         }
         self.give_up_floor(poll);
-        if retry_index >= ALIGNMENT_RETRY_INDEX {
+        if is_expired {
             self.align_floor(poll);
         }
         false
