@@ -56,3 +56,24 @@ The host does not boot with systemd. `systemd-analyze verify` accepts the unit. 
 ## The testbed's program
 
 Its first version used `jam-pvm-common`, and had 7,969 bytes. 3,072 imports leave 4,224 bytes of a package for everything else, so `full-size-pvm` could not be built. With raw host calls it has 1,399 bytes.
+
+## Measurements
+
+On one CPU of a 32-core VM, `coreguard run` took these times, with the worker's start, in three alternating runs. Gas was equal on both backends.
+
+| Program | Recompiler | Interpreter |
+|---|---|---|
+| 690 million instructions, which is nearly all gas, and 3,072 exports | 187, 93, 102 ms | 1,779, 1,748, 1,878 ms |
+| `publish`, 12.6 MB | 39, 45, 37 ms | 52, 59, 62 ms |
+| `hello` | 4, 3, 3 ms | 2, 2, 2 ms |
+
+`full-size-pvm` ran on one host at full size, the same VM. Its limit is 700 ms of p99 beyond the planned 500 ms of refine. Every package was inside its slot in every run.
+
+| Build | `data` | `imports` | Verdict |
+|---|---|---|---|
+| Before the CPU queue | 686 | 669 | Passed |
+| With it | 654 | 698 | Passed |
+| With it | 645 | 655 | Passed |
+| With it | 728 | 692 | Failed |
+
+So it has no margin. A refine took about 577 ms of CPU time at the median, and up to 645 ms in the slowest packages. Sharing the bundle and the exports costs about 23 ms, of which 14 are the kernel's allocation of 25 MB. Populating the mapping first, or writing the exports with `pwrite`, changed that by under 3 ms in a microbenchmark, and neither was adopted. The rest was not separated: the program reads and writes 25 MB, and its rounds are calibrated on an idle host but run beside 23 others. The next thing to try is to keep the memory file between packages, or to receive the bundle into it.
