@@ -126,10 +126,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
             &[&segment_shards_request],
         ),
         (&[kind::GET_BUNDLE], &[&guarantee.erasure_root().encode()]),
-        (
-            &[kind::GET_SEGMENTS],
-            &[&(guarantee.segments_root(), vec![1_u16]).encode()],
-        ),
+        (&[kind::GET_SEGMENTS], &[&(guarantee.segments_root(), vec![1_u16]).encode()]),
         (&[kind::FIND_GUARANTEES], &[&GuaranteeKey::Package(package.hash()).encode()]),
         (&[kind::LIST_GUARANTEES], &[&list.encode()]),
         (&[kind::GET_SEAL], &[&(0..8_u32, vec![0_u16], [0_u8; 32]).encode()]),

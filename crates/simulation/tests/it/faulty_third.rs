@@ -37,7 +37,7 @@ async fn start_faulty_peers(
 }
 
 /// Pushes the shard of `host` alone. `peer` does not list or serve `forgery` afterwards.
-async fn push_shard(cluster: &Cluster, peer: &FaultyPeer, host: HostIndex, forgery: &Forgery) {
+pub async fn push_shard(cluster: &Cluster, peer: &FaultyPeer, host: HostIndex, forgery: &Forgery) {
     let index = cluster.parameters().get_shard_index(forgery.guarantee.core(), host);
     let shard = forgery.shards.as_ref().unwrap().get_shard(index).unwrap();
     let messages =

@@ -11,14 +11,13 @@ use coreguard_client::{
 };
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
-    ChainView, Slot, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
+    ChainView, Slot, VerifiedGuarantee, VerifiedReceipt,
     messages::{GuaranteeKey, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, Pair, Route, TestPackage};
-use tokio::time::{Instant, timeout_at};
 
-use crate::support::*;
+use crate::{follow::collect_hashes, support::*};
 
 /// Exceeds the 16 slots from a package's anchor to its settled slot.
 const CLOCK_ERROR_SLOTS: Slot = 24;
@@ -29,20 +28,6 @@ fn create_follower(cluster: &mut Cluster) -> Follower {
     let filter = PackageFilter { cores: [0].into(), builder: None };
     let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
     cluster.create_client().follow(cursor).unwrap()
-}
-
-/// Returns the hashes of the packages that `follower` returns within `slot_count` slots.
-async fn collect_hashes(
-    cluster: &Cluster,
-    follower: &mut Follower,
-    slot_count: Slot,
-) -> Vec<WorkPackageHash> {
-    let deadline = Instant::now() + cluster.parameters().slot_duration() * slot_count;
-    let mut hashes = Vec::new();
-    while let Ok(guarantee) = timeout_at(deadline, follower.next_package()).await {
-        hashes.push(guarantee.unwrap().package_hash());
-    }
-    hashes
 }
 
 /// Requires that `follower` returns the package of `guarantee` if it has a receipt now.

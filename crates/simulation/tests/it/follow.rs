@@ -26,7 +26,7 @@ fn resume_from(cluster: &mut Cluster, cursor: &Cursor) -> Follower {
 }
 
 /// Returns the sorted hashes of the packages that `follower` returns within `slot_count` slots.
-async fn collect_hashes(
+pub async fn collect_hashes(
     cluster: &Cluster,
     follower: &mut Follower,
     slot_count: Slot,

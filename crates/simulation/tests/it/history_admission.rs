@@ -15,13 +15,11 @@ use coreguard_protocol::{
     ChainView, codec,
     messages::{ListPosition, kind},
 };
-use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
-};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
 use coreguard_store::{Identity, Store, StoreConfig};
 use futures::future::join_all;
 
-use crate::support::*;
+use crate::{faulty_third::push_shard, support::*};
 
 /// Makes `host` never reply on streams of `kinds`.
 pub fn stall_replies(cluster: &Cluster, host: HostIndex, kinds: &'static [u8]) {
@@ -113,14 +111,6 @@ fn confirmation_does_not_multiply_the_quota_of_a_guarantor_group() {
             "shard_counts = {shard_counts:?}, with QUOTA = {QUOTA} and max_count = {max_count}"
         );
     });
-}
-
-async fn push_shard(cluster: &Cluster, peer: &FaultyPeer, host: HostIndex, forgery: &Forgery) {
-    let index = cluster.parameters().get_shard_index(forgery.guarantee.core(), host);
-    let shard = forgery.shards.as_ref().unwrap().get_shard(index).unwrap();
-    let messages =
-        [forgery.guarantee.encode(), shard.bundle_shard, shard.segment_shards, shard.justification];
-    peer.send_request(host, kind::PUSH_SHARD, messages.into()).await.unwrap();
 }
 
 /// Host 0 returns after it missed a certified package. A third of the validators claim to be synced
