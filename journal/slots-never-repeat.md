@@ -42,14 +42,17 @@ poll for expiry.
   then agreed with no quorum (random seed 409). One that is stuck now moves by a provable difference of at most a second.
 - A peer that had agreed was never asked again. Replies over a link with a delay of seconds agreed with a wrong floor, and the
   remaining peers were too few to correct it (random seeds 784 and 873). Readings now expire.
+- A validator that gave up that assumption fell back to the floor on its disk. In random seed 912, with seven of nine down at
+  once, that took the whole network back by their outage, 158 s. It now goes back only as far as more than a third are behind.
 - A margin of three skews for the first signable anchor cost a restarted guarantor one more slot, and
   `restart_beside_a_dead_guarantor_costs_less_than_a_slot` failed. The margin now counts from the peers' floors.
 
 ## Costs and limits
 - The offset stays, except that an outage of all validators shortens it. Clients of earlier releases need their clock set ahead by it.
+- A running client never lowers its floor, and a read of an older package does not ask for the network's time.
 - A starting validator asks two thirds of its peers as well as R, and signs reports only once a quorum is up.
 - Floors that are not running do not advance. If more than two thirds are down or have lost their disks while
-  the rest sign, and the wall clocks go back meanwhile, the returning majority can repeat those slots. A second signature
+  the rest sign, and the wall clocks go back meanwhile or are already behind the floors, the returning majority can repeat those slots. A second signature
   then needs the signer's disk to be lost too.
 - A data directory that release 0.1.0 pruned into the future starts with its mark as its floor. If more than a third
   of the validators start so, the count continues from there.

@@ -152,6 +152,12 @@ impl Client {
         source: Source,
     ) -> Result<FetchOptions, Error> {
         let oldest = guarantees.into_iter().min_by_key(|guarantee| guarantee.anchor_slot());
+        // By a clock that is this far behind, the schedule could name replaced holders.
+        if oldest
+            .is_some_and(|oldest| oldest.anchor_slot() > self.get_current_slot().saturating_add(1))
+        {
+            Box::pin(self.sync_clock()).await;
+        }
         let first_slot = oldest.map_or(self.get_current_slot(), VerifiedGuarantee::anchor_slot);
         self.fetch_epochs_since(first_slot).await?;
         if let Some(guarantee) = oldest {

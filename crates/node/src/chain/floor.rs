@@ -68,6 +68,8 @@ impl SavedFloor {
 struct Reading {
     /// Its time, compared with the local clock to within the skew.
     time_order: Ordering,
+    /// A lower bound on how far its time is behind the local clock.
+    time_lag_ms: i64,
     /// Whether its floor agrees too. It is then not asked again.
     is_floor_equal: bool,
     /// Bounds on how far its floor is ahead of the local clock, which differ by the round trip.
@@ -93,12 +95,12 @@ impl Poll {
         self.readings.values().filter(|reading| is_counted(reading)).count()
     }
 
-    /// Returns the highest floor that more than a third of the validators have reached, and so an
+    /// Returns the highest value that more than a third of the validators have reached, and so an
     /// honest one. That many must have answered.
-    fn select_lead_ms(&self, parameters: &Parameters, get_lead_ms: fn(&Reading) -> i64) -> i64 {
-        let mut leads_ms = Vec::from_iter(self.readings.values().map(get_lead_ms));
+    fn select_reached(&self, parameters: &Parameters, get_value: fn(&Reading) -> i64) -> i64 {
+        let mut values = Vec::from_iter(self.readings.values().map(get_value));
         let index = parameters.confirmation_threshold() - 1;
-        *leads_ms.select_nth_unstable_by_key(index, |&lead_ms| Reverse(lead_ms)).1
+        *values.select_nth_unstable_by_key(index, |&value| Reverse(value)).1
     }
 }
 
@@ -195,7 +197,11 @@ impl FloorKeeper {
         if behind_count >= parameters.quorum() - 1 {
             self.adopt_floor(poll);
         } else if behind_count >= parameters.confirmation_threshold() {
-            self.set_floor(self.get_proven_floor());
+            // Only the assumption is given up, and only as far as an honest peer is behind: the
+            // proven floor is old by the length of the outage.
+            let lag_ms = poll.select_reached(parameters, |reading| reading.time_lag_ms);
+            let time = self.chain.now().saturating_sub(Duration::from_millis(lag_ms as u64));
+            clock.set_floor(time.max(self.get_proven_floor()));
         }
     }
 
@@ -227,7 +233,7 @@ impl FloorKeeper {
             // the peers' floors, and the second skew covers the time that their replies took.
             let time = poll.start_time
                 + Duration::from_millis(
-                    poll.select_lead_ms(parameters, |reading| reading.min_lead_ms).max(0) as u64,
+                    poll.select_reached(parameters, |reading| reading.min_lead_ms).max(0) as u64,
                 );
             let last_signed_slot = parameters.get_slot(time + 2 * MAX_CLOCK_SKEW);
             chain.agreement.confirm_floor(last_signed_slot.saturating_add(1));
@@ -238,7 +244,7 @@ impl FloorKeeper {
     }
 
     fn adopt_floor(&self, poll: &mut Poll) {
-        let lead_ms = poll.select_lead_ms(self.chain.parameters(), |reading| reading.min_lead_ms);
+        let lead_ms = poll.select_reached(self.chain.parameters(), |reading| reading.min_lead_ms);
         self.shift_floor(poll, lead_ms);
     }
 
@@ -253,8 +259,8 @@ impl FloorKeeper {
         {
             return;
         }
-        let min_lead_ms = poll.select_lead_ms(parameters, |reading| reading.min_lead_ms);
-        let max_lead_ms = poll.select_lead_ms(parameters, |reading| reading.max_lead_ms);
+        let min_lead_ms = poll.select_reached(parameters, |reading| reading.min_lead_ms);
+        let max_lead_ms = poll.select_reached(parameters, |reading| reading.max_lead_ms);
         let lead_ms = max_lead_ms.min(0).max(min_lead_ms);
         if (1..=to_milliseconds(2 * MAX_CLOCK_SKEW)).contains(&lead_ms.unsigned_abs()) {
             self.shift_floor(poll, lead_ms);
@@ -286,6 +292,7 @@ impl FloorKeeper {
             |time_ms: u64| i64::try_from(floor_ms).unwrap_or(i64::MAX) - time_ms as i64;
         Some(Reading {
             time_order,
+            time_lag_ms: send_ms.saturating_sub(time_ms) as i64,
             is_floor_equal: time_order.is_eq() && floor_ms >= *plausible_ms.start(),
             min_lead_ms: get_lead_ms(receive_ms),
             max_lead_ms: get_lead_ms(send_ms),

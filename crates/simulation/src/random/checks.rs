@@ -48,11 +48,11 @@ pub async fn check_gauges(cluster: &Cluster) {
     .await;
 }
 
-/// Requires that `host`, whose disk must be undamaged, has each shard that it claims to have.
+/// Requires that `host`, whose disk must be undamaged, has each shard that it claims to have. The
+/// claim does not cover a package that was first certified after its slot was sealed.
 pub fn check_completeness_claim(cluster: &Cluster, workload: &Workload, host: HostIndex) {
     let Some(status) = cluster.get_host(host).get_status() else { return };
-    let (end, mut packages) =
-        (status.custody.complete_anchor_end, workload.list_retained(cluster, 0));
+    let (end, mut packages) = (status.custody.complete_anchor_end, workload.list_timely(cluster));
     packages.retain(|package| package.signed.anchor_slot < end);
     if let Some(missing) = cluster.find_missing_shards(host, &packages).first() {
         let cause = format!("complete_anchor_end is {end}, but {missing}");

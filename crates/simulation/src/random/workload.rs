@@ -36,6 +36,8 @@ pub struct Workload {
     /// Every valid package.
     submitted: Vec<Arc<TestPackage>>,
     certified: Vec<Arc<TestPackage>>,
+    /// Those of them whose first receipt came after their slot was sealed.
+    late_receipts: Vec<WorkPackageHash>,
     /// The guarantee in the newest receipt.
     newest_receipt: Option<(Arc<TestPackage>, VerifiedGuarantee)>,
     /// The packages without an outcome, each with the slot from which its builder resumes it.
@@ -56,6 +58,7 @@ impl Workload {
             builder: cluster.create_client(),
             submitted: Vec::new(),
             certified: Vec::new(),
+            late_receipts: Vec::new(),
             newest_receipt: None,
             interrupted: Vec::new(),
             final_failures: Vec::new(),
@@ -219,6 +222,13 @@ impl Workload {
         self.certified.iter().filter(is_retained).cloned().collect()
     }
 
+    /// Returns the retained packages that were certified before their slot was sealed.
+    pub fn list_timely(&self, cluster: &Cluster) -> Vec<Arc<TestPackage>> {
+        let mut packages = self.list_retained(cluster, 0);
+        packages.retain(|package| !self.late_receipts.contains(&package.hash()));
+        packages
+    }
+
     /// Reads a few packages. They may be unavailable unless `must_succeed`, but never wrong or unknown.
     pub async fn read_sample(&mut self, cluster: &mut Cluster, must_succeed: bool) {
         let retained = self.list_retained(cluster, RETENTION_MARGIN_SLOTS);
@@ -339,6 +349,10 @@ impl Workload {
                 *self.counters.entry("receipts").or_default() += 1;
                 if !self.is_certified(&package) {
                     self.certified.push(package.clone());
+                    let settled_slot =
+                        cluster.parameters().get_settled_slot(package.signed.anchor_slot);
+                    self.late_receipts
+                        .extend((cluster.get_slot() >= settled_slot).then(|| package.hash()));
                     self.newest_receipt = Some((package.clone(), receipt.guarantee().clone()));
                 }
                 let verified = Receipt::from_bytes(&receipt.to_receipt().to_bytes())
