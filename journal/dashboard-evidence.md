@@ -19,7 +19,7 @@ The counts are computed for 1,023 validators and 341 busy cores. Only the last o
 | The page checks every package in the grid | At least 341 × 683 = 233,000 requests per slot for each open page |
 | The page checks the cell that the operator selects | At least 683 requests per package and selection |
 
-## Decision
+## First decision
 
 A cell is green only with evidence: the validator's own timeline as a guarantor, or a certificate that it
 collected on request. Most cells of a healthy network are therefore blue, "Guaranteed, not confirmed".
@@ -36,3 +36,36 @@ cells are "Not observed", and selecting one lists its packages through the clien
 A guarantee's `slot` looked like the time of signing, which would have dated a backfill. It only
 identifies the group's term. An arrival counts as backfilled if that slot precedes the end of the
 validator's last sync, or if the guarantee's distribution window has ended.
+
+## Second decision: one state, one verdict, and surveys
+
+An operator's trial found the page wrong again: "On time 100%" without a quorum, green with a third of the
+disks failing, and one package as Failed, Late and Certified at once. The causes were common to all of them.
+Four functions each derived a state from part of the evidence, unconfirmed packages counted as on time, and a
+check on request came too late: in an outage, no quorum is left to ask.
+
+Now `Evidence::derive_state` and `Health::assess` are the only places that decide, one call returns the grid
+and the details from one locked history, and the page only words the result. Three RPC methods and the page's
+queue of lookups are gone. The new evidence is the validator's own store, and a survey of the peers (CE 230
+and 232) over its existing connections. The costs below are computed, not measured.
+
+| When to survey | Cost at 1,023 validators | Result |
+|---|---|---|
+| Every package, every slot | 12 MB per validator and slot | Not built |
+| Only while the page is open | None otherwise | Not built: an operator opens the page after the outage has begun |
+| 64 packages every 6 s while it is open, and otherwise every V/2 seconds | 2.4 MB per survey; 2 peers a second while closed | Chosen. It covers every package of a small network, and a sample of a large one. |
+
+Four holders and two silent validators of six look the same for a package that was certified before an outage
+and for one that was sent during it. The state is therefore "No quorum" only if enough validators deny the
+shard, if the guarantee arrived in a known outage, or if the validator's own attempt ended without one.
+Otherwise it is unknown, and a later confirmation does not count as on time.
+
+Behind a proxy, `Origin` cannot be compared with `Host`. `Sec-Fetch-Site` is sent only to HTTPS and localhost,
+and accepting a listed name on any port would admit other origins. A JSON content type needs a CORS preflight,
+so it proves the same origin, and the listed name excludes DNS rebinding.
+
+Wrong guesses:
+
+- That only calls carry `Origin`. Chromium sends it for module scripts too, so the page stayed blank behind nginx.
+- That killing two guarantors yields a package that the next group signs. The builder waits for the rotation and
+  anchors there. The test makes their disks fail instead, with `prlimit --fsize=0`.

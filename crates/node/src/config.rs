@@ -164,7 +164,7 @@ pub struct RpcSettings {
     /// The TCP address to bind. The default is 127.0.0.1 with the number of the validator's UDP
     /// port, so that validators on one host get different ports.
     pub listen_address: Option<SocketAddr>,
-    /// DNS names that a request's `Host` may have, besides `localhost` and IP addresses.
+    /// DNS names, or addresses of proxies, under which a browser may open the dashboard.
     pub allowed_hosts: Vec<String>,
     /// The limit on JSON-RPC calls of all clients together. It is also the largest burst.
     pub max_calls_per_second: NonZeroU32,

@@ -28,6 +28,7 @@ mod distribution;
 mod environment;
 mod events;
 mod guarantor;
+mod inspection;
 mod limits;
 mod node;
 mod reads;

@@ -35,8 +35,8 @@ use crate::{
 /// A running validator. Dropping it stops its tasks without telling its peers, like a crash.
 pub struct Node {
     directory: DirectoryWatcher,
-    server: Arc<Server>,
-    endpoint: Endpoint,
+    pub(crate) server: Arc<Server>,
+    pub(crate) endpoint: Endpoint,
     recovery: Recovery,
     load: Arc<LoadMonitor>,
     events: EventSender,

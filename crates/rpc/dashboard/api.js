@@ -1,12 +1,12 @@
 // The JSON-RPC methods that the page calls, and the types of their results.
 
 /**
- * @typedef {"certified" | "guaranteed" | "no_shard" | "backfilled" | "late" | "failed"} PackageState
- * @typedef {PackageState | "stalled" | "unobserved"} CellState
- * @typedef {CellState | "healthy" | "empty"} Tone
- * @typedef {{ core: number, unreachable_guarantors: number[], resume_slot: number | null }} Stall
+ * @typedef {"certified" | "untimed" | "running" | "guaranteed" | "no_shard" | "late" | "failed" | "no_quorum"} PackageState
+ * @typedef {PackageState | "stalled" | "unknown" | "empty"} CellState
+ * @typedef {CellState | "healthy" | "error"} Tone
+ * @typedef {{ core: number, faulty_guarantors: number[], resume_slot: number | null }} Stall
  * @typedef {{ core: number, slot: number }} Position
- * @typedef {{ slot: number, cells: ([CellState, number] | null)[] }} SlotRow
+ * @typedef {{ slot: number, cells: CellState[] }} SlotRow
  * @typedef {{ milestone: string, sample_count: number, median_ms: number, max_ms: number }} StageLatency
  *
  * @typedef {object} Peer
@@ -36,6 +36,16 @@
  * @property {number} epoch_slots
  * @property {number} tickets_per_validator
  *
+ * @typedef {object} Health
+ * @property {number} slot
+ * @property {"healthy" | "degraded" | "unknown" | "no_quorum" | "no_schedule"} verdict
+ * @property {number} working_count
+ * @property {number[]} unreachable
+ * @property {number[]} failing_disks
+ * @property {number[]} silent
+ * @property {number | null} checked_slot
+ * @property {Stall[]} stalls
+ *
  * @typedef {object} Dashboard
  * @property {string} network_id
  * @property {Parameters} parameters
@@ -44,8 +54,8 @@
  * @property {number} slot
  * @property {number | null} validator_index
  * @property {string | null} readiness_error
- * @property {number} connected_count
- * @property {number} unreachable_count
+ * @property {Health} health
+ * @property {number} start_slot
  * @property {number} schedule_end_slot
  * @property {number} unsynced_slot_count
  * @property {number} missing_shard_count
@@ -54,81 +64,59 @@
  * @property {{ available_bytes: number, total_bytes: number } | null} disk
  * @property {SlotRow[]} slots Newest first.
  * @property {StageLatency[]} stages
- * @property {Stall[]} stalls
+ * @property {CellDetails} details
  * @property {Peer[]} slowest_peers
  * @property {Lottery | null} lottery
  *
- * @typedef {object} Arrival
- * @property {string} package_hash
- * @property {number[]} signers
- * @property {number} bundle_len
- * @property {number} arrival_ms
- * @property {boolean} is_late
- * @property {boolean} is_backfilled
- * @property {boolean} is_certified
- * @property {boolean} has_shard
- *
  * @typedef {object} Timeline
- * @property {string} package_hash
  * @property {boolean} is_lead
  * @property {boolean} is_finished
  * @property {number} admission_ms
  * @property {[string, number][]} milestones
  * @property {{ message: string } | null} failure
  *
- * @typedef {object} CoreDetails
+ * @typedef {object} Package
+ * @property {string} package_hash
+ * @property {PackageState} state
+ * @property {{ slot: number, signers: number[], bundle_len: number } | null} guarantee
+ * @property {boolean} has_shard
+ * @property {{ arrival_ms: number, is_late: boolean, is_backfilled: boolean } | null} arrival
+ * @property {{ checked_slot: number, holder_count: number, denial_count: number } | null} holders
+ * @property {number | null} quorum_ms
+ * @property {boolean} has_missed_quorum
+ * @property {Peer[]} guarantors
+ * @property {Timeline | null} timeline
+ *
+ * @typedef {object} CellDetails
  * @property {number} core
  * @property {number} slot
- * @property {boolean} is_observed
- * @property {Stall | null} stall
+ * @property {CellState} state
+ * @property {Health | null} outage
  * @property {Peer[]} guarantors
- * @property {Arrival[]} arrivals
- * @property {Timeline[]} timelines
+ * @property {Package[]} packages
  *
- * @typedef {object} Guarantee
- * @property {string} package_hash
- * @property {number} core
- * @property {number} anchor_slot
- * @property {number[]} signers
- * @property {number} bundle_len
- *
- * @typedef {{ checked_slot: number, error: string | null }} QuorumCheck
+ * @typedef {{ core: number, anchor_slot: number, signers: number[] }} Guarantee
  * @typedef {{ status: string, guarantee?: Guarantee, message?: string }} PackageStatus
  */
 
 const CALL_TIMEOUT_MS = 5000;
-/** For methods that ask other validators. */
 const LOOKUP_TIMEOUT_MS = 60_000;
 
-/** @returns {Promise<Dashboard>} */
-export function fetchDashboard() {
-  return callMethod("coreguard_dashboard", []);
-}
-
 /**
- * @param {Position} position
- * @returns {Promise<CoreDetails>}
+ * @param {Position | undefined} selection
+ * @returns {Promise<Dashboard>}
  */
-export function fetchCoreDetails({ core, slot }) {
-  return callMethod("coreguard_coreDetails", [core, slot]);
-}
-
-/**
- * @param {Position} position
- * @param {AbortSignal} signal
- * @returns {Promise<Guarantee[]>}
- */
-export function fetchCoreGuarantees({ core, slot }, signal) {
-  return callMethod("coreguard_coreGuarantees", [core, slot], LOOKUP_TIMEOUT_MS, signal);
+export function fetchDashboard(selection) {
+  return callMethod("coreguard_dashboard", selection ? [selection] : []);
 }
 
 /**
  * @param {string} hash
  * @param {AbortSignal} signal
- * @returns {Promise<QuorumCheck | null>}
+ * @returns {Promise<Position | null>}
  */
-export function checkQuorum(hash, signal) {
-  return callMethod("coreguard_checkQuorum", [hash], LOOKUP_TIMEOUT_MS, signal);
+export function locatePackage(hash, signal) {
+  return callMethod("coreguard_locatePackage", [hash], LOOKUP_TIMEOUT_MS, signal);
 }
 
 /**
@@ -143,7 +131,7 @@ export function fetchPackageStatus(hash, signal) {
 /**
  * Throws an `Error` whose message can be shown to the operator.
  * @param {string} method
- * @param {(number | string)[]} params
+ * @param {(Position | string)[]} params
  * @param {AbortSignal[]} signals
  */
 async function callMethod(method, params, timeoutMs = CALL_TIMEOUT_MS, ...signals) {
@@ -157,6 +145,7 @@ async function callMethod(method, params, timeoutMs = CALL_TIMEOUT_MS, ...signal
     body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
     signal: AbortSignal.any([timeout, ...signals]),
   }).catch(throwTransportError);
+  if (response.status === 403) throw new Error("HTTP status 403; add this page’s host to rpc.allowed_hosts");
   if (!response.ok) throw new Error(`HTTP status ${response.status}`);
   const { result, error } = await response.json().catch(throwTransportError);
   if (error) throw new Error(error.message);

@@ -1,7 +1,6 @@
 // One core in one slot: what happened to each package, and where its time went.
 
-/** @import { Arrival, CoreDetails, Dashboard, Guarantee, Timeline, Tone } from "./api.js" */
-/** @import { Lookups } from "./lookups.js" */
+/** @import { Dashboard, Package, Peer, Timeline } from "./api.js" */
 import {
   createConnectionLabel,
   createElement,
@@ -12,129 +11,124 @@ import {
   formatBytes,
   formatDuration,
   formatHash,
-  formatIndices,
   STAGE_LABELS,
+  STATE_LABELS,
   setContent,
 } from "./elements.js";
+import { describeOutage } from "./health.js";
 
-/**
- * @typedef {{ label: string, start: number, end: number }} Stage Times count from the slot's start.
- * @typedef {[Tone, string]} Verdict
- */
+/** @typedef {{ label: string, start: number, end: number }} Stage Times count from the slot's start. */
 
 const WAITING_LABEL = "Before admission";
 
 /**
- * @param {CoreDetails} details
+ * The validator decides each state. This module only describes the evidence for it.
  * @param {Dashboard} dashboard
- * @param {Lookups | undefined} lookups Present if the operator selected the cell.
+ * @param {string | undefined} hash Selects one of the cell's packages.
  */
-export function renderDetails(details, { slot: currentSlot, slots, parameters }, lookups) {
-  const { slot, is_observed, arrivals, timelines } = details;
-  const listing = is_observed ? undefined : lookups?.getGuarantees();
-  const guarantees = [...arrivals, ...(listing?.result ?? [])];
-  const hashes = new Set([...guarantees, ...timelines].map((entry) => entry.package_hash));
+export function renderDetails(dashboard, hash) {
+  const { details, slots, quorum } = dashboard;
+  const { core, slot, outage } = details;
+  const packages = details.packages.filter((entry) => !hash || formatHash(entry.package_hash) === hash);
+  if (hash && packages.length === 0) return setContent("details", createNote("Loading…"));
   const notes = [
-    currentSlot - slot >= slots.length && `This slot is older than the grid’s ${slots.length} slots.`,
-    hashes.size > 1 && `${hashes.size} packages.`,
-    listing?.isPending && "Asking the validators for this slot’s packages…",
+    dashboard.slot - slot >= slots.length && `This slot is older than the grid’s ${slots.length} slots.`,
+    details.packages.length > 1 && `The cell has ${details.packages.length} packages.`,
   ];
+  const outageNotes = outage
+    ? [createVerdict(["stalled", `In slot ${outage.slot}: ${describeOutage(outage, quorum, core)}`])]
+    : [];
   setContent(
     "details",
     ...notes.flatMap((note) => (note ? [createNote(note)] : [])),
-    ...(listing?.error
-      ? [
-          createVerdict(["late", `Cannot list this slot’s packages: ${listing.error}.`]),
-          createCheckButton("listing", "List again"),
-        ]
-      : []),
-    ...explainCell(details, hashes.size, listing).map(createVerdict),
-    ...[...hashes].flatMap((hash) => createPackage(details, guarantees, hash, parameters.slot_ms, lookups)),
+    ...(packages.length > 0
+      ? packages.flatMap((entry) => createPackage(dashboard, entry, outageNotes))
+      : [
+          createVerdict([details.state, `${STATE_LABELS[details.state]}. ${describeEmptyCell(dashboard)}`]),
+          ...outageNotes,
+          ...createGuarantors(dashboard, details.guarantors, []),
+        ]),
   );
-  setContent("guarantors", ...createGuarantors(details, guarantees));
+}
+
+/** @param {Dashboard} dashboard */
+function describeEmptyCell({ details: { state, slot, guarantors }, slot: currentSlot }) {
+  if (guarantors.length === 0) return "This validator’s schedule has no such core or slot.";
+  if (slot > currentSlot) return "The slot has not started.";
+  if (state === "unknown")
+    return "This validator has no package for it, but may have missed one or no longer retain it.";
+  return "No guarantee has reached this validator. Only the guarantors know whether a package was sent.";
 }
 
 /**
- * @param {CoreDetails} details
- * @param {number} packageCount
- * @param {{ result?: Guarantee[] } | undefined} listing
- * @returns {Verdict[]}
+ * @param {Dashboard} dashboard
+ * @param {Package} entry
+ * @param {HTMLElement[]} outageNotes
  */
-function explainCell({ stall, is_observed }, packageCount, listing) {
-  if (stall) {
-    const indices = formatIndices(stall.unreachable_guarantors);
-    return [["stalled", `Stalled. Guarantors ${indices} were unreachable from here in this slot.`]];
-  }
-  if (packageCount > 0) return [];
-  const causes = "Either no builder sent one, or no two guarantors signed it.";
-  if (is_observed) return [["empty", `This validator has seen no package. ${causes}`]];
-  if (listing) return listing.result ? [["empty", "The validators retain no package for this cell."]] : [];
-  return [["unobserved", "This validator was down or syncing. Select the cell to list its packages."]];
-}
-
-/**
- * @param {CoreDetails} details
- * @param {(Arrival | Guarantee)[]} guarantees
- * @param {string} hash
- * @param {number} slotMs
- * @param {Lookups | undefined} lookups
- */
-function createPackage({ arrivals, timelines }, guarantees, hash, slotMs, lookups) {
-  /** @type {(entry: { package_hash: string }) => boolean} */
-  const isMatch = (entry) => entry.package_hash === hash;
-  const [arrival, guarantee] = [arrivals.find(isMatch), guarantees.find(isMatch)];
-  const timeline = timelines.findLast(isMatch);
+function createPackage(dashboard, entry, outageNotes) {
+  const { package_hash, state, guarantee, timeline, guarantors } = entry;
   const facts = [
     guarantee && formatBytes(guarantee.bundle_len),
     timeline && (timeline.is_lead ? "lead" : "co-guarantor"),
   ];
-  const title = createElement(
-    "p",
-    {},
-    createElement("code", {}, formatHash(hash)),
-    createNote(facts.map((fact) => (fact ? ` · ${fact}` : "")).join("")),
-  );
-  const hasQuorum = timeline?.milestones.some(([milestone]) => milestone === "assured");
-  const quorum = guarantee && !hasQuorum ? createQuorumStatus(hash, arrival, lookups) : [];
-  if (!timeline) return [title, ...quorum, createVerdict(explainArrival(arrival))];
+  const sentences = [
+    `${STATE_LABELS[state]}.`,
+    describeQuorum(dashboard, entry),
+    state === "late" && !dashboard.details.outage && describeDelay(entry),
+    guarantee && describeStorage(entry),
+    timeline?.failure && `This guarantor’s attempt: ${timeline.failure.message}.`,
+  ];
+  const isAffected = ["late", "failed", "no_quorum", "running", "guaranteed", "untimed"].includes(state);
   return [
-    title,
-    ...quorum,
-    createVerdict(explainTimeline(timeline, arrival, slotMs)),
-    createWaterfall(timeline, slotMs),
+    createElement(
+      "p",
+      {},
+      createElement("code", {}, formatHash(package_hash)),
+      createNote(facts.map((fact) => (fact ? ` · ${fact}` : "")).join("")),
+    ),
+    createVerdict([state, sentences.filter(Boolean).join(" ")]),
+    ...(isAffected ? outageNotes : []),
+    ...(timeline ? [createWaterfall(timeline, dashboard.parameters.slot_ms)] : []),
+    ...createGuarantors(dashboard, guarantors, guarantee?.signers ?? []),
   ];
 }
 
 /**
- * @param {string} hash
- * @param {Arrival | undefined} arrival
- * @param {Lookups | undefined} lookups
+ * @param {Dashboard} dashboard
+ * @param {Package} entry
  */
-function createQuorumStatus(hash, arrival, lookups) {
-  const check = arrival?.is_certified ? undefined : lookups?.getQuorumCheck(hash);
-  if (arrival?.is_certified || check?.result?.error === null)
-    return [createVerdict(["certified", "Certified. A quorum has assured it."])];
-  /** @type {(reason: string) => HTMLElement} */
-  const createUnconfirmed = (reason) =>
-    createVerdict([check?.result ? "late" : "guaranteed", `Guaranteed, not confirmed. ${reason}`]);
-  if (!check)
-    return [
-      createUnconfirmed("Only its guarantors receive the assurances."),
-      createCheckButton(hash, "Check the quorum"),
-    ];
-  if (check.isPending) return [createUnconfirmed("Asking the validators for their assurances…")];
-  const reason = check.result
-    ? `Checked in slot ${check.result.checked_slot}: ${check.result.error}.`
-    : `The check failed: ${check.error ?? "the lookup found no guarantee"}.`;
-  return [createUnconfirmed(reason), createCheckButton(hash, "Check again")];
+function describeQuorum({ quorum, parameters }, { state, guarantee, holders, quorum_ms }) {
+  if (quorum_ms !== null) return `A quorum assured it ${formatDuration(quorum_ms)} into the slot.`;
+  if (!holders) return guarantee && "The peers have not been asked for their shards yet.";
+  const { checked_slot, holder_count, denial_count } = holders;
+  const count = `In slot ${checked_slot}, ${holder_count} validators held their shards, and the quorum is ${quorum}.`;
+  if (holder_count >= quorum) return count;
+  const silentCount = parameters.validator_count - holder_count - denial_count;
+  const rest = `${count} Of the others, ${denial_count} had no shard and ${silentCount} did not answer.`;
+  return state === "guaranteed" && holder_count + silentCount >= quorum
+    ? `${rest} Those may hold theirs, so it may be certified: a receipt stays valid during an outage.`
+    : rest;
 }
 
-/**
- * @param {string} key
- * @param {string} text
- */
-function createCheckButton(key, text) {
-  return createElement("button", { class: "action", "data-key": key }, text);
+/** @param {Package} entry */
+function describeDelay({ timeline, has_missed_quorum }) {
+  const stages = timeline ? listStages(timeline) : [];
+  const quorumIndex = stages.findIndex(({ label }) => label === STAGE_LABELS.assured);
+  if (quorumIndex < 0) return has_missed_quorum && "It had no quorum when its slot ended.";
+  const { label, start, end } = stages
+    .slice(0, quorumIndex + 1)
+    .reduce((left, right) => (right.end - right.start > left.end - left.start ? right : left));
+  return `The longest stage was “${label}”, at ${formatDuration(end - start)}.`;
+}
+
+/** @param {Package} entry */
+function describeStorage({ arrival, has_shard }) {
+  const time = !arrival
+    ? "at an unknown time"
+    : arrival.is_backfilled
+      ? "while catching up"
+      : `${formatDuration(arrival.arrival_ms)} into the slot`;
+  return `This validator stored the guarantee ${time}, and ${has_shard ? "holds" : "lacks"} its shard.`;
 }
 
 /**
@@ -148,53 +142,6 @@ function listStages({ admission_ms, milestones }) {
     end: admission_ms + elapsedMs,
   }));
   return [{ label: WAITING_LABEL, start: 0, end: admission_ms }, ...stages];
-}
-
-/**
- * @param {Timeline} timeline
- * @param {Arrival | undefined} arrival
- * @param {number} slotMs
- * @returns {Verdict}
- */
-function explainTimeline(timeline, arrival, slotMs) {
-  const stages = listStages(timeline);
-  const quorumIndex = stages.findIndex(({ label }) => label === STAGE_LABELS.assured);
-  if (quorumIndex < 0) {
-    const { label, end } = stages[stages.length - 1];
-    const progress = `The last completed stage is “${label}”, ${formatDuration(end)} into the slot.`;
-    if (!timeline.failure) return ["guaranteed", `No quorum yet. ${progress}`];
-    const guarantee = arrival ? ` Validators ${formatIndices(arrival.signers)} guaranteed it.` : "";
-    return ["failed", `Failed on this guarantor: ${timeline.failure.message}. ${progress}${guarantee}`];
-  }
-  const { end } = stages[quorumIndex];
-  const summary = `A quorum assured it ${formatDuration(end)} into the slot, ${formatDuration(end - timeline.admission_ms)} after admission.`;
-  if (end <= slotMs) return ["healthy", `Certified on time. ${summary}`];
-  const longest = stages
-    .slice(0, quorumIndex + 1)
-    .reduce((left, right) => (right.end - right.start > left.end - left.start ? right : left));
-  const duration = formatDuration(longest.end - longest.start);
-  const cause =
-    longest.label === WAITING_LABEL
-      ? `it reached this guarantor only after ${duration}: the builder sent it late, or tried another guarantor first`
-      : `the longest stage was “${longest.label}”, at ${duration}`;
-  return ["late", `Late by ${formatDuration(end - slotMs)}; ${cause}. ${summary}`];
-}
-
-/**
- * @param {Arrival | undefined} arrival
- * @returns {Verdict}
- */
-function explainArrival(arrival) {
-  if (!arrival) return ["unobserved", "This validator has no record of the guarantee’s arrival time."];
-  const { arrival_ms, is_late, is_backfilled, has_shard } = arrival;
-  const shard = has_shard ? "Its shard is stored." : "Its shard is missing.";
-  if (is_backfilled)
-    return [
-      "backfilled",
-      `Backfilled. This validator received it while catching up, so its timing is unknown. ${shard}`,
-    ];
-  const summary = `The guarantee was stored here ${formatDuration(arrival_ms)} into the slot. ${shard}`;
-  return is_late ? ["late", `Late. ${summary}`] : [has_shard ? "guaranteed" : "no_shard", summary];
 }
 
 /**
@@ -221,11 +168,12 @@ function createWaterfall(timeline, slotMs) {
 }
 
 /**
- * @param {CoreDetails} details
- * @param {(Arrival | Guarantee)[]} guarantees
+ * @param {Dashboard} dashboard
+ * @param {Peer[]} guarantors
+ * @param {number[]} signers
  */
-function createGuarantors({ core, slot, guarantors }, guarantees) {
-  const signers = new Set(guarantees.flatMap((guarantee) => guarantee.signers));
+function createGuarantors({ details: { core, slot }, health }, guarantors, signers) {
+  if (guarantors.length === 0) return [];
   const rows = guarantors.map((peer) => {
     const name = `Validator ${peer.index}`;
     const link = {
@@ -236,13 +184,13 @@ function createGuarantors({ core, slot, guarantors }, guarantees) {
     return [
       peer.connection === "local" ? name : createElement("a", link, name),
       createElement("code", {}, peer.address),
-      signers.has(peer.index) ? "yes" : "no",
-      createConnectionLabel(peer),
+      signers.includes(peer.index) ? "yes" : "–",
+      createConnectionLabel(peer, health),
       formatDuration(peer.round_trip_ms),
     ];
   });
   return [
-    createTable(["Guarantor", "Address", "Signed", "Connection now", "Round trip"], rows),
+    createTable(["Guarantor", "Address", "Signed", "State now", "Round trip"], rows),
     createNote("A link opens that guarantor’s stages, if its HTTP port is reachable from this browser."),
   ];
 }

@@ -1,18 +1,22 @@
 // Elements and number formats. Strings become text nodes, never markup.
 
-/** @import { CellState, Peer, Tone } from "./api.js" */
+/** @import { CellState, Health, Peer, Tone } from "./api.js" */
 /** @typedef {Node | string} Child */
 
-/** @type {Record<CellState | "empty", string>} */
+const MAX_LISTED_COUNT = 20;
+
+/** @type {Record<CellState, string>} */
 export const STATE_LABELS = {
   certified: "Certified",
-  guaranteed: "Guaranteed, not confirmed",
-  no_shard: "Shard missing",
-  backfilled: "Backfilled",
-  late: "Late",
-  failed: "Failed",
+  untimed: "Certified, timing unknown",
+  no_shard: "Certified, shard missing",
+  late: "Certified late",
+  running: "In progress",
+  guaranteed: "Guaranteed, quorum unknown",
+  no_quorum: "No quorum",
+  failed: "Failed here",
   stalled: "Stalled",
-  unobserved: "Not observed",
+  unknown: "Unknown",
   empty: "No package",
 };
 
@@ -120,16 +124,23 @@ export function createTrack(tone, axisEnd, ...bars) {
   return createElement("div", { class: "track", "data-tone": tone }, ...children);
 }
 
-/** @param {Peer} peer */
-export function createConnectionLabel({ connection, has_sent_bad_reply }) {
+/**
+ * @param {Peer} peer
+ * @param {Health} health
+ */
+export function createConnectionLabel({ index, connection, has_sent_bad_reply }, health) {
+  if (health.failing_disks.includes(index)) return createLabel("error", "disk failing");
   if (connection === "local") return createLabel("guaranteed", "this validator");
-  if (connection !== "connected") return createLabel("failed", connection);
+  if (connection !== "connected") return createLabel("error", connection);
+  if (health.silent.includes(index)) return createLabel("unknown", "no answer yet");
   return has_sent_bad_reply ? createLabel("late", "sent a bad reply") : createLabel("healthy", connection);
 }
 
 /** @param {number[]} indices */
 export function formatIndices(indices) {
-  return new Intl.ListFormat("en-GB").format(indices.toSorted((left, right) => left - right).map(String));
+  const names = indices.slice(0, MAX_LISTED_COUNT).map(String);
+  if (indices.length > names.length) names.push(`${indices.length - names.length} more`);
+  return new Intl.ListFormat("en-GB").format(names);
 }
 
 /** @param {number} count */

@@ -76,7 +76,7 @@ export class Grid {
     };
     for (const { slot, cells } of slots) {
       for (const [core, cell] of cells.entries()) {
-        context.fillStyle = style.getPropertyValue(`--${cell?.[0] ?? "empty"}`);
+        context.fillStyle = style.getPropertyValue(`--${cell}`);
         traceCell({ core, slot }, 0);
         context.fill();
       }

@@ -1,54 +1,59 @@
 // Polls the validator and keeps the selection.
 
 /** @import { Dashboard, Position } from "./api.js" */
-import { fetchCoreDetails, fetchDashboard } from "./api.js";
+import { fetchDashboard } from "./api.js";
 import { renderDetails } from "./details.js";
-import { createVerdict, getElement, setContent } from "./elements.js";
+import { createNote, getElement, setContent } from "./elements.js";
 import { Grid } from "./grid.js";
-import { Lookups } from "./lookups.js";
-import { listCells, ON_TIME_STATES, PROBLEM_STATES, renderPanels } from "./panels.js";
-import { handleSearches } from "./search.js";
+import { renderPanels } from "./panels.js";
+import { SearchForm } from "./search.js";
 
 const POLL_INTERVAL_MS = 1000;
 
 /**
- * Until the operator selects a cell, the page follows the newest problem.
+ * Until the operator selects a cell, the validator selects the newest problem.
  * @type {Position | undefined}
  */
 let chosenPosition;
-/** @type {Position | undefined} */
-let displayedPosition;
-/** @type {Lookups | undefined} */
-let lookups;
-/** Discards the responses of a refresh that a later one has superseded. */
-let refreshCount = 0;
+/** @type {Dashboard | undefined} */
+let dashboard;
+/** Ends the wait between two polls. */
+let wakePoll = () => {};
 
-const grid = new Grid(/** @type {HTMLCanvasElement} */ (getElement("grid")), selectPosition);
+const grid = new Grid(/** @type {HTMLCanvasElement} */ (getElement("grid")), selectCell);
+const search = new SearchForm(renderSelection, setPosition);
 
 /** @param {Position} position */
-function selectPosition({ core, slot }) {
+function selectCell(position) {
+  search.clearLookup();
+  setPosition(position);
+}
+
+/** @param {Position} position */
+function setPosition({ core, slot }) {
   chosenPosition = { core, slot };
-  lookups?.cancelAll();
-  lookups = new Lookups(chosenPosition, refreshPage);
   history.replaceState(null, "", `#core=${core}&slot=${slot}`);
-  refreshPage();
+  renderSelection();
+  wakePoll();
 }
 
 function selectFromUrl() {
-  const match = /^#core=(\d+)&slot=(\d+)$/.exec(location.hash);
-  if (match) selectPosition({ core: Number(match[1]), slot: Number(match[2]) });
+  const match = /^#core=(\d{1,4})&slot=(\d{1,9})$/.exec(location.hash);
+  if (match) selectCell({ core: Number(match[1]), slot: Number(match[2]) });
 }
 
-/**
- * @param {Dashboard} dashboard
- * @returns {Position}
- */
-function chooseDefaultPosition(dashboard) {
-  const lastSlot = Math.min(dashboard.slot, dashboard.schedule_end_slot - 1);
-  return (
-    listCells(dashboard, PROBLEM_STATES)[0] ??
-    listCells(dashboard, [...ON_TIME_STATES, "backfilled"])[0] ?? { core: 0, slot: lastSlot }
-  );
+/** Needs no response, so a key press takes effect at once, and other details never stand in. */
+function renderSelection() {
+  if (!dashboard) return;
+  const { details } = dashboard;
+  const { core, slot } = chosenPosition ?? details;
+  grid.draw(dashboard.slots, { core, slot });
+  renderPanels(dashboard, { core, slot });
+  const { message, hash } = search.lookup ?? {};
+  setContent("details-title", message ? "Lookup" : `Core ${core}, slot ${slot}`);
+  if (message) setContent("details", createNote(message));
+  else if (core !== details.core || slot !== details.slot) setContent("details", createNote("Loading…"));
+  else renderDetails(dashboard, hash);
 }
 
 /**
@@ -62,42 +67,31 @@ function renderBanner(message, isStale) {
 }
 
 async function refreshPage() {
-  const refreshIndex = ++refreshCount;
   try {
-    const dashboard = await fetchDashboard();
-    const selection = chosenPosition ?? chooseDefaultPosition(dashboard);
-    const details = await fetchCoreDetails(selection).catch((/** @type {Error} */ error) => error);
-    if (refreshIndex !== refreshCount) return;
+    dashboard = await fetchDashboard(chosenPosition);
     renderBanner(dashboard.readiness_error && `Not ready: ${dashboard.readiness_error}.`, false);
-    renderPanels(dashboard, selection);
-    grid.draw(dashboard.slots, selection);
-    displayedPosition = selection;
-    setContent("details-title", `Core ${selection.core}, slot ${selection.slot}`);
-    if (details instanceof Error) {
-      setContent("details", createVerdict(["failed", `No details: ${details.message}.`]));
-      setContent("guarantors");
-    } else {
-      renderDetails(details, dashboard, lookups);
-    }
+    renderSelection();
+    search.revealResult();
   } catch (error) {
-    if (refreshIndex !== refreshCount) return;
     const { message } = /** @type {Error} */ (error);
     renderBanner(`No current data from the validator: ${message}. Retrying.`, true);
   }
 }
 
-getElement("details").addEventListener("click", ({ target }) => {
-  if (target instanceof HTMLButtonElement && displayedPosition) selectPosition(displayedPosition);
-});
 getElement("problems").addEventListener("click", ({ target }) => {
   const data = /** @type {HTMLElement} */ (target).closest("button")?.dataset;
-  if (data) selectPosition({ core: Number(data.core), slot: Number(data.slot) });
+  if (data) selectCell({ core: Number(data.core), slot: Number(data.slot) });
 });
 window.addEventListener("hashchange", selectFromUrl);
-handleSearches(selectPosition);
 selectFromUrl();
 
+// One request runs at a time, so a burst of key presses costs two.
 for (;;) {
+  const requestedPosition = chosenPosition;
   if (!document.hidden) await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  if (requestedPosition !== chosenPosition) continue;
+  await new Promise((resolve) => {
+    wakePoll = () => resolve(undefined);
+    setTimeout(resolve, POLL_INTERVAL_MS);
+  });
 }

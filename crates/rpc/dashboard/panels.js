@@ -1,6 +1,6 @@
 // The header, the tiles and the small panels.
 
-/** @import { CellState, Dashboard, OwnTicket, Position, Stall, Tone } from "./api.js" */
+/** @import { CellState, Dashboard, OwnTicket, Position, Tone } from "./api.js" */
 import {
   createConnectionLabel,
   createElement,
@@ -8,34 +8,31 @@ import {
   createNote,
   createTable,
   createTrack,
-  createVerdict,
   formatBytes,
   formatCount,
   formatDuration,
   formatHash,
-  formatIndices,
   STAGE_LABELS,
   STATE_LABELS,
   setContent,
 } from "./elements.js";
+import { createHealth, isOutage, VERDICT_LABELS } from "./health.js";
 
 const MAX_PROBLEM_COUNT = 12;
 const LOW_DISK_RATIO = 0.1;
 /** @type {CellState[]} */
-export const ON_TIME_STATES = ["certified", "guaranteed", "no_shard"];
+const ON_TIME_STATES = ["certified", "no_shard"];
 /** @type {CellState[]} */
-export const PROBLEM_STATES = ["no_shard", "late", "failed"];
+const PROBLEM_STATES = ["no_shard", "late", "failed", "no_quorum"];
 
 /**
  * Returns the cells that are in one of `states`, newest first.
  * @param {Dashboard} dashboard
  * @param {CellState[]} states
  */
-export function listCells({ slots }, states) {
+function listCells({ slots }, states) {
   return slots.flatMap(({ slot, cells }) =>
-    cells.flatMap((cell, core) =>
-      cell && states.includes(cell[0]) ? [{ slot, core, state: cell[0], ms: cell[1] }] : [],
-    ),
+    cells.flatMap((state, core) => (states.includes(state) ? [{ slot, core, state }] : [])),
   );
 }
 
@@ -62,21 +59,11 @@ export function renderPanels(dashboard, selection) {
     ),
   );
   setContent("tiles", ...createTiles(dashboard));
-  setContent("stalls", ...dashboard.stalls.map(createStall));
+  setContent("health", ...createHealth(dashboard));
   setContent("problems", ...createProblems(dashboard, selection));
   setContent("stages", createStages(dashboard));
   setContent("peers", ...createPeers(dashboard));
   setContent("tickets", ...createTickets(dashboard));
-}
-
-/** @param {Stall} stall */
-function createStall({ core, unreachable_guarantors, resume_slot }) {
-  const cause = `its guarantors, validators ${formatIndices(unreachable_guarantors)}, are unreachable from here`;
-  const rotation = resume_slot === null ? "" : `at slot ${resume_slot}, or `;
-  return createVerdict([
-    "stalled",
-    `Core ${core} is stalled: ${cause}. Guaranteeing resumes ${rotation}when they return.`,
-  ]);
 }
 
 /**
@@ -95,34 +82,42 @@ function createTile(title, tone, value, note) {
   );
 }
 
+/** @type {(isFailed: boolean, isDegraded: boolean) => Tone} */
+const chooseTone = (isFailed, isDegraded) => (isFailed ? "error" : isDegraded ? "late" : "healthy");
+
+/** @param {Dashboard} dashboard */
+function createOnTimeTile(dashboard) {
+  const title = "Certified on time";
+  const cellCount = listCells(dashboard, ["certified", ...PROBLEM_STATES, "stalled"]).length;
+  const onTimeCount = listCells(dashboard, ON_TIME_STATES).length;
+  const unknownCount = listCells(dashboard, ["guaranteed", "untimed", "unknown"]).length;
+  const note = `${formatCount(onTimeCount)} of ${formatCount(cellCount)} cells · ${formatCount(unknownCount)} more unknown`;
+  // Earlier slots must not hide that nothing is certified now.
+  if (isOutage(dashboard.health)) return createTile(title, "error", "Halted", note);
+  if (cellCount === 0 || dashboard.health.verdict === "unknown")
+    return createTile(title, "unknown", "–", note);
+  const tone = chooseTone(dashboard.health.stalls.length > 0, onTimeCount < cellCount);
+  return createTile(title, tone, `${Math.floor((1000 * onTimeCount) / cellCount) / 10}%`, note);
+}
+
 /** @param {Dashboard} dashboard */
 function createTiles(dashboard) {
-  const { parameters, quorum, disk, unsynced_slot_count, readiness_error } = dashboard;
-  const liveCount = dashboard.connected_count + 1;
-  const cells = listCells(dashboard, [...ON_TIME_STATES, ...PROBLEM_STATES, "stalled"]);
-  const onTimeCount = listCells(dashboard, ON_TIME_STATES).length;
+  const { parameters, quorum, disk, health, unsynced_slot_count, readiness_error } = dashboard;
+  const checkNote = health.checked_slot === null ? "" : ` · slot ${health.checked_slot}`;
   const repairCount = dashboard.missing_shard_count + dashboard.damaged_record_count;
   const remainingSlots = Math.max(0, dashboard.schedule_end_slot - dashboard.slot);
-  /** @type {(isFailed: boolean, isDegraded: boolean) => Tone} */
-  const chooseTone = (isFailed, isDegraded) => (isFailed ? "failed" : isDegraded ? "late" : "healthy");
   return [
     createTile(
-      "State",
+      "Network",
+      ...VERDICT_LABELS[health.verdict],
+      `${formatCount(health.working_count)} of ${formatCount(parameters.validator_count)} work · quorum ${quorum}${checkNote}`,
+    ),
+    createOnTimeTile(dashboard),
+    createTile(
+      "This validator",
       chooseTone(readiness_error !== null, unsynced_slot_count > 0),
       readiness_error ? "Not ready" : "Ready",
       unsynced_slot_count > 0 ? `${formatCount(unsynced_slot_count)} slots to backfill` : "History is synced",
-    ),
-    createTile(
-      "Validators connected",
-      chooseTone(liveCount < quorum, liveCount < parameters.validator_count),
-      `${formatCount(liveCount)} / ${formatCount(parameters.validator_count)}`,
-      `Quorum ${quorum} · ${dashboard.unreachable_count} unreachable`,
-    ),
-    createTile(
-      "Guaranteed on time",
-      cells.length === 0 ? "empty" : chooseTone(dashboard.stalls.length > 0, onTimeCount < cells.length),
-      cells.length === 0 ? "–" : `${Math.floor((1000 * onTimeCount) / cells.length) / 10}%`,
-      `${formatCount(onTimeCount)} of ${formatCount(cells.length)} used or stalled cells`,
     ),
     createTile(
       "Store",
@@ -137,7 +132,7 @@ function createTiles(dashboard) {
           formatBytes(disk.available_bytes),
           `of ${formatBytes(disk.total_bytes)}`,
         )
-      : createTile("Free disk", "failed", "–", "Cannot read data_directory"),
+      : createTile("Free disk", "error", "–", "Cannot read data_directory"),
     createTile(
       "Schedule ends in",
       chooseTone(remainingSlots === 0, remainingSlots < parameters.epoch_slots),
@@ -153,8 +148,8 @@ function createTiles(dashboard) {
  */
 function createProblems(dashboard, selection) {
   const problems = listCells(dashboard, PROBLEM_STATES);
-  if (problems.length === 0) return [createNote(`None in the last ${dashboard.slots.length} slots.`)];
-  const buttons = problems.slice(0, MAX_PROBLEM_COUNT).map(({ slot, core, state, ms }) => {
+  if (problems.length === 0) return [createNote(`None seen ${describePeriod(dashboard)}.`)];
+  const buttons = problems.slice(0, MAX_PROBLEM_COUNT).map(({ slot, core, state }) => {
     const isSelected = slot === selection.slot && core === selection.core;
     const attributes = {
       "data-key": `${core}-${slot}`,
@@ -166,11 +161,7 @@ function createProblems(dashboard, selection) {
       "button",
       attributes,
       createLabel(state, `Core ${core}, slot ${slot}`),
-      createNote(
-        state === "late"
-          ? `Late by ${formatDuration(ms - dashboard.parameters.slot_ms)}`
-          : STATE_LABELS[state],
-      ),
+      createNote(STATE_LABELS[state]),
     );
   });
   const hiddenCount = problems.length - buttons.length;
@@ -179,10 +170,20 @@ function createProblems(dashboard, selection) {
     : buttons;
 }
 
+/**
+ * Returns the period for which this process has timings.
+ * @param {Dashboard} dashboard
+ */
+function describePeriod({ slot, start_slot, slots }) {
+  return slot - start_slot < slots.length
+    ? `since this validator started in slot ${start_slot}`
+    : `in the last ${slots.length} slots`;
+}
+
 /** @param {Dashboard} dashboard */
-function createStages({ stages, slots }) {
-  if (stages.length === 0)
-    return createNote(`This validator guaranteed nothing in the last ${slots.length} slots.`);
+function createStages(dashboard) {
+  const { stages } = dashboard;
+  if (stages.length === 0) return createNote(`No work as a guarantor finished ${describePeriod(dashboard)}.`);
   const axisEnd = Math.max(...stages.map(({ max_ms }) => max_ms));
   const rows = stages.map(({ milestone, median_ms, max_ms }) => [
     STAGE_LABELS[milestone],
@@ -194,10 +195,10 @@ function createStages({ stages, slots }) {
 }
 
 /** @param {Dashboard} dashboard */
-function createPeers({ slowest_peers, parameters }) {
+function createPeers({ slowest_peers, parameters, health }) {
   const rows = slowest_peers.map((peer) => [
     createElement("span", { title: peer.address }, `${peer.index}`),
-    createConnectionLabel(peer),
+    createConnectionLabel(peer, health),
     formatDuration(peer.round_trip_ms),
     formatDuration(peer.reply_delay_ms),
   ]);
@@ -209,7 +210,7 @@ function createPeers({ slowest_peers, parameters }) {
 }
 
 /** @type {Record<OwnTicket["outcome"], Tone>} */
-const TICKET_TONES = { pending: "guaranteed", delivered: "healthy", failed: "failed" };
+const TICKET_TONES = { pending: "guaranteed", delivered: "healthy", failed: "error" };
 
 /** @param {Dashboard} dashboard */
 function createTickets({ lottery, parameters, time_ms }) {
@@ -249,7 +250,7 @@ function createTickets({ lottery, parameters, time_ms }) {
     ),
     ...(ownRows.length > 0 ? [createTable(["Own tickets", "", "Acknowledged"], ownRows)] : []),
     ...own_tickets.flatMap(({ attempt, message }) =>
-      message ? [createLabel("failed", `Attempt ${attempt}: ${message}.`)] : [],
+      message ? [createLabel("error", `Attempt ${attempt}: ${message}.`)] : [],
     ),
   ];
 }

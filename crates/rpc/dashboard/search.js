@@ -1,41 +1,90 @@
-// The form that finds a package's cell by its hash.
+// The form that finds a package's cell by its hash. Its result replaces the details.
 
 /** @import { PackageStatus, Position } from "./api.js" */
-import { fetchPackageStatus } from "./api.js";
-import { getElement, setContent } from "./elements.js";
+import { fetchPackageStatus, locatePackage } from "./api.js";
+import { formatHash, getElement } from "./elements.js";
 
 const HEX_HASH = /^(?:0x)?([0-9a-f]{64})$/i;
 const BASE64_HASH = /^[A-Za-z0-9+/]{43}=$/;
 
-/** @param {(position: Position) => void} onFound */
-export function handleSearches(onFound) {
-  let controller = new AbortController();
-  getElement("search").addEventListener("submit", async (event) => {
-    event.preventDefault();
-    controller.abort();
-    controller = new AbortController();
-    const { signal } = controller;
-    const text = /** @type {HTMLInputElement} */ (getElement("hash")).value.trim();
+export class SearchForm {
+  /**
+   * The `hash` of a package that the selected cell has, or else a `message`.
+   * @type {{ hash?: string, message?: string } | undefined}
+   */
+  lookup;
+  #controller = new AbortController();
+  #isRevealPending = false;
+  #onChange;
+  #onFound;
+
+  /**
+   * @param {() => void} onChange
+   * @param {(position: Position) => void} onFound
+   */
+  constructor(onChange, onFound) {
+    this.#onChange = onChange;
+    this.#onFound = onFound;
+    getElement("search").addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#runLookup(/** @type {HTMLInputElement} */ (getElement("hash")).value.trim());
+    });
+  }
+
+  clearLookup() {
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    this.lookup = undefined;
+    this.#isRevealPending = false;
+  }
+
+  /** Scrolls to the details once they have their final height. On a phone they are below the fold. */
+  revealResult() {
+    if (this.#isRevealPending && getElement("details").querySelector("code")) {
+      this.#isRevealPending = false;
+      scrollToDetails();
+    }
+  }
+
+  /** @param {string} text */
+  async #runLookup(text) {
+    this.clearLookup();
+    const { signal } = this.#controller;
     if (!HEX_HASH.test(text) && !BASE64_HASH.test(text))
-      return setContent(
-        "search-status",
-        "A package hash has 64 hexadecimal digits, or 44 characters of Base64.",
-      );
-    setContent("search-status", "Looking up the package…");
+      return this.#showMessage("A package hash has 64 hexadecimal digits, or 44 characters of Base64.");
+    const hash = HEX_HASH.test(text) ? text.replace(HEX_HASH, "0x$1").toLowerCase() : formatHash(text);
     try {
-      const status = await fetchPackageStatus(text.replace(HEX_HASH, "0x$1"), signal);
-      setContent("search-status", describeStatus(status));
-      if (status.guarantee) onFound({ core: status.guarantee.core, slot: status.guarantee.anchor_slot });
+      this.#showMessage(`Looking up ${hash}…`);
+      const position = await locatePackage(hash, signal);
+      if (position) {
+        this.lookup = { hash };
+        this.#isRevealPending = true;
+        return this.#onFound(position);
+      }
+      this.#showMessage(`This validator does not have ${hash}. Asking its peers…`);
+      this.#showMessage(`${hash}: ${describeStatus(await fetchPackageStatus(hash, signal))}`);
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
-      if (!signal.aborted) setContent("search-status", `The lookup failed: ${message}.`);
+      if (!signal.aborted) this.#showMessage(`${hash}: Unknown. The lookup failed: ${message}.`);
     }
-  });
+  }
+
+  /** @param {string} message */
+  #showMessage(message) {
+    this.lookup = { message };
+    this.#onChange();
+    scrollToDetails();
+  }
+}
+
+function scrollToDetails() {
+  getElement("selection").scrollIntoView({ block: "nearest" });
 }
 
 /** @param {PackageStatus} status */
 function describeStatus({ status, guarantee, message }) {
-  if (guarantee) return `Found on core ${guarantee.core} with anchor slot ${guarantee.anchor_slot}.`;
+  if (guarantee)
+    return `Its peers have it, on core ${guarantee.core} with anchor slot ${guarantee.anchor_slot}, but this validator does not. Look it up on validator ${guarantee.signers[0]}, which signed it.`;
   if (status === "failed") return `Its submission through this validator failed: ${message}.`;
   if (status === "unknown")
     return "No guarantee was found: the package is not guaranteed, or its retention has ended.";

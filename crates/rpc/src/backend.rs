@@ -66,18 +66,14 @@ impl Backend {
         }
     }
 
-    /// Asks the validators which of `guarantees` are certified.
-    pub async fn describe_guarantees(
+    /// Asks the validators whether `guarantee` is certified.
+    pub async fn describe_guarantee(
         &self,
-        guarantees: &[VerifiedGuarantee],
-    ) -> Result<Vec<GuaranteeView>, Error> {
-        let (client, mut views) = (self.get_client().await?, Vec::new());
-        for (guarantee, is_certified) in
-            guarantees.iter().zip(client.check_certified(guarantees).await?)
-        {
-            views.push(GuaranteeView::fetch(client, guarantee, Some(is_certified)).await);
-        }
-        Ok(views)
+        guarantee: VerifiedGuarantee,
+    ) -> Result<GuaranteeView, Error> {
+        let client = self.get_client().await?;
+        let is_certified = client.check_certified(std::slice::from_ref(&guarantee)).await?.pop();
+        Ok(GuaranteeView::fetch(client, &guarantee, is_certified).await)
     }
 
     pub async fn get_lottery_status(

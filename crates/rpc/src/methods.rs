@@ -21,7 +21,7 @@ use crate::{
     error::Error,
     follow::FollowParam,
     limits::Call,
-    monitor::{CoreDetails, Dashboard, Peer, QuorumCheck},
+    monitor::{Dashboard, Peer, Position},
     submissions::{PackageState, Upload},
     views::{
         GuaranteeView, LotteryView, PackageHashParam, ReceiptView, StatusView, TicketEventView,
@@ -55,24 +55,11 @@ pub trait Coreguard {
     #[method(name = "timelines")]
     fn get_timelines(&self, hash: PackageHashParam) -> Result<Vec<TimelineView>, Error>;
 
-    #[method(name = "coreDetails")]
-    fn get_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error>;
-
-    #[method(name = "coreGuarantees")]
-    async fn fetch_core_guarantees(
-        &self,
-        core: CoreIndex,
-        slot: Slot,
-    ) -> Result<Vec<GuaranteeView>, Error>;
-
-    #[method(name = "checkQuorum")]
-    async fn fetch_quorum_check(
-        &self,
-        hash: PackageHashParam,
-    ) -> Result<Option<QuorumCheck>, Error>;
+    #[method(name = "locatePackage")]
+    async fn find_position(&self, hash: PackageHashParam) -> Result<Option<Position>, Error>;
 
     #[method(name = "dashboard")]
-    async fn get_dashboard(&self) -> Result<Dashboard, Error>;
+    async fn get_dashboard(&self, selection: Option<Position>) -> Result<Dashboard, Error>;
 
     #[subscription(name = "subscribePackageStatus", item = StatusView)]
     async fn subscribe_package_status(&self, hash: PackageHashParam) -> SubscriptionResult;
@@ -104,9 +91,9 @@ impl CoreguardServer for Arc<Backend> {
 
     async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error> {
         Ok(match self.fetch_package_state(hash.0).await? {
-            PackageState::Guaranteed(guarantee) => StatusView::Guaranteed {
-                guarantee: self.describe_guarantees(&[guarantee]).await?.remove(0),
-            },
+            PackageState::Guaranteed(guarantee) => {
+                StatusView::Guaranteed { guarantee: self.describe_guarantee(guarantee).await? }
+            }
             state => StatusView::fetch(self.get_client().await?, &state).await,
         })
     }
@@ -129,30 +116,15 @@ impl CoreguardServer for Arc<Backend> {
     }
 
     fn get_timelines(&self, hash: PackageHashParam) -> Result<Vec<TimelineView>, Error> {
-        Ok(self.list_timelines(|timeline| timeline.package_hash == hash.0))
+        Ok(self.list_timelines(hash.0))
     }
 
-    fn get_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error> {
-        self.build_core_details(core, slot)
+    async fn find_position(&self, hash: PackageHashParam) -> Result<Option<Position>, Error> {
+        self.locate_package(hash.0).await
     }
 
-    async fn fetch_core_guarantees(
-        &self,
-        core: CoreIndex,
-        slot: Slot,
-    ) -> Result<Vec<GuaranteeView>, Error> {
-        self.list_cell_guarantees(core, slot).await
-    }
-
-    async fn fetch_quorum_check(
-        &self,
-        hash: PackageHashParam,
-    ) -> Result<Option<QuorumCheck>, Error> {
-        self.check_quorum(hash.0).await
-    }
-
-    async fn get_dashboard(&self) -> Result<Dashboard, Error> {
-        Ok(self.build_dashboard().await)
+    async fn get_dashboard(&self, selection: Option<Position>) -> Result<Dashboard, Error> {
+        Ok(self.build_dashboard(selection).await)
     }
 
     async fn subscribe_package_status(

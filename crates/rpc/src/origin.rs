@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use hyper::{
     HeaderMap,
-    header::{HOST, ORIGIN},
+    header::{CONTENT_TYPE, HOST, ORIGIN},
     http::uri::Authority,
 };
 
@@ -12,27 +12,43 @@ use hyper::{
 pub enum OriginError {
     #[error("Host must be localhost, an IP address, or a name in rpc.allowed_hosts")]
     Host,
-    #[error("Origin must be absent or match Host")]
+    #[error(
+        "Origin must be absent or match Host; behind a proxy, add its name to rpc.allowed_hosts"
+    )]
     Origin,
 }
 
 /// DNS rebinding needs a name that the page controls, so any IP address is a safe `Host`. Any port
 /// is safe too, which lets SSH tunnels work.
-pub fn check_origin(headers: &HeaderMap, allowed_hosts: &[String]) -> Result<(), OriginError> {
+pub fn check_host(headers: &HeaderMap, allowed_hosts: &[String]) -> Result<Authority, OriginError> {
     let authority = (headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok()))
         .ok_or(OriginError::Host)?;
     let host = authority.host();
     let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let mut names = allowed_hosts.iter().map(String::as_str).chain(["localhost"]);
-    if !is_address && !names.any(|name| name.eq_ignore_ascii_case(host)) {
+    if !is_address && !host.eq_ignore_ascii_case("localhost") && !is_listed(host, allowed_hosts) {
         return Err(OriginError::Host);
     }
+    Ok(authority)
+}
+
+/// For calls, which have effects even if the page cannot read the response. Includes [`check_host`].
+pub fn check_origin(headers: &HeaderMap, allowed_hosts: &[String]) -> Result<(), OriginError> {
+    let authority = check_host(headers, allowed_hosts)?;
     // Browsers send `Origin` with every POST and every WebSocket handshake.
     let Some(origin) = headers.get(ORIGIN) else { return Ok(()) };
-    match origin.to_str().ok().and_then(|origin| origin.split_once("://")) {
-        Some((_, origin_authority)) if authority == origin_authority => Ok(()),
-        _ => Err(OriginError::Origin),
-    }
+    let origin = (origin.to_str().ok())
+        .and_then(|origin| Authority::try_from(origin.split_once("://")?.1).ok())
+        .ok_or(OriginError::Origin)?;
+    // A proxy changes `Host` or drops its port. A browser sends JSON to another origin only after a
+    // CORS preflight, which is never granted, so a JSON request comes from the proxy's own origin.
+    // Its name must be listed, because DNS rebinding would pass the proxy too.
+    let is_json = headers.get(CONTENT_TYPE).is_some_and(|value| value == "application/json");
+    let is_proxied = is_json && is_listed(origin.host(), allowed_hosts);
+    if origin == authority || is_proxied { Ok(()) } else { Err(OriginError::Origin) }
+}
+
+fn is_listed(host: &str, allowed_hosts: &[String]) -> bool {
+    allowed_hosts.iter().any(|name| name.eq_ignore_ascii_case(host))
 }
 
 #[cfg(test)]
@@ -58,6 +74,26 @@ mod tests {
             headers.extend(origin.map(|origin| (ORIGIN, origin.parse().unwrap())));
             let actual = check_origin(&headers, &["validator.test".into()]);
             assert_eq!(actual, expected, "Host {host}, Origin {origin:?}");
+        }
+    }
+
+    #[test]
+    fn proxied_request_needs_json_and_a_listed_origin() {
+        let cases = [
+            ("http://validator.test:8080", Some("application/json"), Ok(())),
+            ("http://validator.test:8080", Some("text/plain"), Err(OriginError::Origin)),
+            ("http://validator.test:8080", None, Err(OriginError::Origin)),
+            ("http://other.test:8080", Some("application/json"), Err(OriginError::Origin)),
+            ("http://localhost:8080", Some("application/json"), Err(OriginError::Origin)),
+        ];
+        for host in ["127.0.0.1:9000", "validator.test"] {
+            for (origin, content_type, expected) in &cases {
+                let pairs = [(HOST, host), (ORIGIN, *origin)].into_iter();
+                let pairs = pairs.chain(content_type.map(|value| (CONTENT_TYPE, value)));
+                let headers = pairs.map(|(name, value)| (name, value.parse().unwrap())).collect();
+                let actual = check_origin(&headers, &["validator.test".into()]);
+                assert_eq!(&actual, expected, "Host {host}, Origin {origin}, {content_type:?}");
+            }
         }
     }
 }

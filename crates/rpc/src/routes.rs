@@ -14,7 +14,10 @@ use jsonrpsee::{
 use tokio::time::timeout;
 use tower::{Service, ServiceExt};
 
-use crate::{backend::Backend, origin::check_origin};
+use crate::{
+    backend::Backend,
+    origin::{check_host, check_origin},
+};
 
 /// Outlasts the slowest call, and ends an upload that has stalled.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
@@ -32,7 +35,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/details.js", JAVASCRIPT, include_str!("../dashboard/details.js")),
     ("/elements.js", JAVASCRIPT, include_str!("../dashboard/elements.js")),
     ("/grid.js", JAVASCRIPT, include_str!("../dashboard/grid.js")),
-    ("/lookups.js", JAVASCRIPT, include_str!("../dashboard/lookups.js")),
+    ("/health.js", JAVASCRIPT, include_str!("../dashboard/health.js")),
     ("/main.js", JAVASCRIPT, include_str!("../dashboard/main.js")),
     ("/panels.js", JAVASCRIPT, include_str!("../dashboard/panels.js")),
     ("/search.js", JAVASCRIPT, include_str!("../dashboard/search.js")),
@@ -49,11 +52,17 @@ impl Router {
         request: Request<Incoming>,
         rpc_service: impl Service<Request<Incoming>, Response = HttpResponse, Error = BoxError>,
     ) -> Result<HttpResponse, BoxError> {
-        if let Err(error) = check_origin(request.headers(), &self.allowed_hosts) {
+        let is_call = !matches!(*request.method(), Method::GET | Method::HEAD)
+            || is_upgrade_request(&request);
+        // A browser sends `Origin` for the page's own modules too. No other origin can read a GET.
+        let result = match is_call {
+            true => check_origin(request.headers(), &self.allowed_hosts),
+            false => check_host(request.headers(), &self.allowed_hosts).map(drop),
+        };
+        if let Err(error) = result {
             return build_response(StatusCode::FORBIDDEN, PLAIN_TEXT, format!("{error}\n"));
         }
-        if !matches!(*request.method(), Method::GET | Method::HEAD) || is_upgrade_request(&request)
-        {
+        if is_call {
             return timeout(REQUEST_TIMEOUT, rpc_service.oneshot(request)).await?;
         }
         match request.uri().path() {

@@ -99,6 +99,7 @@ impl Server {
 
         let (supervisor, Backend { monitor, node, .. }) = (&server.supervisor, &*backend);
         supervisor.spawn_service("monitor", monitor.clone().queue_events(node.subscribe()));
+        supervisor.spawn_service("survey", monitor.clone().run_surveys(node.clone()));
         let _context = handle.enter();
         supervisor.spawn_service("heartbeat", monitor.clone().run_heartbeat(node.clone()));
         let router = Router { backend, allowed_hosts: settings.allowed_hosts };

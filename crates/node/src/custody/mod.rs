@@ -50,7 +50,7 @@ use self::{
 pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
-    record::AssurableShard,
+    record::{AssurableShard, decode_guarantee},
     retirement::{Retirement, VerifiedHandover},
     synchronizer::Synchronizer,
     verifier::{Arrival, Origin},

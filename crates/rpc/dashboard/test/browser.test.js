@@ -1,208 +1,251 @@
 // The page in headless Chromium, served by devnets whose validators fail. It needs `cargo build` first.
-//
-// COREGUARD and CHROMIUM override the binaries' paths. Screenshots go to SCREENSHOT_DIRECTORY if set.
 
-/** @import { TestContext } from "node:test" */
-/** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { join } from "node:path";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
-import { Devnet, ROTATION_SLOTS, TIMEOUT_MS, waitUntil } from "./devnet.js";
-import { generateCoreDetails, generateDashboard, MARKUP_MESSAGE } from "./snapshot.js";
+import { test } from "node:test";
+import { Devnet, waitUntil } from "./devnet.js";
+import { startNginx } from "./nginx.js";
+import {
+  browser,
+  checkLayouts,
+  checkOneState,
+  holdCalls,
+  openPage,
+  PHONE_VIEWPORT,
+  searchHash,
+  waitForText,
+} from "./page.js";
+import { generateDashboard, MARKUP_MESSAGE } from "./snapshot.js";
 
-const DESKTOP_VIEWPORT = { width: 1400, height: 900 };
-const PHONE_VIEWPORT = { width: 390, height: 800 };
+/** Matches a state with a quorum. On a loaded host, a package or a survey can be late. */
+const CERTIFIED = "Certified( late|, timing unknown)?\\.";
 
-const executablePath =
-  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-// A devnet may pick port 10080, which Chromium does not open by default.
-const args = ["--disable-gpu", "--disable-quic", "--explicitly-allowed-ports=10080"];
-const browser = await chromium.launch({ executablePath, args });
-after(() => browser.close());
-
-/**
- * Returns a page, and a list that collects its errors and its requests to other origins than `url`.
- * @param {TestContext} context
- * @param {string} url
- */
-async function openPage(context, url) {
-  const page = await browser.newPage({ viewport: DESKTOP_VIEWPORT });
-  context.after(() => page.close());
-  page.setDefaultTimeout(TIMEOUT_MS);
-  /** @type {string[]} */
-  const errors = [];
-  page.on("pageerror", (error) => errors.push(error.message));
-  page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || errors.push(request.url()));
-  await page.goto(url);
-  await waitForText(page, "#identity", "Validator");
-  return { page, errors };
-}
-
-/**
- * @param {Page} page
- * @param {string} selector
- * @param {string | RegExp} text
- */
-function waitForText(page, selector, text) {
-  return page.locator(selector, { hasText: text }).waitFor();
-}
-
-/**
- * Returns the search's result. It is repeated after an error, which an overloaded host can cause.
- * @param {Page} page
- * @param {string} hash
- */
-async function searchHash(page, hash) {
-  const input = page.getByLabel("Package hash");
-  await input.fill(hash);
-  await waitUntil(async () => {
-    await input.press("Enter");
-    await waitForText(page, "#search-status", /\.$/);
-    return !(await page.innerText("#search-status")).startsWith("The lookup failed");
-  });
-  return page.innerText("#search-status");
-}
-
-/**
- * Requests checks until the details match `pattern`. One check can time out on an overloaded host.
- * @param {Page} page
- * @param {RegExp} pattern
- */
-function checkUntilMatch(page, pattern) {
-  return waitUntil(() =>
-    page.$eval(
-      "#details",
-      (details, pattern) => {
-        if (pattern.test(details.textContent)) return true;
-        const button = details.querySelector("button");
-        button?.click();
-        // A second click before the next render would restart the check.
-        button?.remove();
-        return false;
-      },
-      pattern,
-    ),
-  );
-}
-
-/**
- * Asserts that nothing is cut off on a phone or on a desktop.
- * @param {Page} page
- * @param {string} screenshotName
- */
-async function checkLayouts(page, screenshotName) {
-  for (const viewport of [PHONE_VIEWPORT, DESKTOP_VIEWPORT]) {
-    await page.setViewportSize(viewport);
-    const directory = process.env.SCREENSHOT_DIRECTORY;
-    if (directory)
-      await page.screenshot({
-        path: join(directory, `${screenshotName}-${viewport.width}.png`),
-        fullPage: true,
-      });
-    const overflowing = await page.$$eval("html, section, .tile", (elements) =>
-      elements
-        .filter((element) => element.scrollWidth > element.clientWidth)
-        .map((element) => element.textContent),
-    );
-    assert.deepEqual(overflowing, []);
-  }
-}
-
-test("a package is certified only after a check, and a link leads to its stages", async (context) => {
+test("a certified package stays certified in an outage, and a lookup needs no peer", async (context) => {
   const devnet = await Devnet.start(context);
-  const [observer] = await devnet.fetchGuarantors(0);
+  const [observer, ...peers] = await devnet.fetchGuarantors(0);
   const { page, errors } = await openPage(context, devnet.getUrl(observer));
-  const methods = new Set();
-  page.on("request", (request) => request.method() === "POST" && methods.add(request.postDataJSON().method));
+  await waitForText(page, "#tiles", "Healthy");
   const { package_hash, anchor_slot } = await devnet.submitPackage(1);
-  await waitForText(page, "#details", package_hash);
+  await waitForText(page, "#details", new RegExp(`${package_hash}.*${CERTIFIED}`));
   assert.equal(await page.textContent("#details-title"), `Core 1, slot ${anchor_slot}`);
-  assert.match(await page.innerText("#details"), /Guaranteed, not confirmed/);
-  assert(!methods.has("coreguard_checkQuorum"), "the page checked a quorum without a request");
-
-  await checkUntilMatch(page, /Certified\./);
-  await page.press("#grid", "ArrowUp");
-  await waitForText(page, "#details-title", `Core 0, slot ${anchor_slot}`);
-  await page.press("#grid", "ArrowDown");
-  await waitForText(page, "#details", package_hash);
   assert.deepEqual(errors, []);
+  const link = await page
+    .locator("#details tr", { hasText: "yes" })
+    .getByRole("link")
+    .first()
+    .getAttribute("href");
+  const guarantor = await openPage(context, link ?? assert.fail("the link has no href"));
+  await waitForText(guarantor.page, "#details", new RegExp(`${package_hash}.*Erasure-code`));
+  await checkLayouts(guarantor.page, "stages");
 
-  const link = page.locator("#guarantors tr", { hasText: "yes" }).getByRole("link").first();
-  const url = await link.evaluate((/** @type {HTMLAnchorElement} */ element) => {
-    setTimeout(() => element.click());
-    return element.href;
-  });
-  await page.waitForURL(url);
-  await waitForText(page, "#details", new RegExp(`${package_hash}.*Erasure-code`));
-  await checkLayouts(page, "stages");
+  for (const index of [...(await devnet.fetchGuarantors(1)), ...peers]) await devnet.killValidator(index);
+  await waitForText(page, "#health", /^No quorum\. Working validators: 1,/);
+  assert.match(await page.innerText("#tiles"), /Certified on time\s+Halted/);
+  await searchHash(page, "0".repeat(64));
+  await waitForText(page, "#details", /This validator does not have 0x0{64}|Unknown\. The lookup failed/);
+  assert.doesNotMatch(await page.innerText("#selection"), /Certified|Core 1/);
+
+  await page.setViewportSize(PHONE_VIEWPORT);
+  const methods = new Set();
+  page.on("request", (request) => methods.add(request.postDataJSON().method));
+  await searchHash(page, package_hash);
+  await waitForText(page, "#details", new RegExp(`${package_hash}.*${CERTIFIED}`));
+  assert(!methods.has("coreguard_packageStatus"), "the lookup asked the peers");
+  await waitUntil(() =>
+    page.$eval("#details .verdict", (verdict) => {
+      const { left, top, bottom } = verdict.getBoundingClientRect();
+      return [top + 2, bottom - 2].every((y) => document.elementFromPoint(left + 9, y) === verdict);
+    }),
+  );
+
+  // A restart loses the evidence of the quorum, and silent validators are no evidence against it.
+  await devnet.killValidator(observer);
+  await devnet.restartValidator(observer);
+  await searchHash(page, package_hash);
+  await waitForText(page, "#details", /Guaranteed, quorum unknown\..* 5 did not answer.* may be certified/);
 });
 
-test("without two guarantors, their core is stalled and a package gets no quorum", async (context) => {
+test("a lost quorum is the stated cause, and a package has one state until it is certified", async (context) => {
   const devnet = await Devnet.start(context);
   const [observer, killed, stopped] = await devnet.fetchGuarantors(0);
-  const { page } = await openPage(context, devnet.getUrl(observer));
+  const [guarantor] = await devnet.fetchGuarantors(1);
+  const pages = [];
+  for (const index of [observer, guarantor]) pages.push((await openPage(context, devnet.getUrl(index))).page);
   await devnet.killValidator(killed);
   await devnet.killValidator(stopped, "SIGTERM");
-  await waitForText(
-    page,
-    "#stalls",
-    new RegExp(`^Core 0 is stalled.* ${killed} and ${stopped},.* at slot ${ROTATION_SLOTS},`),
-  );
+  const cause = `No quorum. Working validators: 4, and a certificate needs 5. Unreachable from here: validators ${killed} and ${stopped}.`;
+  for (const page of pages) await waitForText(page, "#health", cause);
+  await waitForText(pages[0], "#details", /^Stalled\..*No quorum\./);
 
   devnet.startSubmission(1);
-  await waitForText(page, "#details", "Guaranteed, not confirmed");
-  await checkUntilMatch(page, /Guaranteed, not confirmed.*but the quorum is 5/);
-  assert.doesNotMatch(await page.innerText("#details"), /certified|on time/i);
+  for (const page of pages) {
+    await waitForText(page, "#details", /No quorum\. In slot \d+, 4 validators held their shards/);
+    await checkOneState(page, "no_quorum");
+    assert.match(await page.innerText("#details"), /Unreachable from here/);
+    assert.doesNotMatch(await page.innerText("main"), /builder|100%/);
+  }
+  await checkLayouts(pages[1], "no-quorum");
+
+  await devnet.restartValidator(killed);
+  for (const page of pages) {
+    await waitForText(page, "#health", /^Degraded/);
+    await waitForText(page, "#details", "Certified late.");
+    await checkOneState(page, "late");
+    assert.doesNotMatch(await page.innerText("main"), /builder/);
+  }
+  await checkLayouts(pages[1], "recovered");
+});
+
+test("the failing disks of peers are named, and cost the quorum", async (context) => {
+  const devnet = await Devnet.start(context);
+  const [observer, ...failing] = await devnet.fetchGuarantors(0);
+  const { page } = await openPage(context, devnet.getUrl(observer));
+  for (const index of failing) devnet.setDiskFailing(index, true);
+  devnet.startSubmission(1);
+  await waitForText(
+    page,
+    "#health",
+    new RegExp(`^No quorum.*Failing disks: validators ${failing.join(" and ")}\\.`),
+  );
+  await waitForText(page, "#details", /No quorum\. In slot \d+, 4 validators held .* 2 had no shard/);
+  assert.equal(await page.locator("#peers").getByText("disk failing").count(), 2);
+  assert.doesNotMatch(await page.innerText("main"), /builder|100%/);
+  await checkLayouts(page, "disks");
+
+  for (const index of failing) devnet.setDiskFailing(index, false);
+  await waitForText(page, "#tiles", "Healthy");
+});
+
+test("a core without two guarantors is stalled, and its package names the next group", async (context) => {
+  const rotationSlots = 20;
+  const devnet = await Devnet.start(context, { validatorCount: 9, slotMs: 1000, rotationSlots });
+  // A later rotation, so that the package has all of it to be anchored in.
+  const slot = (Math.floor(((await devnet.fetchSlot(0)) + 5) / rotationSlots) + 1) * rotationSlots;
+  const [observer, ...faulty] = await devnet.fetchGuarantors(0, { slot });
+  const resumeSlot = slot + rotationSlots;
+  const nextGroup = await devnet.fetchGuarantors(0, { slot: resumeSlot });
+  const { page } = await openPage(context, devnet.getUrl(observer));
+  await devnet.waitForSlot(observer, slot);
+  // If they were unreachable, the builder would anchor the package in the next rotation.
+  for (const index of faulty) devnet.setDiskFailing(index, true);
+  const submission = devnet.submitPackage(0);
+  await waitForText(
+    page,
+    "#health",
+    new RegExp(`Core 0 is stalled.* ${faulty.join(" and ")} .* at slot ${resumeSlot},`),
+  );
   assert.doesNotMatch(await page.innerText("#tiles"), /100%/);
   await checkLayouts(page, "stalled");
 
-  devnet.restartValidator(killed);
-  await page.locator("#stalls").waitFor({ state: "hidden" });
+  const { package_hash, anchor_slot } = await submission;
+  assert(anchor_slot < resumeSlot, `anchor_slot is ${anchor_slot}`);
+  await searchHash(page, package_hash);
+  await waitForText(page, "#details", new RegExp(`${package_hash}.*Certified late`));
+  await checkOneState(page, "late");
+  assert.match(await page.innerText("#details"), new RegExp(`Guarantors ${faulty.join(" and ")} were`));
+  assert.deepEqual(
+    await page
+      .locator("#details")
+      .getByText(/^Validator \d+$/)
+      .allInnerTexts(),
+    nextGroup.map((index) => `Validator ${index}`),
+  );
+  await checkLayouts(page, "rotation");
 });
 
-test("a restarted validator lists earlier packages, and does not call a backfilled one late", async (context) => {
+test("a restarted validator shows earlier packages, and does not call a backfilled one late", async (context) => {
   const devnet = await Devnet.start(context);
   const [observer, peer] = await devnet.fetchGuarantors(0);
+  const stored = await devnet.submitPackage(0);
   const { page } = await openPage(context, devnet.getUrl(observer));
-  const stored = await devnet.submitPackage(1);
-  await waitForText(page, "#details", stored.package_hash);
-  await devnet.waitForSlot(peer, stored.anchor_slot + 1);
+  await waitForText(page, "#details", new RegExp(`${stored.package_hash}.*holds its shard`));
+  await page.close();
   await devnet.killValidator(observer);
   const missed = await devnet.submitPackage(1);
   await devnet.waitForSlot(peer, missed.anchor_slot + 2);
-  devnet.restartValidator(observer);
+  await devnet.restartValidator(observer);
 
-  await waitForText(page, "#details", missed.package_hash);
-  assert.doesNotMatch(await page.innerText("#problems"), /Late/);
-  assert.match(await page.innerText("#details"), /Backfilled/);
-  await checkLayouts(page, "restarted");
-  await page.goto(`${devnet.getUrl(observer)}#core=1&slot=${stored.anchor_slot}`);
-  await waitForText(page, "#details-title", new RegExp(`^Core 1, slot ${stored.anchor_slot}$`));
-  await checkUntilMatch(page, new RegExp(`${stored.package_hash}.*Certified`));
+  const restarted = (await openPage(context, devnet.getUrl(observer))).page;
+  const { slots, start_slot } = await devnet.callMethod(observer, "dashboard");
+  for (const [core, { package_hash, anchor_slot }] of [stored, missed].entries()) {
+    const row = slots.find((/** @type {{ slot: number }} */ row) => row.slot === anchor_slot);
+    assert.notEqual(row.cells[core], "empty");
+    await restarted.goto(`${devnet.getUrl(observer)}#core=${core}&slot=${anchor_slot}`);
+    await waitForText(restarted, "#details", new RegExp(`${package_hash}.*Certified, timing unknown`));
+  }
+  for (const selector of ["#problems", "#stages"])
+    await waitForText(restarted, selector, `since this validator started in slot ${start_slot}.`);
+  await checkLayouts(restarted, "restarted");
 });
 
-test("a package that has left the grid is found by its hash, and the arrow keys still work", async (context) => {
+test("an old package is found by its hash, and a slow link loses no key press", async (context) => {
   const devnet = await Devnet.start(context, { slotMs: 1000 });
   const [observer] = await devnet.fetchGuarantors(0);
   const { page, errors } = await openPage(context, devnet.getUrl(observer));
   const { package_hash, anchor_slot } = await devnet.submitPackage(1);
-  assert.match(await searchHash(page, "0x12"), /64 hexadecimal digits/);
+  await searchHash(page, "0x12");
+  await waitForText(page, "#details", "64 hexadecimal digits");
+  // A lookup among the peers can fail on an overloaded host.
+  await waitUntil(async () => {
+    await searchHash(page, "0".repeat(64));
+    await waitForText(page, "#details", /No guarantee was found|The lookup failed/);
+    return (await page.innerText("#details")).includes("No guarantee was found");
+  });
   await searchHash(page, package_hash);
-  await waitForText(page, "#details", "older than the grid");
+  await waitForText(page, "#details", new RegExp(`older than the grid.*${package_hash}.*${CERTIFIED}`));
 
-  const [guarantor] = await devnet.fetchGuarantors(1);
-  assert.match(await searchHash(page, "0".repeat(64)), /No guarantee was found/);
-  await devnet.killValidator(guarantor);
-  await waitForText(page, "#guarantors", "unreachable");
-  await page.press("#grid", "ArrowRight");
-  await waitUntil(async () => (await page.textContent("#details-title")) !== `Core 1, slot ${anchor_slot}`);
+  const releaseCalls = await holdCalls(page);
+  await page.waitForRequest("**/");
+  const oldestSlot = Number(/\d+/.exec(await page.innerText("#clock"))) - 31;
+  assert(oldestSlot > anchor_slot);
+  for (const key of ["Right", "Right", "Up", "Right", "Right", "Left", "Right"])
+    await page.press("#grid", `Arrow${key}`);
+  assert.equal(await page.textContent("#details-title"), `Core 0, slot ${oldestSlot + 3}`);
+  assert.equal(await page.innerText("#details"), "Loading…");
   await searchHash(page, package_hash);
-  await waitForText(page, "#details-title", new RegExp(`^Core 1, slot ${anchor_slot}$`));
-  await checkUntilMatch(page, new RegExp(`${package_hash}.*Certified`));
+  assert.match(await page.innerText("#details"), /^Looking up/);
+  releaseCalls();
+  await waitForText(page, "#details", package_hash);
   assert.deepEqual(errors, []);
+});
+
+test("the page works behind nginx, and other origins are refused", async (context) => {
+  const devnet = await Devnet.start(context);
+  await devnet.killValidator(0);
+  devnet.appendConfig(0, '\n[rpc]\nallowed_hosts = ["validator.test"]\n');
+  await devnet.restartValidator(0);
+  const urls = [];
+  for (const directives of ["", "proxy_set_header Host $host;"]) {
+    const port = await startNginx(context, devnet.getUrl(0), directives);
+    urls.push(`http://validator.test:${port}/`);
+  }
+  for (const url of urls) {
+    const { page, errors } = await openPage(context, url);
+    await waitForText(page, "#tiles", "Healthy");
+    assert.deepEqual(errors, []);
+  }
+
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  // An unlisted name that resolves to the proxy, as after DNS rebinding.
+  await page.goto(urls[0].replace("validator.test", "other.test"));
+  await waitForText(page, "#banner", "rpc.allowed_hosts");
+
+  // The listed name on another port is another origin. Its page has no Content-Security-Policy.
+  const otherPort = await startNginx(context, devnet.getUrl(0), "proxy_hide_header Content-Security-Policy;");
+  await page.goto(`http://validator.test:${otherPort}/health`);
+  for (const url of urls) {
+    const response = page.waitForResponse(url);
+    const isJsonSent = await page.evaluate(async (url) => {
+      const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "syncState" });
+      await fetch(url, { method: "POST", body, mode: "no-cors" });
+      const headers = { "Content-Type": "application/json" };
+      return fetch(url, { method: "POST", body, headers }).then(
+        () => true,
+        () => false,
+      );
+    }, url);
+    assert.deepEqual([(await response).status(), isJsonSent], [403, false]);
+  }
 });
 
 test("every dead validator is listed, and a lost connection stays in view on a phone", async (context) => {
@@ -218,7 +261,7 @@ test("every dead validator is listed, and a lost connection stays in view on a p
   await page.locator("#tickets").scrollIntoViewIfNeeded();
   const { y } = (await page.locator("#banner").boundingBox()) ?? assert.fail("the banner is hidden");
   assert(y >= 0, `the banner is ${-y} px above the viewport`);
-  devnet.restartValidator(0);
+  await devnet.restartValidator(0);
   await waitForText(page, "#banner", "Not ready");
 });
 
@@ -229,11 +272,9 @@ test("with 341 generated cores, a click selects one cell, and Enter keeps the fo
   await page.route(url, (route) => {
     const call = route.request().postDataJSON();
     if (!call) return route.continue();
-    const [core, slot] = call.params;
-    const result = call.method === "coreguard_dashboard" ? dashboard : generateCoreDetails({ core, slot });
-    return route.fulfill({ json: { result } });
+    return route.fulfill({ json: { result: generateDashboard(call.params[0]) } });
   });
-  await page.getByText("Late by 600 ms; the longest stage was “Refine”, at 4.98 s").waitFor();
+  await page.getByText("6.60 s into the slot. The longest stage was “Refine”, at 4.98 s").waitFor();
   await page.getByText(MARKUP_MESSAGE).waitFor();
   await checkLayouts(page, "341-cores");
 

@@ -3,10 +3,10 @@
 /** @import { ChildProcess } from "node:child_process" */
 /** @import { TestContext } from "node:test" */
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -15,7 +15,7 @@ import { promisify } from "node:util";
 
 export const TIMEOUT_MS = 120_000;
 /** Longer than any test, so that each core keeps its guarantors. */
-export const ROTATION_SLOTS = 380;
+const ROTATION_SLOTS = 380;
 const POLL_INTERVAL_MS = 200;
 const binary = resolve(
   process.env.COREGUARD ?? join(import.meta.dirname, "../../../../target/debug/coreguard"),
@@ -40,11 +40,11 @@ export class Devnet {
    * Returns a ready network, which is removed when the test ends.
    * @param {TestContext} context
    */
-  static async start(context, { validatorCount = 6, slotMs = 3000 } = {}) {
+  static async start(context, { validatorCount = 6, slotMs = 3000, rotationSlots = ROTATION_SLOTS } = {}) {
     const devnet = new Devnet();
     context.after(() => devnet.#removeNetwork());
     const { stderr } = devnet.#spawnCommand(
-      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${ROTATION_SLOTS} --epoch-slots ${2 * ROTATION_SLOTS} --tickets-per-validator 0`,
+      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${rotationSlots} --epoch-slots ${2 * ROTATION_SLOTS} --tickets-per-validator 0`,
     );
     let output = "";
     for await (const line of createInterface(stderr)) {
@@ -63,18 +63,19 @@ export class Devnet {
   /**
    * Returns the indices in ascending order.
    * @param {number} core
+   * @param {{ slot?: number }} options
    * @returns {Promise<number[]>}
    */
-  async fetchGuarantors(core) {
+  async fetchGuarantors(core, { slot } = {}) {
     /** @type {{ index: number }[]} */
-    const peers = await this.callMethod(0, "guarantors", core);
+    const peers = await this.callMethod(0, "guarantors", core, slot);
     return peers.map(({ index }) => index).sort((left, right) => left - right);
   }
 
   /**
    * @param {number} index
    * @param {string} method
-   * @param {number[]} params
+   * @param {(number | undefined)[]} params
    */
   async callMethod(index, method, ...params) {
     const response = await fetch(this.getUrl(index), {
@@ -92,7 +93,16 @@ export class Devnet {
    * @param {number} slot
    */
   waitForSlot(index, slot) {
-    return waitUntil(async () => (await this.callMethod(index, "dashboard")).slot >= slot);
+    return waitUntil(async () => (await this.fetchSlot(index)) >= slot);
+  }
+
+  /**
+   * It reads the metrics, because a call for the dashboard would start a survey.
+   * @param {number} index
+   */
+  async fetchSlot(index) {
+    const metrics = await (await fetch(`${this.getUrl(index)}metrics`)).text();
+    return Number(/^coreguard_slot (\d+)/m.exec(metrics)?.[1]);
   }
 
   /**
@@ -116,19 +126,47 @@ export class Devnet {
    * @param {NodeJS.Signals} signal
    */
   async killValidator(index, signal = "SIGKILL") {
-    const pid = Number(readFileSync(join(this.#directory, `validator-${index}/pid`), "utf8"));
-    process.kill(pid, signal);
-    await waitUntil(() =>
-      fetch(this.getUrl(index), { method: "HEAD" }).then(
-        () => false,
-        () => true,
-      ),
+    process.kill(this.#readPid(index), signal);
+    await waitUntil(async () => !(await this.#isListening(index)));
+  }
+
+  /**
+   * Waits until the validator's port is open.
+   * @param {number} index
+   */
+  async restartValidator(index) {
+    this.#spawnCommand(`node --config validator-${index}/config.toml`).stderr.resume();
+    await waitUntil(() => this.#isListening(index));
+  }
+
+  /**
+   * Makes every write of the validator to a file fail with EFBIG, or succeed again.
+   * @param {number} index
+   * @param {boolean} isFailing
+   */
+  setDiskFailing(index, isFailing) {
+    execFileSync("prlimit", [`--pid=${this.#readPid(index)}`, `--fsize=${isFailing ? 0 : "unlimited"}:`]);
+  }
+
+  /**
+   * @param {number} index
+   * @param {string} text
+   */
+  appendConfig(index, text) {
+    appendFileSync(join(this.#directory, `validator-${index}/config.toml`), text);
+  }
+
+  /** @param {number} index */
+  #isListening(index) {
+    return fetch(this.getUrl(index), { method: "HEAD" }).then(
+      () => true,
+      () => false,
     );
   }
 
   /** @param {number} index */
-  restartValidator(index) {
-    this.#spawnCommand(`node --config validator-${index}/config.toml`).stderr.resume();
+  #readPid(index) {
+    return Number(readFileSync(join(this.#directory, `validator-${index}/pid`), "utf8"));
   }
 
   /** @param {number} core */
@@ -140,7 +178,8 @@ export class Devnet {
 
   /** @param {string} command */
   #spawnCommand(command) {
-    const child = spawn(binary, command.split(" "), {
+    // By default, a write beyond the limit of `setDiskFailing` kills the process.
+    const child = spawn("env", ["--ignore-signal=XFSZ", binary, ...command.split(" ")], {
       cwd: this.#directory,
       stdio: ["ignore", "ignore", "pipe"],
     });

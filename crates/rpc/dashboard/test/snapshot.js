@@ -1,6 +1,6 @@
 // Generated responses of a validator in a network of 341 cores. They are not measurements.
 
-/** @import { CellState, CoreDetails, Dashboard, Peer, Position } from "../api.js" */
+/** @import { CellDetails, CellState, Dashboard, Peer, Position } from "../api.js" */
 
 const CURRENT_SLOT = 120_345;
 const HASH = btoa("coreguard generated test hash 01");
@@ -26,20 +26,23 @@ function generatePeer(index) {
  * Gives a dead group that moves with each rotation, a slow core, a late slot and scattered gaps.
  * @param {number} core
  * @param {number} slot
- * @returns {[CellState, number] | null}
+ * @returns {CellState}
  */
 function generateCell(core, slot) {
   const noise = (Math.imul(core * 7919 + slot, core + slot * 104_729) >>> 8) % 1000;
-  if (core === (Math.floor(slot / 10) + 50) % 341) return ["stalled", 0];
-  if (noise < 15) return null;
-  if (core === 200 && slot === CURRENT_SLOT - 3) return ["failed", 300];
-  if (slot === CURRENT_SLOT) return noise < 600 ? ["guaranteed", 900] : null;
-  if (core === 77 || (slot === CURRENT_SLOT - 12 && noise < 500)) return ["late", 6200 + noise];
-  return [noise > 996 ? "no_shard" : "guaranteed", 1500 + noise];
+  if (core === (Math.floor(slot / 10) + 50) % 341) return "stalled";
+  if (noise < 15) return "empty";
+  if (core === 200 && slot === CURRENT_SLOT - 3) return "failed";
+  if (slot === CURRENT_SLOT) return noise < 600 ? "guaranteed" : "empty";
+  if (core === 77 || (slot === CURRENT_SLOT - 12 && noise < 500)) return "late";
+  return noise > 996 ? "no_shard" : noise > 800 ? "certified" : "guaranteed";
 }
 
-/** @returns {Dashboard} */
-export function generateDashboard() {
+/**
+ * @param {Position} selection
+ * @returns {Dashboard}
+ */
+export function generateDashboard(selection = { core: 77, slot: CURRENT_SLOT - 1 }) {
   const slots = Array.from({ length: 32 }, (_, age) => CURRENT_SLOT - age);
   const milestones = [
     "received",
@@ -59,8 +62,17 @@ export function generateDashboard() {
     slot: CURRENT_SLOT,
     validator_index: 1022,
     readiness_error: null,
-    connected_count: 1020,
-    unreachable_count: 2,
+    health: {
+      slot: CURRENT_SLOT,
+      verdict: "degraded",
+      working_count: 1021,
+      unreachable: [16, 1000],
+      failing_disks: [],
+      silent: [],
+      checked_slot: CURRENT_SLOT,
+      stalls: [{ core: 149, faulty_guarantors: [16, 1000], resume_slot: 120_350 }],
+    },
+    start_slot: 0,
     schedule_end_slot: CURRENT_SLOT + 14_000,
     unsynced_slot_count: 12_345,
     missing_shard_count: 1234,
@@ -77,7 +89,7 @@ export function generateDashboard() {
       median_ms: 30 + 70 * index,
       max_ms: 90 + 160 * index,
     })),
-    stalls: [{ core: 149, unreachable_guarantors: [16, 1000], resume_slot: 120_350 }],
+    details: generateDetails(selection),
     slowest_peers: [1000, 16, 1021, 977, 803, 641, 555, 402].map(generatePeer),
     lottery: {
       epoch: 201,
@@ -94,9 +106,9 @@ export function generateDashboard() {
 
 /**
  * @param {Position} position
- * @returns {CoreDetails}
+ * @returns {CellDetails}
  */
-export function generateCoreDetails({ core, slot }) {
+function generateDetails({ core, slot }) {
   /** @type {[string, number][]} */
   const milestones = [
     ["received", 300],
@@ -107,26 +119,26 @@ export function generateCoreDetails({ core, slot }) {
     ["guaranteed", 5500],
     ["assured", 6400],
   ];
+  const guarantors = [16, 555, 803].map(generatePeer);
   return {
     core,
     slot,
-    is_observed: true,
-    stall: null,
-    guarantors: [16, 555, 803].map(generatePeer),
-    arrivals: [
+    state: "late",
+    outage: null,
+    guarantors,
+    packages: [
       {
         package_hash: HASH,
-        signers: [555, 803],
-        bundle_len: 12e6,
-        arrival_ms: 6100,
-        is_late: true,
-        is_backfilled: false,
-        is_certified: true,
+        state: "late",
+        guarantee: { slot, signers: [555, 803], bundle_len: 12e6 },
         has_shard: true,
+        arrival: { arrival_ms: 6100, is_late: true, is_backfilled: false },
+        holders: null,
+        quorum_ms: 6600,
+        has_missed_quorum: false,
+        guarantors,
+        timeline: { is_lead: true, is_finished: true, admission_ms: 200, milestones, failure: null },
       },
-    ],
-    timelines: [
-      { package_hash: HASH, is_lead: true, is_finished: true, admission_ms: 200, milestones, failure: null },
     ],
   };
 }

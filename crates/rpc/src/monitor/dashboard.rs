@@ -3,15 +3,19 @@
 use std::{cmp::Reverse, collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use coreguard_node::{Milestone, Timeline};
-use coreguard_protocol::{ChainView, CoreIndex, Epoch, EpochIndex, Parameters, Slot, ValIndex};
+use coreguard_protocol::{
+    ChainView, CoreIndex, Epoch, EpochIndex, Parameters, Slot, ValIndex, WorkPackageHash,
+};
 use coreguard_runtime::{Clock, Pool, SystemClock, run_blocking};
 use coreguard_tickets::Timing;
 use jam_types::AnyHash;
+use parking_lot::MutexGuard;
 use serde::Serialize;
 
 use super::{
-    history::{Arrival, CellState, SLOT_COUNT, iterate_stages},
-    stalls::{Stall, list_stalls},
+    cells::{Grid, Position},
+    health::Health,
+    history::{History, SLOT_COUNT, iterate_stages},
 };
 use crate::{
     backend::Backend,
@@ -30,18 +34,17 @@ pub struct Dashboard {
     slot: Slot,
     validator_index: Option<ValIndex>,
     readiness_error: Option<String>,
-    connected_count: usize,
-    unreachable_count: usize,
+    health: Health,
+    start_slot: Slot,
     schedule_end_slot: Slot,
     unsynced_slot_count: Slot,
     missing_shard_count: usize,
     damaged_record_count: u64,
     store_bytes: u64,
     disk: Option<Disk>,
-    /// Newest first.
-    slots: Vec<SlotRow>,
+    #[serde(flatten)]
+    grid: Grid,
     stages: Vec<StageLatency>,
-    stalls: Vec<Stall>,
     /// Every faulty peer, and then the `SLOW_PEER_COUNT` slowest of the others.
     slowest_peers: Vec<Peer>,
     lottery: Option<Lottery>,
@@ -51,13 +54,6 @@ pub struct Dashboard {
 pub struct Disk {
     pub available_bytes: u64,
     pub total_bytes: u64,
-}
-
-#[derive(Clone, Serialize)]
-struct SlotRow {
-    slot: Slot,
-    /// By core: its state, and the milliseconds from the slot's start.
-    cells: Vec<Option<(CellState, u32)>>,
 }
 
 #[derive(Clone, Serialize)]
@@ -100,23 +96,14 @@ enum Connection {
     Unreachable,
 }
 
-/// Everything that this validator knows about one core in one anchor slot.
-#[derive(Clone, Serialize)]
-pub struct CoreDetails {
-    core: CoreIndex,
-    slot: Slot,
-    /// Whether `arrivals` has every package that this validator stored.
-    is_observed: bool,
-    stall: Option<Stall>,
-    guarantors: Vec<Peer>,
-    arrivals: Vec<Arrival>,
-    timelines: Vec<TimelineView>,
-}
-
 impl Backend {
-    pub async fn build_dashboard(&self) -> Dashboard {
+    pub async fn build_dashboard(&self, selection: Option<Position>) -> Dashboard {
+        self.monitor.survey_request.notify_one();
         let (disk, lottery) = (self.measure_disk().await, self.build_lottery().await);
         let (parameters, status) = (self.parameters(), self.node.get_status());
+        let health = Health::assess(&self.node, &status, &self.monitor.history.lock().survey);
+        self.monitor.update_history().record_health(health.clone());
+        let grid = self.build_grid(&status, selection).await;
         Dashboard {
             network_id: self.node.schedule().network().id().into(),
             parameters: parameters.clone(),
@@ -125,33 +112,19 @@ impl Backend {
             slot: status.slot,
             validator_index: status.validator_index,
             readiness_error: self.check_readiness(&status).err().map(|error| error.to_string()),
-            connected_count: status.network.connected_validators,
-            unreachable_count: status.network.unreachable_validators,
+            start_slot: self.monitor.start_slot,
             schedule_end_slot: parameters.get_epoch_start(status.sync.schedule_end_epoch),
             unsynced_slot_count: status.custody.unsynced_slot_count,
             missing_shard_count: status.missing_shard_count,
             damaged_record_count: status.store.damaged_count,
             store_bytes: status.store.section_bytes + status.store.index_bytes,
             disk,
-            slots: self.build_slot_rows(status.slot),
+            grid,
             stages: self.build_stage_latencies(status.slot),
-            stalls: list_stalls(&self.node, status.slot),
-            slowest_peers: self.list_slowest_peers(status.slot),
+            slowest_peers: self.list_slowest_peers(status.slot, &health),
+            health,
             lottery,
         }
-    }
-
-    pub fn build_core_details(&self, core: CoreIndex, slot: Slot) -> Result<CoreDetails, Error> {
-        let guarantors = self.list_guarantors(core, slot)?;
-        let timelines =
-            self.list_timelines(|timeline| (timeline.core, timeline.anchor_slot) == (core, slot));
-        let is_recent = self.node.get_status().slot.saturating_sub(slot) < SLOT_COUNT;
-        let history = self.monitor.update_history();
-        let arrivals =
-            if is_recent { history.get_arrivals(core, slot).to_vec() } else { Vec::new() };
-        let is_observed = is_recent && history.is_observed(slot);
-        let stall = history.get_stall(core, slot).cloned();
-        Ok(CoreDetails { core, slot, is_observed, stall, guarantors, arrivals, timelines })
     }
 
     pub fn list_guarantors(&self, core: CoreIndex, slot: Slot) -> Result<Vec<Peer>, Error> {
@@ -160,20 +133,34 @@ impl Backend {
         Ok(self.list_peers(&epoch, epoch.get_guarantors(core, slot).into_iter().flatten()))
     }
 
-    /// Returns the finished and then the running timelines that `is_match` accepts.
-    pub fn list_timelines(&self, is_match: impl Fn(&Timeline) -> bool) -> Vec<TimelineView> {
-        let get_key = |timeline: &Timeline| (timeline.package_hash, timeline.admission_time);
-        let mut running = self.node.list_timelines();
+    /// Returns the finished and then the running timelines of a package.
+    pub fn list_timelines(&self, hash: WorkPackageHash) -> Vec<TimelineView> {
         let history = self.monitor.update_history();
-        let finished = history.timelines();
-        running.retain(|timeline| finished.iter().all(|other| get_key(other) != get_key(timeline)));
-        (finished.iter().map(|timeline| (timeline, true)))
+        let running = self.list_running_timelines(&history);
+        (history.timelines().iter().map(|timeline| (timeline, true)))
             .chain(running.iter().map(|timeline| (timeline, false)))
-            .filter(|(timeline, _)| is_match(timeline))
+            .filter(|(timeline, _)| timeline.package_hash == hash)
             .map(|(timeline, is_finished)| {
                 TimelineView::new(self.parameters(), timeline, is_finished)
             })
             .collect()
+    }
+
+    /// Returns the history with the running timelines too. A timeline finishes long after its
+    /// quorum if a validator is down.
+    pub(super) fn update_history(&self) -> MutexGuard<'_, History> {
+        let mut history = self.monitor.update_history();
+        for timeline in self.list_running_timelines(&history) {
+            history.record_timeline(&timeline, false);
+        }
+        history
+    }
+
+    fn list_running_timelines(&self, history: &History) -> Vec<Timeline> {
+        let get_key = |timeline: &Timeline| (timeline.package_hash, timeline.admission_time);
+        let (mut running, finished) = (self.node.list_timelines(), history.timelines());
+        running.retain(|timeline| finished.iter().all(|other| get_key(other) != get_key(timeline)));
+        running
     }
 
     pub(super) async fn measure_disk(&self) -> Option<Disk> {
@@ -184,20 +171,6 @@ impl Backend {
             available_bytes: to_bytes(stats.f_bavail),
             total_bytes: to_bytes(stats.f_blocks),
         })
-    }
-
-    fn build_slot_rows(&self, current_slot: Slot) -> Vec<SlotRow> {
-        let running = self.node.list_timelines();
-        let mut history = self.monitor.update_history();
-        // A timeline finishes long after its quorum if a validator is down.
-        running.iter().for_each(|timeline| history.record_quorum(timeline));
-        let (cells, cores) = (history.build_cells(), 0..self.parameters().core_count());
-        let build_row = |slot| {
-            let default = (!history.is_observed(slot)).then_some((CellState::Unobserved, 0));
-            let get_cell = |core| cells.get(&(slot, core)).copied().or(default);
-            SlotRow { slot, cells: cores.clone().map(get_cell).collect() }
-        };
-        (0..=current_slot).rev().take(SLOT_COUNT as usize).map(build_row).collect()
     }
 
     fn build_stage_latencies(&self, current_slot: Slot) -> Vec<StageLatency> {
@@ -219,16 +192,20 @@ impl Backend {
             .collect()
     }
 
-    fn list_slowest_peers(&self, slot: Slot) -> Vec<Peer> {
+    fn list_slowest_peers(&self, slot: Slot, health: &Health) -> Vec<Peer> {
         let Some(epoch) = self.node.schedule().get_epoch_at(slot) else { return Vec::new() };
         let mut peers = self.list_peers(&epoch, 0..self.parameters().validator_count);
         peers.retain(|peer| peer.connection != Connection::Local);
-        peers.sort_by_key(|peer| {
+        let is_faulty = |peer: &Peer| {
+            peer.connection != Connection::Connected
+                || peer.has_sent_bad_reply
+                || health.failing_disks.contains(&peer.index)
+                || health.silent.contains(&peer.index)
+        };
+        peers.sort_by_cached_key(|peer| {
             let delay_ms: f64 = [peer.round_trip_ms, peer.reply_delay_ms].iter().flatten().sum();
-            Reverse((peer.connection, peer.has_sent_bad_reply, (delay_ms * 1_000.0) as u64))
+            Reverse((peer.connection, is_faulty(peer), (delay_ms * 1_000.0) as u64))
         });
-        let is_faulty =
-            |peer: &Peer| peer.connection != Connection::Connected || peer.has_sent_bad_reply;
         peers.truncate(peers.partition_point(is_faulty) + SLOW_PEER_COUNT);
         peers
     }

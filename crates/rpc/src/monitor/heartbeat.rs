@@ -1,5 +1,5 @@
 //! Keeps the count of connected validators current on an idle network, and follows the sync status
-//! and the stalled cores.
+//! and the network's health.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,7 +7,7 @@ use coreguard_node::Node;
 use coreguard_protocol::ChainView;
 use tokio::time::sleep;
 
-use super::{Monitor, stalls::list_stalls};
+use super::{Monitor, health::Health, survey::Survey};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 /// `Node::get_status` visits every connection.
@@ -23,7 +23,7 @@ impl Monitor {
         let interval = MIN_INTERVAL.max(INTERVAL_PER_VALIDATOR * validator_count.into());
         let idle_ping_count = interval.div_duration_f32(IDLE_PING_INTERVAL) as usize;
         let (mut previous_count, mut previous_record_count) = (0_usize, 0);
-        let mut previous_stall_inputs = None;
+        let mut previous_health_inputs = None;
         loop {
             let status = node.get_status();
             let connected_count = status.network.connected_validators;
@@ -39,14 +39,20 @@ impl Monitor {
             node.ping_silent_validators(
                 ping_count / (1 + status.queueing_delay.as_millis() as usize),
             );
-            drop(self.update_history());
-            let stall_inputs = Some((status.slot, status.network.unreachable_validators));
-            if status.is_syncing {
-                self.history.lock().mark_unobserved(status.slot);
-            } else if stall_inputs != previous_stall_inputs {
-                previous_stall_inputs = stall_inputs;
-                let stalls = list_stalls(&node, status.slot);
-                self.history.lock().add_stalls(status.slot, stalls);
+            {
+                let mut history = self.update_history();
+                if status.is_syncing || status.store.is_failing {
+                    history.mark_unobserved(status.slot);
+                }
+                // An assessment visits every connection.
+                let Survey { slot: survey_slot, is_disk_failing } = &history.survey;
+                let failing_count = is_disk_failing.values().filter(|&&flag| flag).count();
+                let unreachable_count = status.network.unreachable_validators;
+                let inputs = Some((status.slot, *survey_slot, failing_count, unreachable_count));
+                if std::mem::replace(&mut previous_health_inputs, inputs) != inputs {
+                    let health = Health::assess(&node, &status, &history.survey);
+                    history.record_health(health);
+                }
             }
             self.is_syncing.send_replace(status.is_syncing);
             sleep(interval).await;

@@ -1,68 +1,45 @@
 //! What happened on each core in recent slots, as this validator saw it.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
-    CoreIndex, Parameters, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
+    CoreIndex, Parameters, Slot, VerifiedGuarantee, WorkPackageHash, messages::ListPosition,
 };
-use serde::Serialize;
 
-use super::stalls::Stall;
+use super::{
+    health::Health,
+    package::{Arrival, Evidence, HolderCount},
+    survey::Survey,
+};
 use crate::views::to_ms;
 
-/// The anchor slots that are kept, counting the current one.
+/// The anchor slots of the grid, counting the current one.
 pub const SLOT_COUNT: Slot = 32;
 const MAX_TIMELINE_COUNT: usize = 256;
+/// Beyond this count, packages that are older than the grid are dropped. The node's quota of stored
+/// reports per guarantor group bounds the rest.
+const MAX_PACKAGE_COUNT: usize = 16_384;
 
-/// The state of one core in one anchor slot. Of several packages, the last variant counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CellState {
-    /// No package is known, but this validator was down or syncing.
-    Unobserved,
-    /// No package is known, and two of the core's guarantors were unreachable.
-    Stalled,
-    /// The guarantee was stored after an absence of this validator, so its timing is unknown.
-    Backfilled,
-    /// As `Guaranteed`, and this validator has seen a quorum of assurances.
-    Certified,
-    /// The guarantee was stored within the slot, and the shard is held. A quorum is not confirmed.
-    Guaranteed,
-    /// The guarantee was stored within the slot, and the shard is missing.
-    NoShard,
-    /// The guarantee was stored, or this guarantor had a quorum, only after the slot.
-    Late,
-    /// This validator was a guarantor, and its attempt ended without a quorum.
-    Failed,
-}
-
-/// A guarantee that this validator stored.
-#[derive(Clone, Debug, Serialize)]
-pub struct Arrival {
-    package_hash: WorkPackageHash,
-    signers: Vec<ValIndex>,
-    bundle_len: u32,
-    /// From the start of the anchor slot.
-    pub arrival_ms: f64,
-    pub is_late: bool,
-    pub is_backfilled: bool,
-    is_certified: bool,
-    has_shard: bool,
-}
+/// The anchor slot, the core and the hash.
+pub type PackageKey = (Slot, CoreIndex, WorkPackageHash);
 
 pub struct History {
     parameters: Parameters,
-    /// The slot after the last one in which this validator was down or syncing.
-    first_observed_slot: Slot,
-    /// The node's quota of stored reports per guarantor group bounds a cell's length.
-    arrivals: BTreeMap<(Slot, CoreIndex), Vec<Arrival>>,
-    stalls: BTreeMap<(Slot, CoreIndex), Stall>,
+    /// The slot after the last one in which this validator was down, syncing or unable to store.
+    pub first_observed_slot: Slot,
+    packages: BTreeMap<PackageKey, Evidence>,
+    /// The worst assessment of each of the grid's slots.
+    health_by_slot: BTreeMap<Slot, Health>,
+    is_in_outage: bool,
     /// Finished work as a guarantor, oldest first.
     timelines: VecDeque<Timeline>,
+    pub survey: Survey,
 }
 
 impl History {
@@ -70,9 +47,11 @@ impl History {
         Self {
             parameters,
             first_observed_slot: start_slot + 1,
-            arrivals: BTreeMap::new(),
-            stalls: BTreeMap::new(),
+            packages: BTreeMap::new(),
+            health_by_slot: BTreeMap::new(),
+            is_in_outage: false,
             timelines: VecDeque::new(),
+            survey: Survey::default(),
         }
     }
 
@@ -81,17 +60,33 @@ impl History {
         self.first_observed_slot = self.first_observed_slot.max(slot + 1);
     }
 
-    pub fn is_observed(&self, slot: Slot) -> bool {
-        slot >= self.first_observed_slot
+    /// Records the network's current state, and drops what is too old.
+    pub fn record_health(&mut self, health: Health) {
+        let (slot, first_slot) = (health.slot, get_first_grid_slot(health.slot));
+        self.is_in_outage = health.is_outage();
+        self.health_by_slot = self.health_by_slot.split_off(&first_slot);
+        let worst = self.health_by_slot.get(&slot);
+        if worst.is_none_or(|worst| worst.get_severity() <= health.get_severity()) {
+            self.health_by_slot.insert(slot, health);
+        }
+        if self.packages.len() > MAX_PACKAGE_COUNT {
+            self.packages.retain(|key, evidence| is_visible(key, evidence, slot));
+        }
     }
 
-    pub fn add_stalls(&mut self, slot: Slot, stalls: Vec<Stall>) {
-        self.stalls = self.stalls.split_off(&(slot.saturating_sub(SLOT_COUNT - 1), 0));
-        self.stalls.extend(stalls.into_iter().map(|stall| ((slot, stall.core), stall)));
+    /// Returns the first assessment in `slots` by which `core` could not get a certificate.
+    pub fn find_outage(&self, core: CoreIndex, slots: RangeInclusive<Slot>) -> Option<&Health> {
+        let mut assessments = self.health_by_slot.range(slots).map(|(_, health)| health);
+        assessments.find(|health| health.is_blocking(core))
     }
 
-    pub fn get_stall(&self, core: CoreIndex, slot: Slot) -> Option<&Stall> {
-        self.stalls.get(&(slot, core))
+    /// Records that the store has `guarantee`.
+    pub fn add_stored(&mut self, guarantee: &VerifiedGuarantee, has_shard: bool) -> &mut Evidence {
+        let key = (guarantee.anchor_slot(), guarantee.core(), guarantee.package_hash());
+        let evidence = self.packages.entry(key).or_default();
+        evidence.guarantee.get_or_insert_with(|| guarantee.into());
+        evidence.has_shard |= has_shard;
+        evidence
     }
 
     /// Returns the arrival if it is new and anchored in the last `SLOT_COUNT` slots.
@@ -100,124 +95,101 @@ impl History {
         now: Duration,
         guarantee: &VerifiedGuarantee,
         has_shard: bool,
-    ) -> Option<&Arrival> {
-        let first_slot = self.parameters.get_slot(now).saturating_sub(SLOT_COUNT - 1);
-        while self.arrivals.first_key_value().is_some_and(|(&(slot, _), _)| slot < first_slot) {
-            self.arrivals.pop_first();
-        }
-        let (slot, package_hash) = (guarantee.anchor_slot(), guarantee.package_hash());
-        if slot < first_slot {
-            return None;
-        }
-        let cell = self.arrivals.entry((slot, guarantee.core())).or_default();
-        if let Some(arrival) = cell.iter_mut().find(|entry| entry.package_hash == package_hash) {
-            arrival.has_shard |= has_shard;
+    ) -> Option<Arrival> {
+        let (slot, current_slot) = (guarantee.anchor_slot(), self.parameters.get_slot(now));
+        if slot < get_first_grid_slot(current_slot) {
             return None;
         }
         let elapsed = now.saturating_sub(self.parameters.get_slot_start(slot));
         let is_after_slot = elapsed > self.parameters.slot_duration();
         // After its distribution window, a guarantee can only have come from the history sync.
         let was_missed = guarantee.slot() < self.first_observed_slot
-            || self.parameters.get_slot(now) >= guarantee.get_distribution_end(&self.parameters);
-        // Most cells never get a second entry.
-        cell.reserve_exact(1);
-        cell.push(Arrival {
-            package_hash,
-            signers: guarantee.signers().collect(),
-            bundle_len: guarantee.report().package_spec.len,
-            arrival_ms: to_ms(elapsed),
-            is_late: is_after_slot && !was_missed,
-            is_backfilled: is_after_slot && was_missed,
-            is_certified: false,
-            has_shard,
-        });
-        cell.last()
-    }
-
-    pub fn mark_certified(&mut self, core: CoreIndex, slot: Slot, hash: WorkPackageHash) {
-        let mut arrivals = self.arrivals.get_mut(&(slot, core)).into_iter().flatten();
-        if let Some(arrival) = arrivals.find(|arrival| arrival.package_hash == hash) {
-            arrival.is_certified = true;
+            || current_slot >= guarantee.get_distribution_end(&self.parameters);
+        let is_in_outage = self.is_in_outage;
+        let evidence = self.add_stored(guarantee, has_shard);
+        if evidence.arrival.is_some() {
+            return None;
         }
+        let is_backfilled = is_after_slot && was_missed;
+        let is_late = is_after_slot && !was_missed;
+        evidence.has_arrived_in_outage = is_in_outage && !is_backfilled;
+        evidence.arrival = Some(Arrival { arrival_ms: to_ms(elapsed), is_late, is_backfilled });
+        evidence.arrival
     }
 
-    /// Marks the package of `timeline` as certified if it has reached a quorum.
-    pub fn record_quorum(&mut self, timeline: &Timeline) {
-        if find_milestone(timeline, Milestone::Assured).is_some() {
-            self.mark_certified(timeline.core, timeline.anchor_slot, timeline.package_hash);
-        }
+    pub fn record_timeline(&mut self, timeline: &Timeline, is_finished: bool) {
+        let key = (timeline.anchor_slot, timeline.core, timeline.package_hash);
+        self.packages.entry(key).or_default().record_timeline(
+            &self.parameters,
+            timeline,
+            is_finished,
+        );
     }
 
-    pub fn add_timeline(&mut self, timeline: Timeline) {
-        self.record_quorum(&timeline);
+    pub fn add_finished_timeline(&mut self, timeline: Timeline) {
+        self.record_timeline(&timeline, true);
         if self.timelines.len() == MAX_TIMELINE_COUNT {
             self.timelines.pop_front();
         }
         self.timelines.push_back(timeline);
     }
 
-    pub fn get_arrivals(&self, core: CoreIndex, slot: Slot) -> &[Arrival] {
-        self.arrivals.get(&(slot, core)).map_or(&[], Vec::as_slice)
-    }
-
     pub fn timelines(&self) -> &VecDeque<Timeline> {
         &self.timelines
     }
 
-    /// Returns each nonempty cell's state, and its time in milliseconds from the slot's start.
-    pub fn build_cells(&self) -> BTreeMap<(Slot, CoreIndex), (CellState, u32)> {
-        let mut cells = BTreeMap::new();
-        let mut merge = |key, cell: (CellState, u32)| {
-            let entry = cells.entry(key).or_insert(cell);
-            *entry = cell.max(*entry);
-        };
-        for &key in self.stalls.keys() {
-            merge(key, (CellState::Stalled, 0));
-        }
-        for (&key, arrivals) in &self.arrivals {
-            for arrival in arrivals {
-                let state = match arrival {
-                    Arrival { is_late: true, .. } => CellState::Late,
-                    Arrival { is_backfilled: true, .. } => CellState::Backfilled,
-                    Arrival { has_shard: false, .. } => CellState::NoShard,
-                    Arrival { is_certified: true, .. } => CellState::Certified,
-                    _ => CellState::Guaranteed,
-                };
-                merge(key, (state, arrival.arrival_ms as u32));
-            }
-        }
-        for timeline in &self.timelines {
-            if let Some(cell) = self.find_problem(timeline) {
-                merge((timeline.anchor_slot, timeline.core), cell);
-            }
-        }
-        cells
+    /// Returns up to `max_count` packages to survey: those whose details are shown, then those that
+    /// were late or are undecided after a survey, then the newest.
+    pub fn select_unconfirmed(
+        &self,
+        slot: Slot,
+        max_count: usize,
+    ) -> Vec<(PackageKey, ListPosition)> {
+        let mut candidates: Vec<_> = (self.packages.iter())
+            .filter(|(key, evidence)| is_visible(key, evidence, slot))
+            .filter_map(|(key, evidence)| Some((key, evidence, evidence.get_unconfirmed_report()?)))
+            .collect();
+        candidates.sort_by_key(|&(key, evidence, _)| {
+            let checked_slot = evidence.holders.map(|count| count.checked_slot);
+            let is_suspect =
+                checked_slot.is_some() || evidence.arrival.is_some_and(|arrival| arrival.is_late);
+            (Reverse(evidence.viewed_slot), !is_suspect, checked_slot, Reverse(key.0))
+        });
+        (candidates.into_iter().take(max_count))
+            .map(|(&key, _, report_hash)| (key, ListPosition { anchor_slot: key.0, report_hash }))
+            .collect()
     }
 
-    /// Returns the cell for a timeline that failed or was late, which only a guarantor can know.
-    fn find_problem(&self, timeline: &Timeline) -> Option<(CellState, u32)> {
-        let Timeline { core, anchor_slot, package_hash, .. } = *timeline;
-        let slot_start = self.parameters.get_slot_start(anchor_slot);
-        let admission = timeline.admission_time.saturating_sub(slot_start);
-        if let Some(elapsed) = find_milestone(timeline, Milestone::Assured) {
-            let total = admission + elapsed;
-            let is_late = total > self.parameters.slot_duration();
-            return is_late.then_some((CellState::Late, total.as_millis() as u32));
+    /// Records the peers' `count`, to which it adds this validator if it `is_assurer`.
+    pub fn record_holders(&mut self, key: PackageKey, mut count: HolderCount, is_assurer: bool) {
+        if let Some(evidence) = self.packages.get_mut(&key) {
+            count.holder_count += usize::from(is_assurer && evidence.has_shard);
+            count.denial_count += usize::from(is_assurer && !evidence.has_shard);
+            evidence.record_holders(&self.parameters, key.0, count);
         }
-        // If it failed before the guarantee, its co-guarantors may have succeeded without it.
-        let is_completed_by_others = find_milestone(timeline, Milestone::Guaranteed).is_none()
-            && self
-                .get_arrivals(core, anchor_slot)
-                .iter()
-                .any(|entry| entry.package_hash == package_hash);
-        (timeline.refusal.is_some() && !is_completed_by_others)
-            .then_some((CellState::Failed, admission.as_millis() as u32))
+    }
+
+    pub fn iterate_packages(
+        &self,
+        core: CoreIndex,
+        slot: Slot,
+    ) -> impl Iterator<Item = (WorkPackageHash, &Evidence)> {
+        let range = (slot, core, [0; 32].into())..=(slot, core, [u8::MAX; 32].into());
+        self.packages.range(range).map(|(key, evidence)| (key.2, evidence))
+    }
+
+    pub fn find_package(&self, hash: WorkPackageHash) -> Option<PackageKey> {
+        self.packages.keys().find(|key| key.2 == hash).copied()
     }
 }
 
-/// Returns the time from admission to `milestone`.
-pub fn find_milestone(timeline: &Timeline, milestone: Milestone) -> Option<Duration> {
-    timeline.milestones.iter().find(|entry| entry.0 == milestone).map(|entry| entry.1)
+pub fn get_first_grid_slot(current_slot: Slot) -> Slot {
+    current_slot.saturating_sub(SLOT_COUNT - 1)
+}
+
+/// Returns whether a package is in the grid, or was selected within the grid's slots.
+fn is_visible(&(anchor_slot, ..): &PackageKey, evidence: &Evidence, current_slot: Slot) -> bool {
+    anchor_slot.max(evidence.viewed_slot.unwrap_or(0)) >= get_first_grid_slot(current_slot)
 }
 
 /// Iterates over the milestones, each with the time since the one before it.

@@ -16,7 +16,10 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::history::{Arrival, find_milestone, iterate_stages};
+use super::{
+    history::iterate_stages,
+    package::{Arrival, find_milestone},
+};
 use crate::backend::Backend;
 
 /// In seconds. 6 is JAM's slot.

@@ -1,31 +1,33 @@
 //! Turns the node's events and state into metrics and the dashboard's data. Work happens
-//! at each heartbeat and per request.
+//! at each heartbeat, at each survey and per request.
 
+mod cells;
 mod dashboard;
+mod health;
 mod heartbeat;
 mod history;
-mod lookups;
 mod metrics;
+mod package;
 mod readiness;
-mod stalls;
+mod survey;
 
 use std::{sync::Arc, time::Duration};
 
 use coreguard_node::{Event, Node};
-use coreguard_protocol::{ChainView, Public, Schedule};
+use coreguard_protocol::{ChainView, Public, Schedule, Slot};
 use coreguard_runtime::{Clock, SystemClock};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{
-    Semaphore,
+    Notify, OnceCell,
     broadcast::{Receiver, error::RecvError},
     watch,
 };
 
 pub use self::{
-    dashboard::{CoreDetails, Dashboard, Peer},
-    lookups::QuorumCheck,
+    cells::Position,
+    dashboard::{Dashboard, Peer},
 };
-use self::{history::History, lookups::MAX_RUNNING_LOOKUPS, metrics::EventMetrics};
+use self::{history::History, metrics::EventMetrics};
 
 /// More than a handover stores between two heartbeats.
 const MAX_QUEUED_EVENTS: usize = 16_384;
@@ -38,7 +40,10 @@ pub struct Monitor {
     own_key: Public,
     history: Arc<Mutex<History>>,
     metrics: Arc<EventMetrics>,
-    lookup_permits: Arc<Semaphore>,
+    start_slot: Slot,
+    /// Set once `history` has the grid's guarantees that earlier processes stored.
+    grid_load: Arc<OnceCell<()>>,
+    survey_request: Arc<Notify>,
     pub is_syncing: watch::Sender<bool>,
 }
 
@@ -52,7 +57,9 @@ impl Monitor {
             own_key: node.public_key(),
             history: Arc::new(Mutex::new(history)),
             metrics: Arc::default(),
-            lookup_permits: Arc::new(Semaphore::new(MAX_RUNNING_LOOKUPS)),
+            start_slot: status.slot,
+            grid_load: Arc::default(),
+            survey_request: Arc::default(),
             is_syncing: watch::Sender::new(status.is_syncing),
         }
     }
@@ -93,12 +100,12 @@ impl Monitor {
                 if let Some(arrival) = history.add_arrival(time, &guarantee, has_shard)
                     && !arrival.is_backfilled
                 {
-                    self.metrics.record_arrival(arrival);
+                    self.metrics.record_arrival(&arrival);
                 }
             }
             Event::PackageFinished(timeline) => {
                 self.metrics.record_timeline(&timeline);
-                history.add_timeline(*timeline);
+                history.add_finished_timeline(*timeline);
             }
             Event::TicketDecided { ticket, .. } => self.metrics.record_ticket(&ticket),
             Event::TicketsDropped { count, .. } => self.metrics.record_dropped_tickets(count),

@@ -145,12 +145,14 @@ async fn package_sent_after_its_slot_is_late_on_the_dashboard_and_in_metrics() {
     })
     .await;
     let client = connect_websocket(server).await;
-    let dashboard = call_method(&client, "dashboard", rpc_params![]).await;
+    let fetch_dashboard = || call_method(&client, "dashboard", rpc_params![]);
+    wait_until(async || fetch_dashboard().await["details"]["state"] == "late").await;
+    let dashboard = fetch_dashboard().await;
     let row =
         dashboard["slots"].as_array().unwrap().iter().find(|row| row["slot"] == slot).unwrap();
-    assert_eq!((&row["cells"][0], &row["cells"][1][0]), (&Value::Null, &json!("late")));
-    let details = call_method(&client, "coreDetails", rpc_params![1, slot]).await;
-    assert_eq!(details["arrivals"][0]["package_hash"], json!(package.hash()));
+    assert_eq!(row["cells"][1], "late");
+    assert!(row["cells"][0] == "empty" || dashboard["start_slot"] == slot, "{row}");
+    assert_eq!(dashboard["details"]["packages"][0]["package_hash"], json!(package.hash()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -166,8 +168,9 @@ async fn core_details_list_every_package_of_a_cell() {
     }
     let client = connect_websocket(&test.servers[0]).await;
     wait_until(async || {
-        let details = call_method(&client, "coreDetails", rpc_params![1, slot]).await;
-        details["arrivals"].as_array().unwrap().len() == PACKAGE_COUNT
+        let params = rpc_params![json!({ "core": 1, "slot": slot })];
+        let dashboard = call_method(&client, "dashboard", params).await;
+        dashboard["details"]["packages"].as_array().unwrap().len() == PACKAGE_COUNT
     })
     .await;
 }

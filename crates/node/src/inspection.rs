@@ -1,0 +1,67 @@
+//! What a monitor reads from a validator's store and asks its peers.
+
+use std::ops::Range;
+
+use coreguard_protocol::{
+    CoreIndex, PeerDetails, Refusal, Slot, VerifiedGuarantee,
+    messages::{CustodyStatus, GuaranteeKey, ListPosition, ListRequest},
+};
+use coreguard_request::methods::{CheckShards, GetCustodyStatus};
+use coreguard_runtime::{Pool, run_blocking};
+
+use crate::{Node, chain::Peers, custody::decode_guarantee, request::RequestError};
+
+impl Node {
+    /// Returns the newest few stored guarantees that match `key`. It asks no peer.
+    pub async fn find_stored_guarantees(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<Vec<VerifiedGuarantee>, Refusal> {
+        let catalog = self.server.custody.catalog.clone();
+        let find = move || catalog.find_guarantees(key);
+        run_blocking(Pool::Short, find).await.map_err(|error| error.0)
+    }
+
+    /// Returns the stored guarantees of `core` that are anchored in `anchor_slots`, each with
+    /// whether its shard is held.
+    pub async fn list_stored_guarantees(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<(VerifiedGuarantee, bool)>, Refusal> {
+        let catalog = self.server.custody.catalog.clone();
+        let Range { start: first_slot, end: end_slot } = anchor_slots;
+        let list = move || -> Result<_, RequestError> {
+            let mut request = ListRequest { first_slot, end_slot, core: Some(core), after: None };
+            let mut guarantees = Vec::new();
+            loop {
+                let page = catalog.list(request)?;
+                let Some(&last_position) = page.last() else { return Ok(guarantees) };
+                request.after = Some(last_position);
+                for position in page {
+                    if let Some(record) = catalog.find_at(position)? {
+                        let has_shard = record.shard_index().is_some();
+                        guarantees.push((decode_guarantee(&record)?, has_shard));
+                    }
+                }
+            }
+        };
+        run_blocking(Pool::Short, list).await.map_err(|error| error.0)
+    }
+
+    /// Returns what `peer` says about its disk, and whether it holds its shard of each of
+    /// `positions`, or `None` if it does not answer. Must be called inside the node's runtime.
+    pub async fn fetch_peer_custody(
+        &self,
+        peer: &PeerDetails,
+        positions: &Vec<ListPosition>,
+    ) -> Option<(CustodyStatus, Vec<bool>)> {
+        let peers = Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() };
+        let status = peers.call::<GetCustodyStatus>(peer, &()).await.ok()?;
+        if positions.is_empty() {
+            return Some((status, Vec::new()));
+        }
+        // A failing disk may refuse reads too, which must not hide `status`.
+        Some((status, peers.call::<CheckShards>(peer, positions).await.unwrap_or_default()))
+    }
+}

@@ -1,0 +1,129 @@
+//! The one verdict on the network: whether a quorum can assure, and which cores can guarantee.
+
+use std::iter::successors;
+
+use coreguard_node::{Node, Status};
+use coreguard_protocol::{ChainView, CoreIndex, Slot, ValIndex};
+use serde::Serialize;
+
+use super::survey::Survey;
+
+/// A guarantee needs two of the three guarantors.
+const MIN_FAULTY_COUNT: usize = 2;
+/// Bounds the search for `resume_slot` when most validators are faulty.
+const MAX_ROTATION_COUNT: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    /// Every validator is reachable, and has reported a working disk.
+    Healthy,
+    /// A quorum is reachable and has reported working disks, but not every validator.
+    Degraded,
+    /// Too few validators have answered to tell.
+    Unknown,
+    /// Too many validators are unreachable or have failing disks.
+    NoQuorum,
+    /// No schedule record covers the slot.
+    NoSchedule,
+}
+
+/// The network in one slot, as this validator sees it.
+#[derive(Clone, Serialize)]
+pub struct Health {
+    pub slot: Slot,
+    verdict: Verdict,
+    /// The validators that are in none of the three lists.
+    working_count: usize,
+    unreachable: Vec<ValIndex>,
+    pub failing_disks: Vec<ValIndex>,
+    /// Not known to be unreachable, but without an answer to the last survey.
+    pub silent: Vec<ValIndex>,
+    /// The slot of the last survey.
+    checked_slot: Option<Slot>,
+    stalls: Vec<Stall>,
+}
+
+/// A core with two guarantors that are unreachable or have failing disks.
+#[derive(Clone, Serialize)]
+struct Stall {
+    core: CoreIndex,
+    faulty_guarantors: Vec<ValIndex>,
+    /// The start of the first rotation with two working guarantors, if one is known.
+    resume_slot: Option<Slot>,
+}
+
+impl Health {
+    pub fn assess(node: &Node, status: &Status, survey: &Survey) -> Self {
+        let (parameters, slot) = (node.schedule().parameters(), status.slot);
+        let mut health = Self {
+            slot,
+            verdict: Verdict::NoSchedule,
+            working_count: 0,
+            unreachable: Vec::new(),
+            failing_disks: Vec::new(),
+            silent: Vec::new(),
+            checked_slot: survey.slot,
+            stalls: Vec::new(),
+        };
+        let Some(epoch) = node.schedule().get_epoch_at(slot) else { return health };
+        for (index, validator) in (0..).zip(&epoch.roster().validators) {
+            let (id, is_local) = (validator.to_peer().id, status.validator_index == Some(index));
+            let is_disk_failing = match is_local {
+                true => Some(status.store.is_failing),
+                false => survey.is_disk_failing.get(&index).copied(),
+            };
+            match is_disk_failing {
+                _ if !is_local && node.get_peer_state(&id).is_unreachable => {
+                    health.unreachable.push(index)
+                }
+                Some(true) => health.failing_disks.push(index),
+                Some(false) => health.working_count += 1,
+                None => health.silent.push(index),
+            }
+        }
+        health.verdict = match health.working_count {
+            count if count + health.silent.len() < parameters.quorum() => Verdict::NoQuorum,
+            count if count < parameters.quorum() => Verdict::Unknown,
+            count if count < parameters.validator_count.into() => Verdict::Degraded,
+            _ => Verdict::Healthy,
+        };
+        let cores = 0..parameters.core_count();
+        health.stalls = cores.filter_map(|core| health.find_stall(node, core)).collect();
+        health
+    }
+
+    /// Returns whether no core can get a certificate.
+    pub fn is_outage(&self) -> bool {
+        matches!(self.verdict, Verdict::NoQuorum | Verdict::NoSchedule)
+    }
+
+    /// Returns whether `core` cannot get a certificate.
+    pub fn is_blocking(&self, core: CoreIndex) -> bool {
+        self.is_outage() || self.stalls.binary_search_by_key(&core, |stall| stall.core).is_ok()
+    }
+
+    /// Orders the assessments of one slot, so that the worst is kept.
+    pub fn get_severity(&self) -> (bool, usize) {
+        (self.is_outage(), self.stalls.len())
+    }
+
+    fn find_stall(&self, node: &Node, core: CoreIndex) -> Option<Stall> {
+        let lists = [&self.unreachable, &self.failing_disks];
+        let is_faulty =
+            |index: &ValIndex| lists.iter().any(|list| list.binary_search(index).is_ok());
+        let list_faulty = |slot| {
+            let group = node.schedule().get_epoch_at(slot)?.get_guarantors(core, slot)?;
+            Some(Vec::from_iter(group.into_iter().filter(is_faulty)))
+        };
+        let is_stalled = |faulty: &Vec<ValIndex>| faulty.len() >= MIN_FAULTY_COUNT;
+        let faulty_guarantors = list_faulty(self.slot).filter(is_stalled)?;
+        let parameters = node.schedule().parameters();
+        let resume_slot =
+            successors(Some(self.slot), |&slot| Some(parameters.get_rotation(slot).end))
+                .skip(1)
+                .take(MAX_ROTATION_COUNT)
+                .find(|&slot| list_faulty(slot).is_some_and(|list| !is_stalled(&list)));
+        Some(Stall { core, faulty_guarantors, resume_slot })
+    }
+}
