@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// Rates are sampled at this interval, plus two round trips.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval doubles up to this with each cancellation.
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// The assumed capacity of any link, in bytes per second.
 const MIN_LINK_RATE: f64 = 16_000.0;
 /// While other downloads keep the link busy, a transfer of this age is overdue if the
@@ -197,6 +199,9 @@ impl Transfers {
             for transfer in self.transfers.values_mut() {
                 transfer.is_overdue &= transfer.remaining_secs.is_infinite();
             }
+            // Stalls of the link then cause fewer rivals.
+            self.sample_interval =
+                (2 * self.sample_interval).min(MAX_SAMPLE_INTERVAL.max(self.sample_interval));
         }
         surplus
     }
