@@ -35,6 +35,12 @@ Twelve validators in virtual time, 20 ms round trips, a 1 KB or 200 KB file, the
 | Estimating handshakes from the connections just made | 200 KB by package hash | 1,287 | 497 | 133 |
 | Keeping the last package, and 3.5 round trips instead of 5 before shards | The same | 497 | 342 | 133 |
 
+On a devnet of twelve on a 32-core VM, with four paused, the medians of seven `fetch file` commands by each key were 18 to
+28 ms if no guarantor was paused, and 90 to 163 ms if all three were, against 18 to 29 ms. That run predates the last item
+under wrong guesses, which one command of 515 ms revealed.
+
+`Fanout` remains for callers below `recovery`, such as the seals' reader. It starts futures in order and has no retries.
+
 ## Wrong guesses
 - **A third plus one of denials can end a lookup at once.** The old loop waited for a second, which hid that this count is too
   low: the faulty third and the validators outside the quorum can deny first. With the nearest 16 of 27 denying, a survey

@@ -40,6 +40,18 @@ Six validators on a shared host, without LTO, one run of `cargo run --release -p
   on the validators, the three reads took 1.06, 1.05 and **1.53** times their transfer time. The last is not explained.
   The emulated queue holds 500 ms at that rate, against 50 ms in the simulation, and may outlast a rate sample.
 
+### The miss, explained
+
+The simulation reproduces it once the queue holds 128 KiB, as the emulated link's does. A stall at the start marked every
+transfer as overdue, the mark was never cleared, and only a timely transfer could displace another. So six ran to the end
+where three suffice. Multiples of the transfer time at 20, 5 and 2 Mbit/s:
+
+| Change | Simulated | Real processes on a shared host |
+|---|---|---|
+| Before | 1.05, 1.54, 1.43 | 1.07, 1.50, 1.80 |
+| Any transfer that is ahead can displace another, which clears the marks | 1.05, 1.08, 1.08 | 1.04, 1.10, 1.40 |
+| Each cancellation doubles the sample interval, up to 2 s | 1.05, 1.07, 1.07 | 1.04, 1.01, and 1.02 to 1.07 in three reads |
+
 ## The cost
 
 Medians of seven reads in milliseconds, over three runs each on 4 CPUs of the same host, without a rate limit.
