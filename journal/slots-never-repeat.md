@@ -43,7 +43,7 @@ poll for expiry.
 - A peer that had agreed was never asked again. Replies over a link with a delay of seconds agreed with a wrong floor, and the
   remaining peers were too few to correct it (random seeds 784 and 873). Readings now expire.
 - A validator that gave up that assumption fell back to the floor on its disk. In random seed 912, with seven of nine down at
-  once, that took the whole network back by their outage, 158 s. It now goes back only as far as more than a third are behind.
+  once, that took the whole network back by their outage, 158 s. A floor is now lowered only to the peers' times, never to their floors.
 - A margin of three skews for the first signable anchor cost a restarted guarantor one more slot, and
   `restart_beside_a_dead_guarantor_costs_less_than_a_slot` failed. The margin now counts from the peers' floors.
 

@@ -69,7 +69,7 @@ struct Reading {
     /// Its time, compared with the local clock to within the skew.
     time_order: Ordering,
     /// A lower bound on how far its time is behind the local clock.
-    time_lag_ms: i64,
+    time_lag: Duration,
     /// Whether its floor agrees too. It is then not asked again.
     is_floor_equal: bool,
     /// Bounds on how far its floor is ahead of the local clock, which differ by the round trip.
@@ -180,7 +180,7 @@ impl FloorKeeper {
             poll.readings.extend(reading.map(|reading| (key, reading)));
         }
         self.give_up_floor(poll);
-        if is_expired {
+        if is_expired && !has_jumped(&chain.clock, poll.clock) {
             self.align_floor(poll);
         }
         false
@@ -188,19 +188,21 @@ impl FloorKeeper {
 
     /// Lowers the floor if too many validators are behind it for any report to have been signed by
     /// it: a quorum would have kept it, and at most a third has lost it.
-    fn give_up_floor(&self, poll: &mut Poll) {
+    fn give_up_floor(&self, poll: &Poll) {
         let (clock, parameters) = (&self.chain.clock, self.chain.parameters());
-        let behind_count = poll.count_peers(|reading| reading.time_order.is_lt());
-        if clock.get_offset().is_zero() {
-            return;
-        }
-        if behind_count >= parameters.quorum() - 1 {
-            self.adopt_floor(poll);
-        } else if behind_count >= parameters.confirmation_threshold() {
-            // Only the assumption is given up, and only as far as an honest peer is behind: the
-            // proven floor is old by the length of the outage.
-            let lag_ms = poll.select_reached(parameters, |reading| reading.time_lag_ms);
-            let time = self.chain.now().saturating_sub(Duration::from_millis(lag_ms as u64));
+        let behind = poll.readings.values().filter(|reading| reading.time_order.is_lt());
+        let mut lags = Vec::from_iter(behind.map(|reading| reading.time_lag));
+        lags.sort_unstable_by_key(|&lag| Reverse(lag));
+        // The peers' floors would be the wrong target: after an outage, they are old by its length.
+        let get_time_behind = |count: usize| {
+            let lag = lags.get(count - 1).filter(|_| !clock.get_offset().is_zero())?;
+            Some(self.chain.now().saturating_sub(*lag))
+        };
+        if let Some(time) = get_time_behind(parameters.two_thirds()) {
+            self.set_floor(time.min(self.get_proven_floor()));
+            clock.set_floor(time);
+        } else if let Some(time) = get_time_behind(parameters.confirmation_threshold()) {
+            // Only the assumed part of the floor is given up.
             clock.set_floor(time.max(self.get_proven_floor()));
         }
     }
@@ -221,7 +223,7 @@ impl FloorKeeper {
         if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
             self.adopt_floor(poll);
         } else if !chain.agreement.is_confirmed() {
-            if poll.count_peers(|reading| reading.time_order.is_eq()) + 1 < parameters.quorum() - 1
+            if poll.count_peers(|reading| reading.time_order.is_eq()) + 1 < parameters.two_thirds()
             {
                 return false;
             }
@@ -292,7 +294,7 @@ impl FloorKeeper {
             |time_ms: u64| i64::try_from(floor_ms).unwrap_or(i64::MAX) - time_ms as i64;
         Some(Reading {
             time_order,
-            time_lag_ms: send_ms.saturating_sub(time_ms) as i64,
+            time_lag: Duration::from_millis(send_ms.saturating_sub(time_ms)),
             is_floor_equal: time_order.is_eq() && floor_ms >= *plausible_ms.start(),
             min_lead_ms: get_lead_ms(receive_ms),
             max_lead_ms: get_lead_ms(send_ms),
