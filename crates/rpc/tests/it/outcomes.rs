@@ -14,11 +14,12 @@ async fn submission_reports_a_failed_program_an_unknown_outcome_and_a_late_recei
     let (http, client) = (connect_http(&test.servers[0]), Client::connect(test.network.clone()));
     let client = client.unwrap();
     let anchor_slot = client.wait_for_signable_slot(0).await.unwrap();
-    let submit = async |builder: PackageBuilder| {
+    let submit_at = async |builder: PackageBuilder, anchor_slot| {
         let package =
             builder.build().unwrap().sign(&test.network, 0, anchor_slot, &get_builder_key());
         http.request::<Value, _>("coreguard_submitAndWait", build_submit_params(&package)).await
     };
+    let submit = async |builder| submit_at(builder, anchor_slot).await;
 
     let out_of_gas = PackageBuilder::compute(1_000).refine_gas_limit(1).export_count(1);
     let guarantee = submit(out_of_gas.clone()).await.unwrap()["guarantee"].take();
@@ -30,7 +31,10 @@ async fn submission_reports_a_failed_program_an_unknown_outcome_and_a_late_recei
     let failure: Value = serde_json::from_str(error.data().unwrap().get()).unwrap();
     assert_eq!((&failure["outcome"], &failure["reason_code"]), (&json!("rejected"), &json!(14)));
     let unknown_root = SegmentTreeRoot::from([7; 32]);
-    let error = expect_call_error(submit(PackageBuilder::compute(1).import(unknown_root, 0)).await);
+    // The outcome is unknown only inside the signing window, which the steps above may have used up.
+    let new_anchor_slot = client.wait_for_signable_slot(0).await.unwrap();
+    let importer = PackageBuilder::compute(1).import(unknown_root, 0);
+    let error = expect_call_error(submit_at(importer, new_anchor_slot).await);
     let failure: Value = serde_json::from_str(error.data().unwrap().get()).unwrap();
     assert_eq!((&failure["outcome"], &failure["reason_code"]), (&json!("unknown"), &json!(13)));
 
