@@ -84,6 +84,8 @@ impl GroupUpdates {
             .endpoint
             .open(&job.assignment.get_peer(receiver), kind::UPDATE_GROUP, TrafficClass::Critical)
             .await?;
+        // It stays open for the whole scatter, so its pings would grow with a backlog.
+        stream.set_dormant(true);
         stream.send(codec::encode(&job.package.hash())).await?;
         let is_released =
             job.assignment.check_release(self.chain.parameters(), self.chain.now()).is_ok();
@@ -135,6 +137,7 @@ impl GroupUpdates {
         sender: ValIndex,
         request: &mut Request,
     ) -> Result<(), RequestError> {
+        request.receiver.set_dormant(true);
         while let Some(message) =
             timeout_at(job.deadline, request.receiver.receive_optional(MAX_STATUS_LEN)).await??
         {
