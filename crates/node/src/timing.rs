@@ -172,7 +172,7 @@ impl Timing {
             forward_delay: MIN_FORWARD_DELAY.max(2 * forward_interval),
             push_timeout: MIN_PUSH_TIMEOUT.max(slot),
             push_retry_delay: slot / 24,
-            relay_interval: slot / 40,
+            relay_interval: slot / 20,
             relay_retry_delay: slot / 4,
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,
