@@ -46,10 +46,12 @@ test("a certified package stays certified in an outage, and a lookup needs no pe
 
   await page.setViewportSize(PHONE_VIEWPORT);
   const methods = new Set();
-  page.on("request", (request) => methods.add(request.postDataJSON().method));
+  page.on("request", (request) => {
+    if (request.postData()?.includes(package_hash)) methods.add(request.postDataJSON().method);
+  });
   await searchHash(page, package_hash);
   await waitForText(page, "#details", new RegExp(`${package_hash}.*${CERTIFIED}`));
-  assert(!methods.has("coreguard_packageStatus"), "the lookup asked the peers");
+  assert.deepEqual([...methods], ["coreguard_locatePackage"]);
   await waitUntil(() =>
     page.$eval("#details .verdict", (verdict) => {
       const { left, top, bottom } = verdict.getBoundingClientRect();

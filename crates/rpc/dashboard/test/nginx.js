@@ -29,7 +29,7 @@ export async function startNginx(context, upstreamUrl, directives) {
   );
   writeFileSync(
     join(directory, "nginx.conf"),
-    `daemon off; master_process off; pid pid; events {}
+    `daemon off; master_process off; pid pid; error_log stderr crit; events {}
      http { access_log off; ${tempPaths.join(" ")}
        server { listen 127.0.0.1:${port}; location / { proxy_pass ${upstreamUrl}; ${directives} } } }`,
   );
