@@ -64,6 +64,10 @@ per interval.
 `NotSynced` and `Unknown` are not final, so they still rest on samples. After a start, a validator
 counts as synced if 48 seals show nothing that it lacks, and closes those slots in its turn.
 
+On a shared 32-CPU host, 192 validators ran `full-count` scaled to 62 rollups and 40 slots of 1.5 s.
+They took 12.8 CPU-seconds per slot before seals and 12.7 with them, at twice today's rate of rounds.
+That is one run each.
+
 A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days, each of at least
 14 s. The confirmation poll took 7 s for each of 33,600 pages, two at a time. These are calculations.
 
@@ -75,6 +79,10 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   have left a validator stating an exclusion of a report that it held. Ingest now invalidates it.
 - The sweep's sample ended at its first answers. Peers that agree need no list fetched, so a third that
   lacked a report only ever heard each other. One of 490 seeds found that.
+- A validator that had closed a slot called every key that it lacked unknown, also that of a report of
+  which it was unsure. It now fetches the keys of unsure reports, and answers `NotSynced` for those.
+- I counted a successor whose predecessor was silent among the two thirds that close a slot, so that a
+  stopped predecessor could block nothing. Those two thirds could then miss every holder.
 - I took a round after each start for negligible, and one round covered 192 slots. The testbed starts
   in epoch 1, so in one run of `full-count` on 32 cores all validators ran three rounds at once: more
   than 1.2 million streams, 270,000 per slot with all CPUs busy, until well after slot 0. That is
@@ -85,6 +93,8 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
 
 - A history is complete for the reports that were certified in their distribution window. One that
   repair certifies later is found by the sweep, once two thirds hold it.
+- A report that exactly a third hold is neither admitted nor excluded by a quorum. It stays among a
+  follower's exceptions, and a replaced holder of its shard is not told to stop, until it expires.
 - An exclusion needs a disk that accepts writes. With a third of the disks full, nothing expires.
 - A liar can make a reader hold 2 MiB of lists for one round.
 - The Python client's `list_packages` still merges 16 listings for old slots. Its follower and its

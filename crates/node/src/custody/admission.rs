@@ -172,6 +172,15 @@ impl Synchronizer {
             plan.apply(closure, tally.anchor_slots(), self.chain.get_expired_anchor_end());
         run_blocking(Pool::Short, move || seals.publish(closure)).await?;
         self.publish_progress().await;
+        for batch in
+            self.custody.seals.list_unidentified(tally.anchor_slots()).chunks(COPY_BATCH_SIZE)
+        {
+            // Until a later round succeeds, this validator calls no key unknown.
+            let Ok(guarantees) = self.copy_from_holders(&tally, batch.to_vec()).await else {
+                break;
+            };
+            self.custody.seals.identify_unsure(&guarantees);
+        }
         Ok(answered_end)
     }
 
@@ -263,7 +272,7 @@ impl Synchronizer {
         stream::iter(copies).buffer_unordered(CONCURRENT_BATCH_COUNT).try_concat().await
     }
 
-    /// Returns the guarantees of all `positions`, each of which an honest validator has listed.
+    /// Returns the guarantees of all `positions`, or fails if their listers do not supply one.
     async fn copy_from_holders(
         &self,
         tally: &SealTally,

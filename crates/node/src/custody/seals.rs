@@ -14,9 +14,9 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Hash, Slot, codec,
+    Hash, Slot, VerifiedGuarantee, codec,
     messages::{
-        ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
+        GuaranteeKey, ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
         compute_slot_digests,
     },
 };
@@ -66,6 +66,10 @@ pub struct Seals {
 
 struct State {
     closure: Arc<Closure>,
+    /// The keys of the unsure reports whose guarantee a round has seen since the start.
+    unsure_keys: BTreeMap<ListPosition, [GuaranteeKey; 3]>,
+    /// All of `unsure_keys`.
+    doubtful_keys: BTreeSet<GuaranteeKey>,
     /// The digests of sealed slots for all cores. An empty list has none.
     digests: BTreeMap<Slot, Option<Hash>>,
     /// Increases whenever the list of a sealed slot changes.
@@ -102,6 +106,8 @@ impl Seals {
             commit_lock: Mutex::default(),
             state: Mutex::new(State {
                 closure: Arc::new(closure),
+                unsure_keys: BTreeMap::new(),
+                doubtful_keys: BTreeSet::new(),
                 digests: BTreeMap::new(),
                 generation: 0,
             }),
@@ -110,6 +116,33 @@ impl Seals {
 
     pub(super) fn get_closure(&self) -> Arc<Closure> {
         self.state.lock().closure.clone()
+    }
+
+    /// Returns whether an unsure report may have `key`, which then must not be called unknown.
+    pub fn is_unsure_of(&self, key: GuaranteeKey) -> bool {
+        let state = self.state.lock();
+        state.unsure_keys.len() < state.closure.unsure.len() || state.doubtful_keys.contains(&key)
+    }
+
+    /// Returns the unsure reports of `anchors` whose keys are not known.
+    pub(super) fn list_unidentified(&self, anchors: Range<Slot>) -> Vec<ListPosition> {
+        let state = self.state.lock();
+        let unsure = state.closure.list_unsure(anchors).copied();
+        unsure.filter(|position| !state.unsure_keys.contains_key(position)).collect()
+    }
+
+    /// Notes the keys of the unsure `guarantees`.
+    pub(super) fn identify_unsure(&self, guarantees: &[VerifiedGuarantee]) {
+        let mut state = self.state.lock();
+        for guarantee in guarantees {
+            let keys = [
+                GuaranteeKey::Report(guarantee.report_hash()),
+                GuaranteeKey::Package(guarantee.package_hash()),
+                GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+            ];
+            state.unsure_keys.insert(guarantee.into(), keys);
+            state.doubtful_keys.extend(keys);
+        }
     }
 
     /// Returns the first anchor slot that accepts pushes, which stays so while the guard lives.
@@ -223,6 +256,8 @@ impl Seals {
             let changes = closure.unsure.symmetric_difference(&old_closure.unsure);
             let mut state = self.state.lock();
             state.invalidate(changes.map(|position| position.anchor_slot));
+            state.unsure_keys.retain(|position, _| closure.unsure.contains(position));
+            state.doubtful_keys = state.unsure_keys.values().flatten().copied().collect();
             state.closure = Arc::new(closure);
         }
         Ok(())

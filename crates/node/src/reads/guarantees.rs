@@ -61,10 +61,13 @@ impl Reads {
         }
         let (mut read, mut remaining_keys) = (self.start_read(call), &keys[..]);
         while !remaining_keys.is_empty() {
-            let batch: Vec<_> = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB).collect();
+            let batch = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB);
+            // Both precede the lookup, during which a report may be admitted.
             let is_synced = read.is_synced();
-            let lookups =
-                read.run_job(move |catalog| look_up_keys(catalog, batch, is_synced)).await?;
+            let batch = Vec::from_iter(
+                batch.map(|key| (key, is_synced && !self.custody.seals.is_unsure_of(key))),
+            );
+            let lookups = read.run_job(move |catalog| look_up_keys(catalog, batch)).await?;
             remaining_keys = &remaining_keys[lookups.len()..];
             read.call.send_all(&lookups).await?;
         }
@@ -101,14 +104,14 @@ impl Reads {
     }
 }
 
-/// Returns the [`GuaranteeLookup`] of the first one or more of `keys`.
+/// Returns the [`GuaranteeLookup`] of the first one or more of `keys`, each of which has whether it
+/// may be called unknown.
 fn look_up_keys(
     catalog: &Catalog,
-    keys: Vec<GuaranteeKey>,
-    is_synced: bool,
+    keys: Vec<(GuaranteeKey, bool)>,
 ) -> Result<Vec<GuaranteeLookup>, RequestError> {
     let (mut lookups, mut batch_len) = (Vec::new(), 0);
-    for key in keys {
+    for (key, is_synced) in keys {
         let guarantees = catalog.find_guarantees(key)?;
         let lookup = match (guarantees.is_empty(), is_synced) {
             (false, _) => {

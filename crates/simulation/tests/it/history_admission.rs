@@ -13,13 +13,13 @@ use std::{
 use coreguard_client::Source;
 use coreguard_protocol::{
     ChainView, codec,
-    messages::{ListPosition, kind},
+    messages::{GuaranteeLookup, ListPosition, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
 use coreguard_store::{Identity, Store, StoreConfig};
 use futures::future::join_all;
 
-use crate::{faulty_third::push_shard, support::*};
+use crate::{faulty_third::push_shard, support::*, sync::look_up};
 
 /// Makes `host` never reply on streams of `kinds`.
 pub fn stall_replies(cluster: &Cluster, host: HostIndex, kinds: &'static [u8]) {
@@ -205,5 +205,29 @@ fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
         for host in 0..3 {
             wait_for_shards(cluster, host, &packages, 8).await;
         }
+    });
+}
+
+/// Two thirds answer, of which one holds the package, so the others close its slot as unsure.
+#[test]
+fn unsure_validators_call_only_other_packages_unknown() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.kill([0]);
+        let (package, unsent) = (certify_small(cluster, 0).await, prepare_small(cluster, 1));
+        cluster.wait_slots(30).await;
+        cluster.kill([4, 5]);
+        [1, 2].into_iter().for_each(|host| cluster.wipe_disk(host));
+        cluster.restart(0..3).await;
+        cluster.wait_slots(4).await;
+        for host in 0..3 {
+            let lookup = look_up(cluster, host, &encode_key(&package)).await;
+            assert_eq!(lookup, GuaranteeLookup::NotSynced);
+            assert_eq!(
+                look_up(cluster, host, &encode_key(&unsent)).await,
+                GuaranteeLookup::Unknown
+            );
+        }
+        cluster.restart([4, 5]).await;
+        wait_for_shards(cluster, 0, &[package], 12).await;
     });
 }

@@ -161,7 +161,7 @@ fn backfill_obeys_the_bandwidth_cap() {
     });
 }
 
-async fn look_up(cluster: &mut Cluster, host: HostIndex, key: &[u8]) -> GuaranteeLookup {
+pub async fn look_up(cluster: &mut Cluster, host: HostIndex, key: &[u8]) -> GuaranteeLookup {
     let client = cluster.create_client();
     let replies = exchange(client.endpoint(), host, kind::FIND_GUARANTEES, &[key]).await;
     codec::decode(&replies.expect("the key is valid")[0]).expect("the reply is valid")
