@@ -38,6 +38,9 @@ Their separate gains are below the noise of the sample. The first two together, 
 (`mesh --processes 3 --slots 0 --bundles 40 --mtu 1452`, alternately on a shared host) from 2.44, 2.22 and 2.18 CPU-seconds per GB to 2.03, 2.04 and 2.16.
 Without segmentation offload, it went from 4.55, 4.62 and 4.71 to 4.42, 4.49 and 4.12.
 
+With all three, the sample's executor took 268 ms in one run, against 292 and 294 in two runs before. **That gain is not confirmed:** two alternating
+pairs on a shared host, at load averages of 70 to 150, gave 306 and 267 before, and 253 and 302 after.
+
 ## What gained nothing measurable
 - **mimalloc** for all blocks, preloaded: 307 ms against 300.
 - **Transparent huge pages** for the heap: 294 against 300.

@@ -35,6 +35,10 @@ Each rule has a test in `slow_peers.rs` that fails without it.
 | Before | 2,163, 0.9% | 2,096, 2.2% | 706, 0.2% | 2,046, 0.3% | 2,133, 5.5% | 2,068, 0% | 1,288, 0% |
 | After | 2,172, 1.0% | 1,964, 2.5% | 709, 0.2% | 2,046, 0.3% | 2,155, 5.9% | 2,140, 0% | 1,283, 0% |
 
+With processes on a 32-core VM and `--mtu 1452`, one run each: `slow-links --slots 10` had a p99 of 4,054 ms and lost 2.4% before, and 2,960 ms and 4.2%
+with these rules and parity. Loss at a congested receiver no longer slows the whole sender, which probably explains the higher loss. With the later removals of
+`executor-profile.md`, `jitter` lost 0.25% and `shared-bottleneck` 0.87%, both with every package inside its slot.
+
 ## An untested rate
 The pacer raises its rate by as much as the feedback delay of the current path allows. A 4 MB transfer to a near peer ends before
 that step is tested, and left the rate at 723 Mbit/s on a link of 500. The next 12 MB to a peer 85 or 130 ms away then lost 8% at the
