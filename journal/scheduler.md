@@ -51,3 +51,56 @@ than five CPUs was not measured.
 Statuses slowed to an eighth of the job's age, so after 6 s every job looked silent. A refine that had a CPU looked like one in a queue. Each further attempt uploaded at once, although it was usually
 refused or joined a job that had the bundle. A status now says whether the refine has a CPU. That is trusted for a slot from one guarantor, and without limit from two, since one may lie.
 Every attempt but the first waits one round trip for its admission before it uploads.
+
+## Measured
+Every figure is one run, on a quiet 32-core VM unless it says otherwise. The figures of `6912f48` are not from alternating runs.
+
+| `overload.toml --mtu 1452` | `heavy` certified at twice the CPU time | `heavy` in slot afterwards | `quiet` in slot; p99 |
+|---|---|---|---|
+| `6912f48` | 5% | 16% and 11% | 77% |
+| Started backlog first | 55% | 100% | 100%; 109 ms |
+| Chosen | 51% | 100% | 100%; 114 ms |
+| Chosen, on a shared host with a load average of 55 to 160 | **37.5%, which fails** | 100% | 100%; 973 ms |
+
+`backlog.toml --slots 14` passed with a p99 of 1,266 ms. `dead-groups.toml` and `tickets-starved.toml` passed on the shared host, with every package inside its slot.
+
+### Load sweep
+`target-double.toml --sample-groups 3 --mtu 8900 --slot-ms N`: one host, nine real validators with one CPU each, and no tickets except at 3,000 ms. [Plot](../docs/overload.svg).
+
+| Slot, ms | Offered, times the target | Receipts | Receipts, times the target | Inside the slot | p99 beyond refine, ms |
+|---|---|---|---|---|---|
+| 6,000 | 1 | 21 of 21 | 1.0 | All | 806 |
+| 3,000 | 2 | 30 of 30 | 2.0 | All | 746 |
+| 2,000 | 3 | 54 of 54 | 3.0 | All | 895 |
+| 1,500 | 4 | 71 of 72 | 3.9 | 1 | |
+| 1,200 | 5 | 24 of 24 in slots 3 to 11 | 5.0 | | |
+| 1,000 | 6 | 46 of 90 | 3.1 | None | |
+| 800 | 7.5 | 22 of 105 | 1.6 | None | |
+
+A package takes 1.7 s, so from 4 times on it cannot be inside its slot. The runs at 1,500 and 1,200 ms crossed a rotation, where stand-ins refuse packages: that cost the one receipt, and the
+sample ended the second as "not run". The last two runs have no rotation.
+
+**Past its peak the curve does not stay within 10% of it.** At 7.5 times, receipts almost stop after 21 slots. The cause is not established. Stand-ins shed nothing, so each real validator still gets all
+offered shards, about 400 Mbit/s of its 500, and bundles took up to 10 s to arrive. Leads of `data` signed 57 packages, of which 21 were guaranteed. I suspected that guarantors of unequal speed drift apart and choose different
+packages, but a simulation test of that passes. The queue orders CPU time and memory, and not the link.
+
+With 3 s slots and 2.5 packages per slot for six slots, five times the target, the rate limit held receipts at about 4.2 times. Two slots after the load fell came a rotation, and its three packages missed
+their slot; all 12 later ones were inside. The new groups had admitted four old packages at once, whose transfers delayed the newest by 0.3 to 2 s. A lead now admits a builder's old packages one transfer at a time.
+
+### Tickets at 1 s slots: not solved
+`taskset -c 0,1` and `tickets-starved.toml --slot-ms 1000` had 92% of the packages inside their slot, where 99% was the aim. The slowest are due in slots 22 to 24, just before the window ends.
+I blamed the batches that leave `Pool::Idle` then, and tried three changes without committing them.
+
+| Batches at niceness 10 | Inside the slot |
+|---|---|
+| Short ones, and all near the window's end (as now) | 92% |
+| Short ones only | 90% |
+| As now, but only while the queueing delay is under 4 ms | 90% |
+| None | 80% |
+
+So the guess was wrong. The executors take 11 of the 20 ms that each validator has per slot, and the retries, queries and probes of the last slots run there, at the priority of packages.
+Pacing them by the queueing delay is the next thing to try. It can cost tickets at the full target, so it needs a run at that size.
+
+### The simulation
+Simulated jobs do not slow each other, so the old scheduler, which started a refine beside an unfinished one, first *passed* the tests of throughput and recovery.
+They now also bound the receipts by the CPU time that exists. The tests of an earlier core's program (a delay to 3.7 s), of a flood (6 of 10 receipts for the other builder) and of a second job failed on it as written.

@@ -18,7 +18,9 @@ use coreguard_protocol::{
     ChainView, CoreIndex, Quota, Reason, SigningKey, development, messages::CoreQueue,
 };
 use coreguard_refine::BuilderAuthorizer;
-use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_builder_key};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, TestPackage, delay_current_job, get_builder_key,
+};
 use futures::future::join_all;
 use tokio::{
     task::JoinHandle,
@@ -149,6 +151,26 @@ fn twice_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
 #[test]
 fn five_times_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
     run_with(build_config(), async |cluster| check_overload(cluster, SLOT * 5 / 2, 3..=5).await);
+}
+
+#[test]
+fn guarantors_of_unequal_speed_keep_choosing_alike() {
+    let mut config = build_config();
+    config.parameters.rotation_slots = 60;
+    run_with(config, async |cluster| {
+        for (host, extra_ms) in cluster.get_guarantors(0).into_iter().zip([0, 900, 1_900]) {
+            let delay_refine = move || delay_current_job(Duration::from_millis(extra_ms));
+            cluster.get_host(host).behavior.lock().on_refine = Some(Arc::new(delay_refine));
+        }
+        let (builder, mut offers) = (Builder::new(cluster, get_builder_key(), 0), Offers::new());
+        for _ in 0..40 {
+            offers.push(builder.offer(cluster, SLOT * 9 / 4));
+            cluster.wait_slots(1).await;
+        }
+        // The second guarantor has time for 16 in 40 slots.
+        let receipt_count = collect_latencies(offers).await.len();
+        assert!(receipt_count >= 14, "{receipt_count} of 40 have a receipt");
+    });
 }
 
 #[test]
