@@ -35,9 +35,13 @@ Twelve validators in virtual time, 20 ms round trips, a 1 KB or 200 KB file, the
 | Estimating handshakes from the connections just made | 200 KB by package hash | 1,287 | 497 | 133 |
 | Keeping the last package, and 3.5 round trips instead of 5 before shards | The same | 497 | 342 | 133 |
 
-On a devnet of twelve on a 32-core VM, with four paused, the medians of seven `fetch file` commands by each key were 18 to
-28 ms if no guarantor was paused, and 90 to 163 ms if all three were, against 18 to 29 ms. That run predates the last item
-under wrong guesses, which one command of 515 ms revealed.
+On a devnet of twelve on a 32-core VM, with four paused, the medians of seven `fetch file` commands by each of the four keys
+were as follows, in ms, in one run. The slowest command took 41.
+
+| File | Healthy | No guarantor paused | All three paused | The same with a 60 ms wait for guarantors that are not connected |
+|---|---|---|---|---|
+| 1 KB | 13 to 15 | 13 to 16 | 21 to 27 | 94 to 163 |
+| 1 MB | 26 to 28 | 25 to 28 | 29 to 38 | 90 to 98, and one of 515 |
 
 `Fanout` remains for callers below `recovery`, such as the seals' reader. It starts futures in order and has no retries.
 
@@ -51,4 +55,5 @@ under wrong guesses, which one command of 515 ms revealed.
 
 ## `status`
 It cannot tell a distant validator from a dead one in less than a handshake and a request across the world. It waits for
-two thirds, and then twice as long again plus 500 ms. So it misses the bound of reads on purpose.
+two thirds, and then twice as long again plus 500 ms, and the same again when it counts a sample's holders. So it misses
+the bound of reads on purpose.

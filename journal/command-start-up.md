@@ -20,7 +20,18 @@ The changes were measured together, not one by one. Six validators on a 32-core 
 | `submit`, 1 KB | 21 | 35 | 20 |
 | `submit`, 1 MB | 74 | 78 | 62 |
 
-A devnet's validators also paced their shares and shards as on a 500 Mbit/s link, so `devnet` now sets `link_mbit`.
+A devnet's validators also paced their shares and shards as on a 500 Mbit/s link, so `devnet` now sets `link_mbit`. With
+that too, three alternating runs gave:
+
+| | 6912f48 | Now | Target |
+|---|---|---|---|
+| `fetch file`, 12 MB | 110, 109, 106 | 68, 85, 91 | 60, missed |
+| `submit`, 1 KB | 18, 18, 19 | 23, 20, 21 | 15, missed |
+| `submit`, 1 MB | 70, 72, 69 | 37, 34, 30 | 45 |
+
+Under `perf trace`, the fetch spent 13 ms writing, syncing and renaming its output, and most of the CPU time went into
+clearing about 50 MB of fresh memory. The small submission has no single large item: about half of it passes before the first
+datagram. Why it is 2 to 5 ms slower than 6912f48 was not found.
 
 ## Wrong guesses
 - **Reading a cached package from shards is what costs 55 ms.** Decoding is a few percent of the profile. Large reads still

@@ -44,7 +44,8 @@ One run each. They include the changes to the transport and to stripes, so they 
 | Scenario | Host | Result, ms |
 |---|---|---|
 | `import-fan-out --slots 19`: p99 of `scatter`, healthy and with 341 mute | 32-core VM | 1,139 and 1,531 |
-| `slow-assurers --slot-ms 3000` | 32-core VM | 83 of 84 importers inside the slot; the other took 3,562 |
+| `slow-assurers` | 32-core VM | All 84 importers inside the slot; p99 1,236 |
+| An earlier build, `slow-assurers --slot-ms 3000` | 32-core VM | 83 of 84 importers inside the slot; the other took 3,562 |
 | Three groups of `target-cold`, `--mtu 1452`: p99, healthy and with 200 mute | Shared, loaded | 1,258 and 1,178 |
 | Three groups of `target-internet`: the lead's imports, median and maximum | Shared, loaded | 276 and 403 |
 | `full-size-wan`: the same | Shared, loaded | 307 and 623; 6912f48 on the VM, 496 and 847 |

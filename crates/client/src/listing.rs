@@ -17,8 +17,9 @@ use coreguard_request::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
+use tokio::time::Instant;
 
-use crate::{Client, Error};
+use crate::{Client, Error, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
 
 /// A merge of several validators' listings of one core.
 pub(crate) struct Listing<'a> {
@@ -278,12 +279,13 @@ impl Client {
     }
 
     async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> usize {
-        let requests = (0..).zip(&epoch.roster().validators).map(|(index, validator)| async move {
-            let report_hash = guarantee.report_hash();
-            let response = self.call::<GetAssurance>(validator.to_peer(), &report_hash);
-            response.await.ok().filter(|assurance: &Assurance| assurance.validator == index)
-        });
-        let assurances: Vec<_> = join_all(requests).await.into_iter().flatten().collect();
+        let request = |index, peer| async move {
+            let assurance = self.call::<GetAssurance>(peer, &guarantee.report_hash()).await;
+            assurance.ok().filter(|assurance| assurance.validator == index).ok_or(())
+        };
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let answers = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, request).await;
+        let assurances: Vec<_> = answers.into_iter().flatten().flatten().collect();
         let (schedule, guarantee, epoch_index) =
             (self.schedule.clone(), guarantee.clone(), epoch.index());
         let verify =

@@ -145,3 +145,16 @@ fn status_lists_a_silent_third_within_a_second() {
         assert_eq!(is_live, Vec::from_iter((0..12).map(|index| index >= 4)));
     });
 }
+
+#[test]
+fn holders_are_counted_within_a_second_beside_a_silent_third() {
+    run_with(ClusterConfig::new(1, 12), async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        let (client, start) = (cluster.create_client(), Instant::now());
+        cluster.isolate(&[0, 1, 2, 3]);
+        let samples = client.sample_holder_counts(1).await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
+        assert_eq!(Vec::from_iter(samples.iter().map(|(_, count)| *count)), [8]);
+    });
+}
