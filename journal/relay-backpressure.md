@@ -42,3 +42,9 @@ spare. That was rejected, so the target is **missed**. Of the 99.5, curve arithm
 - The threads. Their number explained the panics, and fixing it left the collapse as it was.
 - Relays that starve for CPU time under pings and timers. Removing those delayed the collapse by a few slots in one run.
 - Repeated rows. They were the effect: a longer timeout for them changed nothing that one run can show. It is kept, because such a row wakes 31 members.
+
+## Outages
+`outage.toml` **fails** on one 32-core host with these changes (one run, on a fresh machine whose CPUs waited 234 s for their host). Every invariant
+held. With 340 validators down, 79% of the light packages were inside their slot, and none were in slots 34 to 43, although receipts continued at
+about 230 per slot. It used 150 CPU-seconds per slot. There is no run of 6912f48 on one host to compare with; its passes were on 64 cores. Untested
+suspects: with a bare quorum, the audit verifies all of it on all three guarantors, and restarted validators now read seals.
