@@ -65,8 +65,8 @@ per interval.
 counts as synced if 48 seals show nothing that it lacks, and closes those slots in its turn.
 
 On a shared 32-CPU host, 192 validators ran `full-count` scaled to 62 rollups and 40 slots of 1.5 s.
-They took 12.8 CPU-seconds per slot before seals and 12.7 with them, at twice today's rate of rounds.
-That is one run each.
+In three alternating runs they took 12.8, 12.4 and 12.1 CPU-seconds per slot before seals, and 12.7,
+12.6 and 11.4 with them, at twice today's rate of rounds.
 
 A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days, each of at least
 14 s. The confirmation poll took 7 s for each of 33,600 pages, two at a time. These are calculations.
@@ -93,8 +93,11 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
 
 - A history is complete for the reports that were certified in their distribution window. One that
   repair certifies later is found by the sweep, once two thirds hold it.
-- A report that exactly a third hold is neither admitted nor excluded by a quorum. It stays among a
-  follower's exceptions, and a replaced holder of its shard is not told to stop, until it expires.
+- A report that a third or more hold, and that gets no certificate, is never excluded by a quorum. Its
+  package's outcome stays unknown, it stays among a follower's exceptions, and a replaced holder of its
+  shard may not be told to stop, until retention ends. Of six validators the two signers are a third, so
+  a loss of the quorum can cause this. Two thirds of exclusions are not final, as the model shows. Nor
+  can a holder simply withdraw, because its assurance may already be in a certificate.
 - An exclusion needs a disk that accepts writes. With a third of the disks full, nothing expires.
 - A liar can make a reader hold 2 MiB of lists for one round.
 - The Python client's `list_packages` still merges 16 listings for old slots. Its follower and its
