@@ -142,7 +142,7 @@ impl Default for Settings {
 /// Whether a guarantor sends shards of up to 4 KiB through one relay per row of validators.
 ///
 /// Relays cut the messages and fsyncs per assurer by up to eight times at full load, and add one
-/// hop and up to 1/40 slot of latency. See `journal/shard-relay.md`.
+/// hop and up to 1/20 slot of latency. See `journal/shard-relay.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardRelay {
