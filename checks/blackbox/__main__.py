@@ -14,6 +14,7 @@ from .package_checks import READ_SUCCEEDS, PackageChecker
 from .procedures import Procedures
 from .profiles import PROFILES
 from .run import run_profile
+from .scripted.run import run_scripted_profile
 from .ticket_checks import check_tickets
 from .verdict import Verdict
 
@@ -54,12 +55,28 @@ def format_summary(history: History) -> str:
     return f"  faults: {fault_counts}\n  succeeded: {', '.join(calls)}"
 
 
+def run_and_judge(cluster: Cluster, seed: int) -> tuple[Verdict, str]:
+    """Returns the verdict and a summary of the load."""
+    history = cluster.history
+    try:
+        if history.profile.is_scripted:
+            return run_scripted_profile(cluster, seed)
+        cluster.start()
+        if history.profile.has_procedures:
+            return Procedures(cluster, seed).check_all(), ""
+        run_profile(cluster, seed)
+    finally:
+        cluster.close()
+        history.save(cluster.directory / "history.json")
+    return judge_run(history), format_summary(history)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="blackbox", description=__doc__)
     parser.add_argument("binary", type=Path, help="the coreguard binary")
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--seed", type=int, default=1, help="of the faults and the load")
-    parser.add_argument("--previous-binary", type=Path, help="the release to upgrade from")
+    parser.add_argument("--previous-binary", type=Path, help="COMMIT/coreguard, to upgrade from")
     arguments = parser.parse_args()
 
     history = History(PROFILES[arguments.profile])
@@ -68,19 +85,9 @@ def main() -> int:
         parser.error("the upgrade profile requires --previous-binary, and no other accepts it")
     directory = Path(tempfile.mkdtemp(prefix=f"coreguard-{arguments.profile}-"))
     cluster = Cluster(arguments.binary.resolve(), previous_binary, directory, history)
-    try:
-        cluster.start()
-        if history.profile.has_procedures:
-            verdict = Procedures(cluster, arguments.seed).check_all()
-        else:
-            run_profile(cluster, arguments.seed)
-    finally:
-        cluster.close()
-        history.save(directory / "history.json")
-    print(f"{arguments.profile}, seed {arguments.seed}")
-    if not history.profile.has_procedures:
-        verdict = judge_run(history)
-        print(format_summary(history))
+    verdict, summary = run_and_judge(cluster, arguments.seed)
+    release = f" from {previous_binary.parent.name}" if previous_binary else ""
+    print(f"{arguments.profile}{release}, seed {arguments.seed}\n{summary}".rstrip())
     print(verdict.format_table())
     if verdict.violations:
         print(f"FAILED; the history, logs and disks are in {directory}")

@@ -2,10 +2,12 @@
 
 import json
 import random
+import select
 import signal
 import socket
 import subprocess
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -38,7 +40,10 @@ class Node:
             f'data_directory = "data"\nlisten_address = "{self.address}"\n'
             f'[rpc]\nlisten_address = "{self.address}"\n'
         )
+        # A program that replaces itself with the validator, such as `env` or `taskset`.
+        self.command_prefix: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
+        self.past_pids: list[int] = []
         self.outage: Outage | None = None
 
     def format_entry(self) -> str:
@@ -58,7 +63,9 @@ class Node:
     def spawn(self) -> None:
         self.begin_outage().spawn_time = self.cluster.get_time()
         arguments = ["node", "--config", f"{self.name}/config.toml", "--exit-on-stdin-close"]
-        self.process = self.cluster.spawn(self.binary, arguments, self.directory / "node.log")
+        command: list[str | Path] = [*self.command_prefix, self.binary, *arguments]
+        self.process = self.cluster.spawn(command, self.directory / "node.log")
+        self.past_pids.append(self.process.pid)
 
     def wait_until_listening(self) -> None:
         """The RPC port opens once the node serves peers."""
@@ -111,9 +118,11 @@ class Cluster:
         # An address of its own lets runs share a machine.
         self.host = "127." + ".".join(str(random.randrange(2, 255)) for _ in range(3))
         self.genesis_time = 0.0
+        self.network_options = ["--network", "network.json"]
         self.authority: subprocess.Popen[bytes] | None = None
         self.authority_key_file = "authority.key"
         self.builder_key = self.generate_key("builder.key")["ed25519"]
+        self.further_builder_keys: list[str] = []
         self.generate_key("unauthorized.key")
         self.generate_key(self.authority_key_file)
         count = self.profile.validator_count
@@ -123,6 +132,13 @@ class Cluster:
         self.predecessors = self.nodes[:successor_count]
         self.final_nodes = self.successors + self.nodes[successor_count:]
         self.handover_slot = HANDOVER_EPOCH * self.profile.epoch_slots
+
+    def list_all_nodes(self) -> list[Node]:
+        return self.nodes + self.successors
+
+    def add_node(self) -> Node:
+        self.successors.append(Node(self, len(self.list_all_nodes())))
+        return self.successors[-1]
 
     def start(self) -> None:
         profile, history = self.profile, self.history
@@ -142,7 +158,7 @@ class Cluster:
 
     def close(self) -> None:
         self.kill_authority()
-        for node in self.nodes + self.successors:
+        for node in self.list_all_nodes():
             node.stop()
             log_path = node.directory / "node.log"
             if log_path.exists() and "panicked" in log_path.read_text():
@@ -154,7 +170,8 @@ class Cluster:
             text += f'next_authority = "{next_key["ed25519"]}"\n'
             text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
         cores = list(range(self.profile.core_count))
-        text += f'[[rollups]]\nbuilder = "{self.builder_key}"\ncores = {cores}\n'
+        for key in [self.builder_key, *self.further_builder_keys]:
+            text += f'[[rollups]]\nbuilder = "{key}"\ncores = {cores}\n'
         path = self.directory / "desired-state.new"
         path.write_text(text + "".join(node.format_entry() for node in nodes))
         path.replace(self.directory / "desired-state.toml")
@@ -167,7 +184,7 @@ class Cluster:
         arguments = ["network", "authority", "--network", "network.json"]
         arguments += self.get_plan_arguments()
         log_path = self.directory / "authority.log"
-        self.authority = self.spawn(binary or self.binary, arguments, log_path)
+        self.authority = self.spawn([binary or self.binary, *arguments], log_path)
 
     def kill_authority(self) -> None:
         if self.authority:
@@ -185,9 +202,8 @@ class Cluster:
     def sleep_until(self, slot: float) -> None:
         self.sleep_slots(slot - self.get_time())
 
-    def spawn(self, binary: Path, arguments: list[str], log_path: Path) -> subprocess.Popen[bytes]:
+    def spawn(self, command: Sequence[str | Path], log_path: Path) -> subprocess.Popen[bytes]:
         with log_path.open("ab") as log:
-            command = [str(binary), *arguments]
             return subprocess.Popen(
                 command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log
             )
@@ -201,27 +217,37 @@ class Cluster:
             raise RuntimeError(f"coreguard {' '.join(arguments)} failed: {call.log}")
         return call.result
 
-    def run_client_command(self, *arguments: str) -> Call:
-        return self.run_command([*arguments, "--network", "network.json"])
+    def run_client_command(self, *arguments: str, kill_after_secs: float | None = None) -> Call:
+        return self.run_command([*arguments, *self.network_options], kill_after_secs)
 
-    def run_command(self, arguments: list[str]) -> Call:
-        start, command = self.get_time(), [str(self.binary), *arguments, "--json"]
+    def run_command(self, arguments: list[str], kill_after_secs: float | None = None) -> Call:
+        return self.run_program([self.binary], [*arguments, "--json"], kill_after_secs)
+
+    def run_program(
+        self, program: Sequence[str | Path], arguments: list[str], kill_after_secs: float | None
+    ) -> Call:
+        """Without `kill_after_secs`, a timeout is recorded as a hang. With 0, the program is
+        killed at its first log line. If it has printed its result by then, it has succeeded."""
+        start, pipe = self.get_time(), subprocess.PIPE
+        process = subprocess.Popen(
+            [*program, *arguments], cwd=self.directory, stdout=pipe, stderr=pipe, text=True
+        )
+        if kill_after_secs == 0 and process.stderr:
+            log_poll = select.poll()
+            log_poll.register(process.stderr, select.POLLIN)
+            log_poll.poll(COMMAND_TIMEOUT_SECS * 1e3)
         try:
-            process = subprocess.run(
-                command,
-                cwd=self.directory,
-                capture_output=True,
-                text=True,
-                timeout=COMMAND_TIMEOUT_SECS,
-            )
-        except subprocess.TimeoutExpired as error:
-            self.history.crashes.append(str(error))
-            return Call(arguments, start, self.get_time(), False, None, str(error))
-        if process.returncode not in (0, 1) or "panicked" in process.stderr:
+            timeout_secs = COMMAND_TIMEOUT_SECS if kill_after_secs is None else kill_after_secs
+            output, log = process.communicate(timeout=timeout_secs)
+            is_success, is_crash = process.returncode == 0, process.returncode not in (0, 1)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output, log = process.communicate()
+            is_success, is_crash = output.endswith("}\n"), kill_after_secs is None
+        if is_crash or "panicked" in log:
             self.history.crashes.append(f"{arguments} exited with {process.returncode}")
-        is_success = process.returncode == 0
-        result = json.loads(process.stdout) if is_success else None
-        return Call(arguments, start, self.get_time(), is_success, result, process.stderr)
+        result = json.loads(output) if is_success else None
+        return Call(arguments, start, self.get_time(), is_success, result, log)
 
 
 def start_nodes(nodes: list[Node]) -> None:

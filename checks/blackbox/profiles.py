@@ -27,6 +27,8 @@ class Profile:
     has_large_packages: bool = False
     # Starts with the previous release and upgrades each validator in turn, with no other fault.
     has_upgrade: bool = False
+    # Runs the script of this name in `scripted/`, instead of random faults.
+    is_scripted: bool = False
 
     @property
     def core_count(self) -> int:
@@ -74,5 +76,15 @@ PROFILES = {
         ),
         Profile("procedures", 15, has_procedures=True),
         Profile("control", 6, fault_slots=range(20, 40), is_control=True),
+        Profile("stalls", 9, is_scripted=True),
+        Profile("minorities", 9, is_scripted=True),
+        Profile("copies", 9, is_scripted=True),
+        Profile("clocks", 9, is_scripted=True),
+        Profile("clock-steps", 9, is_scripted=True),
+        Profile("turnover", 6, epoch_slots=12, is_scripted=True),
+        # Deletes the builders' journals and the successor's shards.
+        Profile("turnover-control", 6, epoch_slots=12, is_scripted=True, is_control=True),
+        Profile("overload", 6, slot_ms=1_000, is_scripted=True),
+        Profile("workers", 6, is_scripted=True),
     ]
 }

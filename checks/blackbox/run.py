@@ -7,6 +7,7 @@ from functools import partial
 
 from .clients import Clients
 from .cluster import Cluster
+from .compatibility import PreviousRelease
 from .faults import FaultInjector
 from .follower import Follower
 from .history import Content
@@ -20,6 +21,9 @@ DRAIN_SLOTS = 12
 RECOVERY_TIMEOUT_SECS = 40
 # A scrub cycle of 64 slots finds damage that no read touched; the rest is for repair.
 REPAIR_SLOTS = 90
+# With R validators, a lookup by package hash waits about 10 s for the others.
+FINAL_READER_COUNT = 128
+FINAL_READS_TIMEOUT_SECS = 120
 
 
 def run_concurrently(tasks: list[Callable[[], object]], thread_count: int | None = None) -> None:
@@ -34,6 +38,7 @@ def run_profile(cluster: Cluster, seed: int) -> None:
     clients, injector = Clients(cluster), FaultInjector(cluster, seed)
     end_slot = profile.fault_slots.stop + DRAIN_SLOTS
     follower, is_all_retained = Follower(cluster), profile.retention_slots > REPAIR_SLOTS
+    previous = PreviousRelease(clients, cluster.binary) if profile.has_upgrade else None
 
     def repeat_action(action: Callable[[random.Random], None], index: int, gap: float) -> None:
         rng = random.Random(f"{seed} {action.__name__} {index}")
@@ -57,9 +62,15 @@ def run_profile(cluster: Cluster, seed: int) -> None:
         (clients.submit_random_package, BUILDER_COUNT, submit_gap),
         (clients.read_random_package, READER_COUNT, 0.7),
         (clients.list_random_core, 2, 2.0),
-        (follower.follow_briefly, int(is_all_retained and not profile.has_upgrade), 1.0),
+        (
+            follower.follow_briefly,
+            int(is_all_retained and (not previous or previous.has_follow)),
+            1.0,
+        ),
     ]:
         tasks += [partial(repeat_action, action, index, gap) for index in range(count)]
+    if previous:
+        tasks.append(partial(repeat_action, previous.run_python_client, 0, 1.5))
     if profile.tickets_per_validator:
         tasks += [partial(watch_lottery, index) for index in range(profile.validator_count)]
     run_concurrently(tasks)
@@ -73,7 +84,9 @@ def run_profile(cluster: Cluster, seed: int) -> None:
 
     cores = range(profile.core_count)
     run_concurrently([partial(submit_final_package, core) for core in cores])
-    if not profile.has_upgrade:
+    if previous:
+        previous.check_upgraded_network(random.Random(seed))
+    else:
         cluster.sleep_until(end_slot + min(REPAIR_SLOTS, profile.retention_slots / 2))
     final_hashes = set().union(*map(find_final_hashes, history.submissions))
     run_concurrently([partial(clients.request_receipt, item) for item in final_hashes], 24)
@@ -94,7 +107,7 @@ def read_from_repaired_validators(
     injector.record_fault("kill_all_but_r")
     rng = random.Random(0)
     sources = {item.call.result["package_hash"]: item for item in clients.certified}
-    deadline = cluster.get_time() + RECOVERY_TIMEOUT_SECS * 1e3 / cluster.profile.slot_ms
+    deadline = cluster.get_time() + FINAL_READS_TIMEOUT_SECS * 1e3 / cluster.profile.slot_ms
 
     def read_package(package_hash: str) -> None:
         if cluster.get_time() < deadline:
@@ -102,4 +115,8 @@ def read_from_repaired_validators(
             cluster.history.final_reads.append(read)
 
     hashes = rng.sample(list(sources), len(sources))
-    run_concurrently([partial(read_package, package_hash) for package_hash in hashes], 24)
+    run_concurrently(
+        [partial(read_package, package_hash) for package_hash in hashes], FINAL_READER_COUNT
+    )
+    if unread_count := len(hashes) - len(cluster.history.final_reads):
+        cluster.history.crashes.append(f"{unread_count} final reads did not start in time")

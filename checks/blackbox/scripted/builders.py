@@ -1,0 +1,134 @@
+"""Builders that are killed and resume from their journal, and readers of their packages."""
+
+import random
+import struct
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from ..clients import Clients, take_file
+from ..cluster import Cluster
+from ..history import Content
+from ..package_checks import REJECTED_TEXT
+from ..wire import SEGMENT_LEN, build_tree, format_hex, parse_hex, split_segments
+from .trace import Fetch, Trace, Work
+
+COMPUTE_PROGRAM = Path(__file__).parents[3] / "programs/blobs/compute.jam"
+COMPUTE_EXPORT_COUNT = 3
+UNKNOWN_TEXT = "no validator knows"
+READ_TIMEOUT_SECS = 30
+WORK_TIMEOUT_SECS = 150
+
+
+def compute_root(segments: list[bytes]) -> str:
+    return format_hex(build_tree(segments)[-1][0])
+
+
+def mix_word(state: int, word: int) -> int:
+    return ((state ^ state >> 32) * 0x9E3779B97F4A7C15 + word) % 2**64
+
+
+def compute_export(output: str, index: int) -> bytes:
+    """Returns the export `index` of the `compute` program whose output is `output`."""
+    seed = int.from_bytes(parse_hex(output), "little")
+    state = mix_word(seed, index)
+    words = [state := mix_word(state, seed | 1) for _ in range(SEGMENT_LEN // 8)]
+    return struct.pack(f"<{len(words)}Q", *words)
+
+
+class Builders:
+    def __init__(self, cluster: Cluster, trace: Trace) -> None:
+        self.cluster, self.trace, self.files = cluster, trace, Clients(cluster)
+
+    def find_certified(self) -> list[Work]:
+        return [work for work in self.trace.works if work.receipt]
+
+    def publish_file(
+        self,
+        rng: random.Random,
+        core: int | None = None,
+        kill_share: float = 0.6,
+        key_file: str = "builder.key",
+    ) -> Work:
+        [byte_count] = rng.choices([rng.randint(16, 60_000), rng.randint(2**21, 2**22)], [19, 1])
+        content = Content(rng.getrandbits(64), byte_count)
+        core = rng.randrange(self.cluster.profile.core_count) if core is None else core
+        work = Work(content, core, key_file, compute_root(split_segments(content.generate_bytes())))
+        self.submit_until_final(work, [], kill_share, rng)
+        return work
+
+    def submit_program(self, rng: random.Random, round_count: int) -> None:
+        """Skips the report check, so that the client cannot hide a wrong report."""
+        content = Content(rng.getrandbits(64), rng.randint(16, 60_000))
+        payload = self.files.write_file(round_count.to_bytes(8, "little"))
+        options = ["--program", str(COMPUTE_PROGRAM), "--payload", str(payload)]
+        file = self.files.write_file(content.generate_bytes())
+        output = self.cluster.run_setup_command(["run", *options, "--file", str(file)])["output"]
+        root = compute_root([compute_export(output, item) for item in range(COMPUTE_EXPORT_COUNT)])
+        core = rng.randrange(self.cluster.profile.core_count)
+        options += ["--export-count", str(COMPUTE_EXPORT_COUNT), "--skip-report-check"]
+        self.submit_until_final(Work(content, core, "builder.key", root, output), options, 0.2, rng)
+
+    def submit_until_final(
+        self, work: Work, options: Sequence[str], kill_share: float, rng: random.Random
+    ) -> None:
+        file = self.files.write_file(work.content.generate_bytes())
+        receipt_path, journal_path = self.files.create_path(), self.files.create_path()
+        arguments = ["submit", "--key", work.key_file, "--core", str(work.core), *options]
+        arguments += ["--file", str(file), "--receipt", str(receipt_path)]
+        arguments += ["--journal", str(journal_path)]
+        self.trace.works.append(work)
+        deadline = time.monotonic() + WORK_TIMEOUT_SECS
+        while time.monotonic() < deadline:
+            delay_secs = rng.choice([0, 0.03, 0.1, 1]) * rng.random()
+            is_killed = rng.random() < kill_share
+            call = self.cluster.run_client_command(
+                *[*arguments, "--timeout-secs", str(rng.choice([2, 5, 15]))],
+                kill_after_secs=delay_secs if is_killed else None,
+            )
+            work.attempts.append(call)
+            if call.is_success:
+                work.receipt = receipt_path.read_bytes().hex()
+            if call.is_success or REJECTED_TEXT in call.log:
+                break
+            if self.cluster.profile.is_control:
+                journal_path.unlink(missing_ok=True)
+            # A builder that is killed as it starts to send stays down until that package expires.
+            is_long = is_killed and delay_secs == 0 and rng.random() < 0.5
+            window_slots = self.cluster.profile.window_slots
+            self.cluster.sleep_slots(window_slots + 1 if is_long else rng.random())
+        file.unlink()
+
+    def fetch_file(self, work: Work, rng: random.Random, purpose: str | None = None) -> None:
+        selections = [("--package", "package_hash"), ("--report", "report_hash")]
+        option, name = rng.choice([*selections, ("--segments-root", "segments_root")])
+        self.fetch_selected_file(work, [option, work.result[name]], purpose)
+
+    def fetch_by_receipt(self, work: Work, purpose: str) -> None:
+        path = self.files.write_file(bytes.fromhex(work.receipt or ""))
+        self.fetch_selected_file(work, ["--receipt", str(path)], purpose)
+
+    def fetch_selected_file(self, work: Work, selection: list[str], purpose: str | None) -> None:
+        path = self.files.create_path()
+        call = self.cluster.run_client_command(
+            *["fetch", "file", *selection, "--from-shards", "--output", str(path)],
+            kill_after_secs=READ_TIMEOUT_SECS,
+        )
+        output = take_file(path)
+        is_exact = output == work.content.generate_bytes() or not (output or call.is_success)
+        self.trace.fetches.append(Fetch(call, is_exact, UNKNOWN_TEXT in call.log, purpose))
+
+    def fetch_random_file(self, rng: random.Random) -> None:
+        if works := self.find_certified():
+            self.fetch_file(rng.choice(rng.choice([works, works[-3:]])), rng)
+
+    def list_core(self, core: int) -> None:
+        call = self.cluster.run_client_command(
+            "list", "--core", str(core), kill_after_secs=READ_TIMEOUT_SECS
+        )
+        self.trace.listings.append((core, call))
+
+    def request_receipt(self, package_hash: str) -> None:
+        self.trace.receipt_requests[package_hash] = self.cluster.run_client_command(
+            "receipt", "--package", package_hash, kill_after_secs=READ_TIMEOUT_SECS
+        )

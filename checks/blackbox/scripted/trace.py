@@ -1,0 +1,69 @@
+"""What the clients of a scripted run sent and received."""
+
+import re
+from dataclasses import dataclass, field
+from typing import Any
+
+from ..history import Call, Content
+
+
+@dataclass
+class Work:
+    """One input of `submit`, and each run of that command with the same journal."""
+
+    content: Content
+    core: int
+    key_file: str
+    segments_root: str
+    # The output of an undisturbed local run, if the work is a PVM program.
+    expected_output: str | None = None
+    attempts: list[Call] = field(default_factory=list)
+    receipt: str | None = None
+
+    @property
+    def result(self) -> Any:
+        """The output of the attempt that obtained the receipt, or None."""
+        return self.attempts[-1].result if self.receipt else None
+
+    def find_sent_hashes(self) -> set[str]:
+        log = "".join(call.log for call in self.attempts)
+        return set(re.findall(r"(?:sending|resuming) package (0x[0-9a-f]{64})", log))
+
+
+@dataclass
+class Fetch:
+    """A read of certified data. `purpose` names the promise that requires it to succeed."""
+
+    call: Call
+    is_exact: bool
+    is_denied: bool
+    purpose: str | None = None
+
+
+@dataclass
+class FollowerOutput:
+    """The lines that each consecutive process of one cursor file printed."""
+
+    runs: list[list[Any]] = field(default_factory=list)
+
+
+@dataclass
+class Observation:
+    """A condition that a script evaluated while its fault was active."""
+
+    name: str
+    is_satisfied: bool
+    evidence: str
+
+
+@dataclass
+class Trace:
+    works: list[Work] = field(default_factory=list)
+    fetches: list[Fetch] = field(default_factory=list)
+    listings: list[tuple[int, Call]] = field(default_factory=list)
+    followers: list[FollowerOutput] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+    # The segments root of each input of the gateway, and whether the put succeeded.
+    gateway_roots: dict[str, bool] = field(default_factory=dict)
+    # After the last fault: `receipt` for each package that a builder abandoned.
+    receipt_requests: dict[str, Call] = field(default_factory=dict)
