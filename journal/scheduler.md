@@ -86,6 +86,7 @@ packages, but a simulation test of that passes. The queue orders CPU time and me
 
 With 3 s slots and 2.5 packages per slot for six slots, five times the target, the rate limit held receipts at about 4.2 times. Two slots after the load fell came a rotation, and its three packages missed
 their slot; all 12 later ones were inside. The new groups had admitted four old packages at once, whose transfers delayed the newest by 0.3 to 2 s. A lead now admits a builder's old packages one transfer at a time.
+With that, two of the three still missed, with receipts after 3.3 and 3.4 s instead of 3.6 and 3.7.
 
 ### Tickets at 1 s slots: not solved
 `taskset -c 0,1` and `tickets-starved.toml --slot-ms 1000` had 92% of the packages inside their slot, where 99% was the aim. The slowest are due in slots 22 to 24, just before the window ends.
@@ -103,4 +104,4 @@ Pacing them by the queueing delay is the next thing to try. It can cost tickets 
 
 ### The simulation
 Simulated jobs do not slow each other, so the old scheduler, which started a refine beside an unfinished one, first *passed* the tests of throughput and recovery.
-They now also bound the receipts by the CPU time that exists. The tests of an earlier core's program (a delay to 3.7 s), of a flood (6 of 10 receipts for the other builder) and of a second job failed on it as written.
+They now also bound the receipts by the CPU time that exists, and fail on it. The tests of an earlier core's program (a delay to 3.7 s), of a flood (6 of 10 receipts for the other builder) and of a second job failed on it as written.
