@@ -16,3 +16,7 @@ device that is briefly gone as total loss, so a block counts as unreadable only 
 
 The probe is now a commit of 1 MiB to the active section, which is then truncated, so it fails whenever commits do.
 `store::unreadable` makes each block of each file unreadable in turn, with and without a restart.
+
+The first version skipped to the next block after a failed append too. That block can keep the head of the failed
+record. Once it was readable again, a scan jumped to that record's end, past acknowledged records, and a restart lost
+them. A review found it, and the skip now covers the whole failed append.

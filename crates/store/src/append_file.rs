@@ -28,8 +28,8 @@ pub struct AppendFile {
     len: u64,
     /// The end of the zeros after `len`.
     prefilled_len: u64,
-    /// Whether a failed append may have left bytes after `len`.
-    has_failed: bool,
+    /// The end of a failed append that may have left bytes after `len`.
+    failed_end: Option<u64>,
     /// Kept between direct appends, so that its pages stay mapped.
     direct_buffer: Vec<u8>,
 }
@@ -37,7 +37,7 @@ pub struct AppendFile {
 impl AppendFile {
     /// Continues `file`, whose whole content is `len` durable bytes.
     pub fn new(file: NamedFile, len: u64) -> Self {
-        Self { file, len, prefilled_len: len, has_failed: false, direct_buffer: Vec::new() }
+        Self { file, len, prefilled_len: len, failed_end: None, direct_buffer: Vec::new() }
     }
 
     pub fn get_len(&self) -> u64 {
@@ -100,10 +100,14 @@ impl AppendFile {
     /// Returns the acknowledged start of the last block. If that block is unreadable, a partial
     /// write or truncation of it would fail too, so `len` moves to the next one. Readers skip the
     /// gap as they skip damage.
+    ///
+    /// The block may also have the head of a failed append's record, and may become readable again.
+    /// A scan then jumps to the end of that record, so no later data may precede `failed_end`.
     fn read_or_skip_tail(&mut self) -> Vec<u8> {
         let tail_len = get_misalignment(self.len);
         let Ok(tail) = self.file.read_direct(self.len - tail_len as u64, tail_len) else {
-            self.len = self.len.next_multiple_of(DIRECT_ALIGNMENT as u64);
+            let end = self.len.max(self.failed_end.unwrap_or(0));
+            self.len = end.next_multiple_of(DIRECT_ALIGNMENT as u64);
             return Vec::new();
         };
         let mut tail = tail.to_vec();
@@ -121,7 +125,7 @@ impl AppendFile {
             data.resize(data.len() + len, 0xff);
         });
         result.and_then(|()| {
-            (self.len, self.has_failed) = (start, true);
+            (self.len, self.failed_end) = (start, Some(start));
             self.trim()
         })
     }
@@ -136,7 +140,7 @@ impl AppendFile {
         if let Err(error) = write.and_then(|()| self.file.sync()) {
             // The page cache may hold bytes that the disk lacks. If this fails too, the next
             // append repeats it, and recovery after a restart rewrites those bytes.
-            self.has_failed = true;
+            self.failed_end = Some(end);
             let _ = self.trim();
             return Err(error);
         }
@@ -146,7 +150,7 @@ impl AppendFile {
     }
 
     fn trim_after_failure(&mut self) -> Result<(), Error> {
-        if self.has_failed { self.trim() } else { Ok(()) }
+        if self.failed_end.is_some() { self.trim() } else { Ok(()) }
     }
 
     /// Durably removes everything after the acknowledged data.
@@ -155,7 +159,7 @@ impl AppendFile {
         self.prefilled_len = self.len;
         self.file.set_len(self.len)?;
         self.file.sync()?;
-        self.has_failed = false;
+        self.failed_end = None;
         Ok(())
     }
 }

@@ -240,3 +240,27 @@ fn a_device_that_reads_nothing_is_failing_and_loses_no_record() {
     assert!(!store.get_stats().is_failing);
     assert_stored(&store, &records);
 }
+
+/// The block that cannot be trimmed has the head of the failed record, which is readable later.
+#[test]
+fn a_failed_append_in_a_skipped_block_hides_no_later_record() {
+    let disk = MemoryFileSystem::new(1);
+    let (store, records) = (open_store(&disk), [1, 3].map(build_large_record));
+    store.append(&records[..1]).unwrap();
+    let ShardLocation { path, range, .. } = locate_shard(&disk, &records[0]);
+    // The write succeeds, but neither the sync nor the truncation.
+    disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations: 1 }));
+    store.append(&[build_large_record(2)]).unwrap_err();
+    disk.set_fault(None);
+
+    let (file, mut block) = (disk.open(&path, false).unwrap(), [0; SECTOR_LEN as usize]);
+    let block_start = range.end / SECTOR_LEN * SECTOR_LEN;
+    file.read_at(&mut block, block_start).unwrap();
+    assert!(block[(range.end - block_start) as usize..].iter().any(|&byte| byte != 0));
+    disk.make_block_unreadable(&path, block_start);
+    store.append(&records[1..]).unwrap();
+    file.write_at(&block, block_start).unwrap();
+
+    drop(store);
+    assert_stored(&open_store(&disk), &records);
+}
