@@ -38,6 +38,8 @@ poll for expiry.
   offset from the wall clock.
 - That offset is only an assumption, which peers are not told. Clocks that were behind and were corrected during a
   restart would otherwise move the network ahead. It is ignored once the wall clock has passed the saved floor.
+- The clock of an earlier release counted as a floor. During an upgrade, four wrong clocks of nine then moved all others
+  for good. Such a clock can now agree with a time, but not raise it.
 - Floors within the skew of a quorum were never corrected, so two could be almost two skews apart, and a third validator
   then agreed with no quorum (random seed 409). One that is stuck now moves by a provable difference of at most a second.
 - A peer that had agreed was never asked again. Replies over a link with a delay of seconds agreed with a wrong floor, and the

@@ -283,7 +283,9 @@ impl FloorKeeper {
                 // Without this, no upgraded validator would sign until a quorum is upgraded.
                 Err(error) if error.0.reason == Reason::Unsupported => {
                     let time_ms = self.peers.call::<GetNodeStatus>(peer, &()).await.ok()?.time_ms;
-                    NetworkTime { time_ms, floor_ms: time_ms }
+                    // No peer has confirmed that clock, so it must not raise the local floor.
+                    let max_floor_ms = to_milliseconds(self.chain.now() + MAX_CLOCK_SKEW);
+                    NetworkTime { time_ms, floor_ms: time_ms.min(max_floor_ms) }
                 }
                 reply => reply.ok()?,
             };

@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
+use coreguard_network::{Endpoint, Incoming};
 use coreguard_protocol::{
-    ChainView, Group, Reason, Slot, codec,
-    messages::{ListRequest, ListResponse, NetworkTime, ReportSignature, kind},
+    ChainView, Group, Reason, Refusal, Slot, codec,
+    messages::{ListRequest, ListResponse, NetworkTime, NodeStatus, ReportSignature, kind},
 };
 use coreguard_simulation::{Cluster, Host, HostIndex, TestPackage, get_builder_key};
 use tokio::time::timeout;
@@ -297,6 +298,39 @@ fn faulty_third_and_a_wrong_clock_together_do_not_advance_the_slot() {
         (0..3).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
         certify_after_step(cluster).await;
         assert_network_slot(cluster, cluster.list_hosts());
+    });
+}
+
+/// Answers as a release without CE 234 whose clock shows `time_ms`.
+async fn serve_earlier_release(endpoint: Endpoint, time_ms: u64) {
+    let status = NodeStatus {
+        time_ms,
+        schedule_end_epoch: 0,
+        first_signable_anchor: None,
+        first_synced_anchor: Slot::MAX,
+    };
+    while let Some(Incoming { kind, mut stream, .. }) = endpoint.accept().await {
+        if kind == kind::GET_NODE_STATUS {
+            let _ = stream.receive_optional(usize::MAX).await;
+            let _ = stream.send_all(vec![codec::encode(&status)]).await;
+            stream.finish();
+        } else {
+            stream.reset(Refusal::from(Reason::Unsupported).to_stream_code());
+        }
+    }
+}
+
+#[test]
+fn clocks_of_an_earlier_release_are_not_adopted_as_floors() {
+    run(async |cluster| {
+        let wrong_time = cluster.parameters().get_slot_start(cluster.get_slot() + ERROR_SLOTS);
+        for host in 0..4 {
+            let endpoint = cluster.impersonate(host);
+            tokio::spawn(serve_earlier_release(endpoint, wrong_time.as_millis() as u64));
+        }
+        cluster.restart(4..9).await;
+        cluster.wait_slots(4).await;
+        assert_network_slot(cluster, 4..9);
     });
 }
 
