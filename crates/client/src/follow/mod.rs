@@ -43,6 +43,8 @@ pub struct Follower {
     listed_end: Slot,
     /// Sampled polls leave the anchor slots before this one, which gain no pushes, to complete polls.
     settled_end: Slot,
+    /// How far the client's clock was ahead of the validators' in the last complete poll.
+    clock_lead_slots: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
     /// A poll runs only while this is empty.
@@ -63,6 +65,7 @@ impl Client {
             client: self.clone(),
             listed_end: cursor.boundary.anchor_slot,
             settled_end: 0,
+            clock_lead_slots: 0,
             cursor,
             candidates: BTreeMap::new(),
             certified: OrderedPackages::default(),
@@ -148,10 +151,11 @@ impl Follower {
     async fn run_complete_poll(&mut self) -> Result<(), Error> {
         let (client, first_slot) = (self.client.clone(), self.listed_end);
         let (parameters, quorum) = (client.parameters(), client.parameters().quorum());
-        let oldest_retained = parameters.get_oldest_retained_anchor(client.get_current_slot());
+        let local_slot = client.get_current_slot();
+        let expected_slot = local_slot.saturating_sub(self.clock_lead_slots);
+        let start = first_slot.max(parameters.get_oldest_retained_anchor(expected_slot));
         // A guarantor's clock may already be in the next slot.
-        let (start, live_end) =
-            (first_slot.max(oldest_retained), client.get_current_slot().saturating_add(2));
+        let live_end = local_slot.saturating_add(2);
         let cores = self.cursor.filter().cores.clone();
         let max_end = start.saturating_add(MAX_CORE_SLOTS_PER_POLL / cores.len().max(1) as Slot);
         let scope = SealScope::new(parameters, start..live_end.clamp(start, max_end), cores);
@@ -163,8 +167,15 @@ impl Follower {
         if slot > client.get_current_slot() {
             client.sync_clock().await;
         }
+        // What has expired is final, so it follows the validators' time.
+        let oldest_retained = parameters.get_oldest_retained_anchor(slot);
+        self.clock_lead_slots = local_slot.saturating_sub(slot);
         if self.cursor.has_advanced && first_slot < oldest_retained {
             return Err(Error::ExpiredCursor { first_slot, oldest_retained });
+        }
+        if start > first_slot.max(oldest_retained) {
+            // The scope omitted retained slots. The next poll starts at once.
+            return Ok(());
         }
 
         // With a very short retention, anchor slots expire before they are closed.

@@ -196,3 +196,17 @@ fn expired_package_gets_no_receipt_after_all_clocks_are_corrected() {
         assert_no_receipt_after_final_error(first, second);
     });
 }
+
+#[test]
+fn follower_whose_clock_is_ahead_skips_no_retained_package() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 120;
+    run_with(config, async |cluster| {
+        let first = certify_small(cluster, 0).await;
+        cluster.wait_slots(60).await;
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = create_client_ahead(cluster, 100).follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [first.hash()]);
+    });
+}
