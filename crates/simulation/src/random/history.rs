@@ -70,9 +70,11 @@ fn sign_records(cluster: &mut Cluster, validators: &[ValIndex]) -> Vec<HostIndex
 
 async fn stop_former_holders(cluster: &mut Cluster, workload: &mut Workload) {
     let hosts = retirement::list_released_hosts(cluster, workload, &[]).await;
-    for &host in &hosts {
+    for host in cluster.list_running_hosts() {
         let holder = cluster.get_holder(cluster.get_host(host).validator, cluster.get_slot());
-        checks::check_completeness_claim(cluster, workload, holder);
+        if holder > host {
+            checks::check_completeness_claim(cluster, workload, holder);
+        }
     }
     tracing::info!(?hosts, "stopping former holders");
     cluster.kill(hosts);

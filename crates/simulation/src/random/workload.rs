@@ -28,7 +28,8 @@ const SUBMIT_TIMEOUT_SLOTS: Slot = 10;
 const RETENTION_MARGIN_SLOTS: Slot = 2 * SUBMIT_TIMEOUT_SLOTS;
 const SAMPLE_SIZE: usize = 3;
 
-type Submission = (Arc<TestPackage>, Result<VerifiedReceipt, SubmitError>);
+/// A package, its result, and when that arrived.
+type Submission = (Arc<TestPackage>, Result<VerifiedReceipt, SubmitError>, Instant);
 
 pub struct Workload {
     pub counters: Counters,
@@ -336,11 +337,11 @@ impl Workload {
         let builder = self.builder.clone();
         self.submissions.spawn(async move {
             let result = builder.submit(&package.signed, options).await;
-            (package, result)
+            (package, result, Instant::now())
         });
     }
 
-    fn check_submission(&mut self, cluster: &Cluster, (package, result): Submission) {
+    fn check_submission(&mut self, cluster: &Cluster, (package, result, end_time): Submission) {
         *self.counters.entry("submissions").or_default() += 1;
         let is_valid = self.submitted.iter().any(|other| other.hash() == package.hash());
         let cause = match result {
@@ -351,8 +352,11 @@ impl Workload {
                     self.certified.push(package.clone());
                     let settled_slot =
                         cluster.parameters().get_settled_slot(package.signed.anchor_slot);
+                    let age_slots =
+                        end_time.elapsed().div_duration_f64(cluster.parameters().slot_duration());
+                    let receipt_slot = cluster.get_slot().saturating_sub(age_slots as Slot);
                     self.late_receipts
-                        .extend((cluster.get_slot() >= settled_slot).then(|| package.hash()));
+                        .extend((receipt_slot >= settled_slot).then(|| package.hash()));
                     self.newest_receipt = Some((package.clone(), receipt.guarantee().clone()));
                 }
                 let verified = Receipt::from_bytes(&receipt.to_receipt().to_bytes())

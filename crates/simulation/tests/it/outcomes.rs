@@ -193,14 +193,14 @@ fn every_certified_package_above_the_rate_limit_gets_its_receipt() {
         let lookups =
             failures.iter().map(|&(hash, _)| client.find_guarantee(GuaranteeKey::Package(hash)));
         assert_eq!(join_all(lookups).await.iter().flatten().count(), 0);
-        assert!(!failures.is_empty());
+        let has_reason = |result: &Result<_, SubmitError>, reason| {
+            let refusal = result.as_ref().err().and_then(SubmitError::get_refusal);
+            refusal.is_some_and(|refusal| refusal.reason == reason)
+        };
+        assert!(failures.iter().any(|(_, result)| has_reason(result, Reason::RateLimited)));
         for (_, result) in failures {
             // With such short slots, the last refusal may also be for lack of CPU time.
-            let is_overloaded = result
-                .as_ref()
-                .unwrap_err()
-                .get_refusal()
-                .is_some_and(|refusal| refusal.reason == Reason::Overloaded);
+            let is_overloaded = has_reason(&result, Reason::Overloaded);
             assert_failure(result, EXPIRED, if is_overloaded { "overloaded" } else { "rate" });
         }
     });

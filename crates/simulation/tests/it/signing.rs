@@ -99,16 +99,36 @@ fn failure_mode_2_gap_in_the_signing_history_is_not_permission() {
 
 #[test]
 fn failure_mode_2_ended_signing_window_is_not_permission_when_all_clocks_go_back() {
+    check_clocks_going_back(false, Reason::StaleAnchor);
+}
+
+/// The slots then repeat, and only the signing log protects the package.
+#[test]
+fn failure_mode_2_ended_signing_window_is_not_permission_when_all_floors_are_lost_too() {
+    check_clocks_going_back(true, Reason::ConflictingReport);
+}
+
+fn check_clocks_going_back(are_floors_lost: bool, expected: Reason) {
     run(async |cluster| {
         let (signer, package) = sign_package(cluster).await;
         cluster.wait_slots(16).await;
         let offset = cluster.parameters().slot_duration() * 18;
+        if are_floors_lost {
+            cluster.list_hosts().for_each(|host| cluster.cut_power(host));
+            for host in cluster.list_hosts() {
+                cluster
+                    .open_store(host)
+                    .files()
+                    .write_state("time-floor", &[])
+                    .expect("the disk works");
+            }
+        }
         cluster.hosts.iter().for_each(|host| host.set_clock_offset(-(offset.as_millis() as i64)));
         cluster.get_host(signer).behavior.lock().alters_repeated_refines = true;
         cluster.restart(cluster.list_hosts()).await;
         cluster.wait_slots(2).await;
         let client = cluster.create_client();
-        expect_refusal(Reason::StaleAnchor, submit_to(&client, signer, &package.signed)).await;
+        expect_refusal(expected, submit_to(&client, signer, &package.signed)).await;
     });
 }
 
