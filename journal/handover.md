@@ -15,6 +15,8 @@
 
 **Unrecoverable needs proof.** A guarantee that was never certified must not keep a successor incomplete. A timeout is no evidence, so a current validator that does not answer counts as a possible holder. A replaced one that is unreachable does not, or every retired machine would block the verdict until expiry.
 
+**Completeness needs more proof than the gauge.** The random scenario (1 of 500 seeds) had a package with exactly R holders, one of them a predecessor in an outage. Its successor called the shard unrecoverable, stopped the handover and passed the slot with `complete_anchor_end`, on which the authority relies. A validator cannot tell such an outage from a stop. So a shard that unreachable former holders could bring to R holders still counts as unrecoverable, but its slot stays incomplete and the handover continues (`Verdict::NeedsFormerHolders`). The cost: a guarantee that was never certified keeps its slot incomplete until it expires if its holders and the indices with a stopped predecessor add up to R. The authority then defers replacements, unless it runs with `--ignore-incomplete-successors`.
+
 **Newest first replaced fewest holders first.** The old order needed a copy attempt and a sample for every queued shard before the first reconstruction, which delayed that by 60 to 105 s.
 
 **A listing counts once it is proven,** and nothing is searched for. Unproven listings count against the proven ones. Otherwise a node whose own copies time out would accept the empty listings of wiped peers.

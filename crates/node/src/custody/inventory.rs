@@ -20,7 +20,11 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Synchronizer, catalog::to_list_position, recoverability::Verdicts};
+use super::{
+    Synchronizer,
+    catalog::to_list_position,
+    recoverability::{Verdict, Verdicts},
+};
 use crate::request::{Call, RequestError};
 
 /// One job scans the index for about 10 ms at full load.
@@ -92,9 +96,10 @@ impl State {
     }
 
     fn summarize(&self, verdicts: &Verdicts) -> Summary {
-        let unrecoverable_count = verdicts.count_unrecoverable(0..Slot::MAX);
-        let first_missing = (self.missing_counts.iter())
-            .find(|&(&slot, &count)| count > verdicts.count_unrecoverable(slot..slot + 1));
+        let unrecoverable_count = verdicts.count_matching(0..Slot::MAX, Verdict::is_unrecoverable);
+        let first_missing = (self.missing_counts.iter()).find(|&(&slot, &count)| {
+            count > verdicts.count_matching(slot..slot + 1, Verdict::is_proven_unrecoverable)
+        });
         Summary {
             missing_count: self.total_count.saturating_sub(unrecoverable_count),
             unrecoverable_count,
@@ -110,7 +115,7 @@ impl Inventory {
         state.queues[queue as usize] = state.missing_counts.keys().copied().collect();
     }
 
-    /// Returns whether a shard anchored before `slot` is missing and not known to be unrecoverable.
+    /// Returns whether a shard anchored before `slot` is missing and not proven unrecoverable.
     pub(super) fn has_missing_before(&self, slot: Slot) -> bool {
         self.state.lock().summary.is_some_and(|summary| summary.first_missing_anchor < slot)
     }

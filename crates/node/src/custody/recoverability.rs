@@ -34,6 +34,9 @@ pub enum Verdict {
     /// Not yet polled, or the validators that did not answer could make the difference.
     Undecided,
     Recoverable,
+    /// Only unreachable former holders could make the difference. They may have stopped for good,
+    /// so the shard counts as unrecoverable, or be in an outage, so its slot is not complete.
+    NeedsFormerHolders,
     /// Fewer than R validators can hold a shard, and no former holder has this one.
     TooFewHolders,
     /// The shards are not one encoding, so the others do not determine this one.
@@ -45,12 +48,17 @@ impl Verdict {
     fn get_validity_slots(self) -> Option<Slot> {
         match self {
             Self::Undecided => Some(4),
-            Self::TooFewHolders => Some(32),
+            Self::NeedsFormerHolders | Self::TooFewHolders => Some(32),
             Self::Recoverable | Self::InvalidEncoding => None,
         }
     }
 
     pub fn is_unrecoverable(self) -> bool {
+        self == Self::NeedsFormerHolders || self.is_proven_unrecoverable()
+    }
+
+    /// Returns whether the shard stays unrecoverable even if every former holder returns.
+    pub fn is_proven_unrecoverable(self) -> bool {
         matches!(self, Self::TooFewHolders | Self::InvalidEncoding)
     }
 }
@@ -86,9 +94,9 @@ impl Verdicts {
         self.entries.extract_if(to_positions(anchors), is_held).for_each(drop);
     }
 
-    pub fn count_unrecoverable(&self, anchors: Range<Slot>) -> usize {
+    pub fn count_matching(&self, anchors: Range<Slot>, predicate: fn(Verdict) -> bool) -> usize {
         let verdicts = self.entries.range(to_positions(anchors));
-        verdicts.filter(|(_, (verdict, _))| verdict.is_unrecoverable()).count()
+        verdicts.filter(|(_, (verdict, _))| predicate(*verdict)).count()
     }
 
     /// Returns the most overdue positions, in ascending order.
@@ -113,6 +121,8 @@ impl Verdicts {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Presence {
     No,
+    /// Only a former holder that is unreachable may hold it.
+    FormerHolderUnreachable,
     Unknown,
     Yes,
 }
@@ -139,15 +149,19 @@ impl Synchronizer {
         let presences: BTreeMap<_, _> = Fanout::new(polls, CONCURRENT_QUERY_COUNT).collect().await;
         let mut verdicts = self.inventory.verdicts.lock();
         for (column, &position) in positions.iter().enumerate() {
-            let is_sufficient = |least: Presence| {
+            let reaches_threshold = |least: Presence| {
                 let count = presences.values().filter(|row| row[column] >= least).count();
-                count >= parameters.recovery_threshold() || presences[&own_index][column] >= least
+                count >= parameters.recovery_threshold()
             };
+            let is_sufficient =
+                |least| reaches_threshold(least) || presences[&own_index][column] >= least;
             let may_gain_holders = position.anchor_slot >= self.get_settled_limit(slot);
             let verdict = if is_sufficient(Presence::Yes) {
                 Verdict::Recoverable
             } else if is_sufficient(Presence::Unknown) || may_gain_holders {
                 Verdict::Undecided
+            } else if reaches_threshold(Presence::FormerHolderUnreachable) {
+                Verdict::NeedsFormerHolders
             } else {
                 Verdict::TooFewHolders
             };
@@ -168,13 +182,17 @@ impl Synchronizer {
             }
             let peer = tenure.holder.to_peer();
             let reply = self.check_shards(&peer, positions).await;
-            // A replaced validator that has stopped is not expected to return.
-            let has_left = tenure.end_slot <= slot
+            // A certificate accepts a replaced validator for one more epoch.
+            let anchor_end = tenure.end_slot.saturating_add(self.chain.parameters().epoch_slots);
+            let may_have_stopped = tenure.end_slot <= slot
                 && !self.peers.endpoint.get_peer_state(&peer.id).is_connected;
             for (column, presence) in presences.iter_mut().enumerate() {
                 *presence = (*presence).max(match &reply {
                     Ok(is_held) if is_held.get(column) == Some(&true) => Presence::Yes,
-                    Err(_) if !has_left => Presence::Unknown,
+                    Err(_) if !may_have_stopped => Presence::Unknown,
+                    Err(_) if positions[column].anchor_slot < anchor_end => {
+                        Presence::FormerHolderUnreachable
+                    }
                     _ => Presence::No,
                 });
             }

@@ -214,6 +214,7 @@ fn guarantees_without_shards_neither_starve_repair_nor_keep_a_successor_incomple
         let CustodyStatus { missing_shard_count, unrecoverable_shard_count, .. } =
             get_custody(cluster, successor);
         assert_eq!((missing_shard_count, unrecoverable_shard_count), (0, 6));
+        assert!(get_custody(cluster, successor).is_complete_before(slot + 1));
         // A validator that is down has not said that it may stop.
         assert!(!may_stop(cluster, 2).await);
         cluster.restart([2]).await;
@@ -319,5 +320,29 @@ fn sweep_resumes_after_a_restart() {
         cluster.wait_slots(5).await;
         let mut first_slots = receiver.try_iter().map(|scope| scope.anchor_slots.start);
         assert_eq!(first_slots.find(|&slot| slot <= scope_slots.end), Some(scope_slots.end));
+    });
+}
+
+#[test]
+fn successor_is_not_complete_while_its_unreachable_predecessor_may_be_the_last_required_holder() {
+    run_until_replacement(2, async |cluster| {
+        let packages = certify_series(cluster, 1).await;
+        let anchor_end = packages[0].signed.anchor_slot + 1;
+        let successor = add_successor(cluster, 2, 100).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        // The restart empties the signers' caches. Hosts 2, 4 and 5 remain as exactly R holders.
+        cluster.kill([2]);
+        cluster.restart([0, 1, 3, 4, 5]).await;
+        [0, 1, 3].into_iter().for_each(|host| cluster.damage_shard(host, &packages[0]));
+        cluster.restart([successor]).await;
+        cluster.wait_slots(50).await;
+        let custody = get_custody(cluster, successor);
+        assert_eq!((custody.unsynced_slot_count, custody.unrecoverable_shard_count), (0, 1));
+        assert!(!custody.is_complete_before(anchor_end), "{custody:?}");
+
+        cluster.restart([2]).await;
+        wait_for_shards(cluster, successor, &packages, 4).await;
+        cluster.wait_slots(2).await;
+        assert!(get_custody(cluster, successor).is_complete_before(anchor_end));
     });
 }
