@@ -34,6 +34,13 @@ because quinn reports the end only then.
 | 12 MB, 180 ms | 0.2% | 555, 563 | 480, 565 |
 | 8 x 3 MB, three regions | 0.2% | 759, 764 | 636, 763 |
 
+## When a stream becomes unordered
+At first a stream became unordered as soon as a parity frame arrived. quinn-proto 0.11.19 then keeps duplicates of bytes that
+were already read, returns them again and adds them to `bytes_read`, which it compares with the stream's length to find the end.
+One spurious retransmission ahead of a slow reader made a debug build panic inside quinn. From the code, a release build
+would miss the end of the stream, or report it early if a gap had the duplicate's length. An ordered read that blocks has
+discarded all such duplicates, so a stream now becomes unordered only directly after one.
+
 ## Costs and limits
 - A sum follows every second batch, which is 1.2% of the bytes and 2 ms per bundle. Paths under 20 ms or with jumbo frames get none.
 - Two losses between two sums, or two adjacent packets, still cost a round trip. At 0.2% that happens about once per bundle.

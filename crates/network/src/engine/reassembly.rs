@@ -26,7 +26,9 @@ const MAX_RECOVERY_SPAN: u64 = 384 << 10;
 
 #[derive(Default)]
 pub(super) struct Reassembly {
-    /// Whether the stream is read unordered, which quinn cannot revert.
+    /// Whether the stream is read unordered, which quinn cannot revert. Set it only after an ordered
+    /// read has blocked. Earlier, quinn may hold duplicates of bytes that were read. It would count
+    /// those twice, and then report the end of the stream too early or never.
     pub is_enabled: bool,
     /// The stream offset of the next byte for the reader.
     offset: u64,
@@ -60,12 +62,14 @@ impl Reassembly {
         !self.is_finished
     }
 
+    pub fn has_parity_frames(&self) -> bool {
+        !self.parity_frames.is_empty()
+    }
+
     pub fn insert_parity(&mut self, frame: ParityFrame) {
         if self.read_sum.is_none() {
             return;
         }
-        // quinn returns data that follows a gap only in an unordered read.
-        self.is_enabled = true;
         if frame.is_final {
             self.final_offset = Some(frame.end);
         }
@@ -106,7 +110,7 @@ impl Reassembly {
                 }
                 Ok(None) => self.is_finished = true,
                 Err(ReadError::Blocked) if self.final_offset == Some(offset) => return Ok(None),
-                Err(ReadError::Blocked) => {
+                Err(ReadError::Blocked) if self.is_enabled => {
                     let mut bytes = self.recover_bytes().ok_or(ReadError::Blocked)?;
                     // Holding the rest would overlap its retransmission.
                     bytes.truncate(max_len);

@@ -66,6 +66,7 @@ impl Engine {
         let stream = &mut self.streams[key];
         let (state, connection_key) = (&mut stream.receive, stream.connection);
         let (mut has_credit_to_send, mut is_over_limit, mut len) = (false, false, 0);
+        let mut should_retry = false;
         if state.outcome.is_none() {
             let connection = &mut *self.connections[connection_key];
             let mut quic_stream = connection.quic.recv_stream(stream.id);
@@ -82,8 +83,11 @@ impl Engine {
                         state.outcome = Some(Err(Error::Reset(code.into())))
                     }
                     Err(ReadError::Blocked) => {
+                        // Recovery needs the data behind the gap, which only an unordered read returns.
+                        let has_frames = state.reassembly.has_parity_frames();
+                        should_retry = has_frames && !state.reassembly.is_enabled;
                         state.reassembly.is_enabled |=
-                            connection.account.unread_bytes > MAX_ORDERED_BYTES;
+                            has_frames || connection.account.unread_bytes > MAX_ORDERED_BYTES;
                         is_over_limit = state.reassembly.is_over_limit();
                         break;
                     }
@@ -107,7 +111,7 @@ impl Engine {
         } else if has_credit_to_send {
             self.mark_dirty(connection_key);
         }
-        poll
+        if should_retry && poll.is_pending() { self.try_read(key, max_len, chunks) } else { poll }
     }
 
     pub(super) fn handle_parity_frame(&mut self, connection_key: ConnectionKey, datagram: &[u8]) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coreguard_network::{Endpoint, Role, TrafficClass};
 use futures::future::join;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     echo::{KIND, MAX_LEN, get_details},
@@ -83,4 +83,39 @@ async fn recovered_and_retransmitted_bytes_arrive_once_and_streams_are_released(
         wait_until(millis(5_000), || pair.iter().all(|host| host.get_stats().stream_count == 0))
             .await;
     }
+}
+
+/// quinn would return the duplicates again if the stream became unordered while it holds them.
+#[tokio::test(start_paused = true)]
+async fn duplicates_of_read_bytes_do_not_hide_the_end_of_a_stream() {
+    let network = Network::new(1);
+    let [sender, receiver] = start_distant_pair(&network, 0.0).await;
+    let content = generate_content(200_000);
+    let stream = sender.open(&get_details(&receiver), KIND, TrafficClass::Critical).await;
+    let mut outgoing = stream.expect("the receiver is reachable");
+
+    // The first packet is overtaken and retransmitted, so it arrives twice before it is read.
+    let messages = [0..500, 500..1_000, 0..20_000, 0..200_000].map(|range| content.slice(range));
+    network.set_path_delay(0, 1, millis(1_000));
+    outgoing.send_all(messages[..2].to_vec()).await.expect("the stream is open");
+    sleep(millis(10)).await;
+    network.set_path_delay(0, 1, Duration::ZERO);
+    outgoing.send(messages[2].clone()).await.expect("the stream is open");
+    sleep(millis(2_000)).await;
+    let mut incoming = receiver.accept().await.expect("the receiver is open").stream;
+    assert_eq!(incoming.receive(MAX_LEN).await.as_ref(), Ok(&messages[0]));
+
+    // It is long enough for parity frames.
+    outgoing.send(messages[3].clone()).await.expect("the stream is open");
+    sleep(millis(3_000)).await;
+    for message in &messages[1..] {
+        assert!(incoming.receive(MAX_LEN).await.is_ok_and(|received| received == message));
+    }
+
+    // QUIC's own end of the stream arrives, but not the final parity frames.
+    network.set_cuts([(0, 1)]);
+    outgoing.finish();
+    sleep(millis(100)).await;
+    network.set_cuts([]);
+    assert_eq!(timeout(millis(5_000), incoming.receive_end()).await, Ok(Ok(())));
 }
