@@ -143,6 +143,19 @@ fn worker_is_confined_and_stops_continues_and_ends_with_its_control() {
 }
 
 #[test]
+fn pause_before_the_greeting_stops_the_worker() {
+    let (bundle, control) = (build_bundle(&[build_pages_loop()]), RefineControl::default());
+    control.pause();
+    let thread = thread::spawn({
+        let control = control.clone();
+        move || Pvm::new(&bundle, &control, PvmConfig::default()).refine_item(0)
+    });
+    wait_until(|| read_status(control.get_worker_id()?, "State").filter(|state| state == "T"));
+    control.cancel();
+    assert_eq!(thread.join().unwrap().unwrap_err().0, "cancelled");
+}
+
+#[test]
 fn cancellation_ends_a_program_without_a_worker() {
     let result = run_during(build_pages_loop(), build_config(InProcess), |control| {
         thread::sleep(Duration::from_millis(20));

@@ -36,7 +36,7 @@ use rustix::{
 use super::{
     PvmConfig, PvmMode, PvmRun, deadline::Deadline, get_max_exports_len, warn_interpreting,
 };
-use crate::RefineFailure;
+use crate::{RefineControl, RefineFailure};
 
 /// The worker's name in process lists.
 const PROCESS_NAME: &std::ffi::CStr = c"coreguard-pvm";
@@ -99,7 +99,10 @@ impl Workers {
         let mut child = spawn_worker(memory, &request).map_err(to_unavailable)?;
         let mut has_greeted = false;
         let reply = (|| {
-            let Some(greeting): Option<Greeting> = read_message(&mut child, deadline)? else {
+            // A pause must not block this thread before it can stop the worker too.
+            let unpaused = RefineControl::default();
+            let startup = Deadline::start(&unpaused, config.timeout);
+            let Some(greeting): Option<Greeting> = read_message(&mut child, &startup)? else {
                 return Ok(None);
             };
             has_greeted = true;
