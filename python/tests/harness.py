@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import select
 import signal
 import socket
 import subprocess
@@ -126,9 +127,12 @@ class Deployment:
             yield
 
     def kill_validators(self, indices):
-        """Sends SIGKILL to validators that `coreguard devnet` has started."""
+        """Kills validators of `coreguard devnet`, and waits until their ports are free."""
         for index in indices:
-            os.kill(int((self.directory / f"validator-{index}/pid").read_text()), signal.SIGKILL)
+            descriptor = os.pidfd_open(int((self.directory / f"validator-{index}/pid").read_text()))
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+            select.select([descriptor], [], [])
+            os.close(descriptor)
 
     def load_validator_key(self, index):
         return load_key(self.directory / f"validator-{index}/validator.key")

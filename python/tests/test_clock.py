@@ -1,13 +1,14 @@
-"""A network whose time is ahead of the client's clock, as after a corrected clock error."""
+"""A client whose clock differs from the network's time."""
 
+import asyncio
 import time
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from harness import Deployment
+from harness import Deployment, start_devnet
 
-from coreguard import Client, Journal, Receipt
+from coreguard import Client, Cursor, Journal, Receipt
 
 
 def set_clock_behind(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -33,3 +34,16 @@ async def test_listing_ends_at_the_time_of_the_network(
     set_clock_behind(monkeypatch)
     listed = await client.list_packages(receipt.report.core)
     assert receipt.report in [each.guarantee.report for each in listed]
+
+
+async def test_clock_ahead_by_more_than_retention_skips_no_package(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6, retention_slots=600) as devnet:
+        async with Client(devnet.network) as client, asyncio.timeout(30):
+            report = (await client.submit_package(devnet.build_package(0, b"ahead"))).report
+            clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 400 * 10**9)
+            monkeypatch.setattr("coreguard.network.time", clock)
+            assert [each.guarantee.report for each in await client.list_packages(0)] == [report]
+            follower = client.follow_packages(Cursor.create(devnet.network, [0]))
+            assert (await anext(follower)).report == report

@@ -116,7 +116,12 @@ async def test_collected_receipt_verifies_with_the_cli(devnet, client, receipt, 
 
 
 @pytest.mark.parametrize("fault", ["empty", "unsynced", "false_page", "no_guarantee"])
-async def test_faulty_listers_hide_no_package(devnet, client, receipt, fault):
+async def test_faulty_listers_hide_no_package(devnet, client, receipt, fault, monkeypatch):
+    async def fail_without_quorum(_):
+        raise UnavailableError("no quorum")
+
+    # The pages must suffice without seals.
+    monkeypatch.setattr("coreguard.listing.fetch_confirmed_slot", fail_without_quorum)
     position = receipt.report.position
     false_page = [Position(position.anchor_slot, index.to_bytes(32)) for index in range(4096)]
     page = {"false_page": false_page, "no_guarantee": [position]}.get(fault, [])
@@ -154,7 +159,7 @@ async def test_only_a_cursor_that_has_advanced_expires(devnet, client, receipt, 
     monkeypatch.setattr(
         "coreguard.network.Parameters.get_retention_end_slot", lambda _, slot: slot * 10_000 + 1
     )
-    monkeypatch.setattr("coreguard.network.Parameters.get_first_retained_slot", lambda _: 1)
+    monkeypatch.setattr("coreguard.network.Parameters.get_first_retained_slot", lambda *_: 1)
     await submit_blocks(devnet, client, [1], "retained")
     cursor = Cursor.create(devnet.network, [1])
     assert await read_hashes(client.follow_packages(cursor), 1)
@@ -192,7 +197,7 @@ async def test_first_request_after_a_restart_replaces_the_stale_connections():
                 assert (await client.collect_receipt(guarantee)).guarantee == guarantee
 
 
-async def test_follower_keeps_a_sealed_report_that_every_lister_omits(monkeypatch):
+async def test_follower_and_listing_keep_a_sealed_report_that_every_lister_omits(monkeypatch):
     async def request_empty_page(*_):
         return ()
 
@@ -206,3 +211,5 @@ async def test_follower_keeps_a_sealed_report_that_every_lister_omits(monkeypatc
             assert await read_hashes(follower, 1) == hashes
             await assert_idle_until(follower, lambda cursor: cursor.boundary >= end)
             assert not follower.cursor.undecided
+            listed = await client.list_packages(0)
+            assert [each.guarantee.report.hash for each in listed] == hashes

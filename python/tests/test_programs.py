@@ -22,6 +22,7 @@ from coreguard import (
     WorkError,
 )
 from coreguard.bundle import verify_bundle
+from coreguard.erasure import encode_shards
 
 
 def load_program(name, export_count=0, **options):
@@ -140,3 +141,16 @@ async def test_false_refusals_do_not_reject_an_existing_import(devnet, receipt):
 async def test_binary_computes_the_certified_report(devnet, published_package, receipt):
     async with Client(devnet.network, binary=BINARY) as client:
         assert await client.compute_report(published_package) == receipt.report
+
+
+async def test_bundle_whose_encoding_has_another_erasure_root_is_rejected(
+    client, receipt, monkeypatch
+):
+    def encode_other_parity(*arguments):
+        *shards, last = encode_shards(*arguments)
+        return [*shards, last ^ 1]
+
+    await client.fetch_bundle(receipt.guarantee)
+    monkeypatch.setattr("coreguard.refine.encode_shards", encode_other_parity)
+    with pytest.raises(InvalidDataError, match="not one encoding"):
+        await client.fetch_bundle(receipt.guarantee)

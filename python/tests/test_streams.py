@@ -124,7 +124,8 @@ async def test_read_refusals(devnet, receipt):
     shard = receipt.report.erasure_root + encode_int(shard_index, 2)
     cases = [
         (Reason.UNSUPPORTED, 128, bytes(37)),
-        *((Reason.FORBIDDEN, kind, shard) for kind in (137, 240, 241, 244, 245, 246)),
+        (Reason.UNSUPPORTED, 240, shard),
+        *((Reason.FORBIDDEN, kind, shard) for kind in (137, 241, 244, 245, 246)),
         (Reason.NOT_FOUND, 136, bytes(32)),
         (Reason.MALFORMED, 136, bytes(31)),
         (Reason.NOT_FOUND, 138, bytes(34)),

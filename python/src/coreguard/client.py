@@ -13,7 +13,7 @@ from .check import ReportCheck, ReportChecker
 from .clock import sync_clock
 from .cursor import Cursor
 from .description import Description, describe_package
-from .errors import ExpiredError, RejectedError, UnavailableError
+from .errors import ExpiredError, InvalidDataError, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback, wait_for_signable_slot
 from .follower import Follower
 from .journal import Journal, JournalEntry
@@ -24,7 +24,7 @@ from .network import Network
 from .package import PUBLISH_CODE_HASH, Imports, Package, Program, build_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
-from .refine import Refinement
+from .refine import Refinement, compute_roots
 from .report import Report
 from .search import find_guarantee
 from .segments import (
@@ -190,11 +190,19 @@ class Client:
         return await fetch_segments(self._peers, guarantee, indices, from_shards=from_shards)
 
     async def fetch_bundle(self, guarantee: Guarantee) -> Bundle:
-        """Rebuilds the bundle from shards (CE 138), and verifies it against the package hash."""
+        """Rebuilds the bundle from shards (CE 138), and verifies it against the package hash.
+
+        It also encodes the bundle and the exports again, so that all readers get the same result.
+        """
         report = guarantee.report
         await self._peers.verify_guarantee(guarantee, report.package_hash)
         holders = await self._peers.fetch_holders(report.anchor_slot)
         encoding = await fetch_bundle(self._peers, holders, report)
+        segments = await self.fetch_segments(guarantee, range(report.export_count))
+        inputs = (self.network.parameters, encoding, [each.data for each in segments], self._binary)
+        erasure_root, _ = await asyncio.to_thread(compute_roots, *inputs)
+        if erasure_root != report.erasure_root:
+            raise InvalidDataError(f"shards of report 0x{report.hash.hex()} are not one encoding")
         return await asyncio.to_thread(verify_bundle, self.network, report, encoding)
 
     async def fetch_file(self, guarantee: Guarantee, *, from_shards: bool = False) -> bytes:
@@ -207,7 +215,7 @@ class Client:
 
     async def sync_clock(self) -> bool:
         """Follows the network's time if that is ahead of the local clock, and returns whether the
-        current slot moved. Call it before `build_package`; the other methods call it themselves."""
+        current slot moved. Call it before `build_package`, which reads only the known time."""
         return await sync_clock(self._peers)
 
     async def fetch_schedule(self) -> None:

@@ -6,6 +6,8 @@ Slots never repeat, so the network stays ahead of a time source that was once ah
 from contextlib import aclosing
 
 from .codec import decode_exact
+from .errors import UnavailableError
+from .lookup import request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms
 from .peers import Peers
 from .transport import Connection
@@ -34,6 +36,22 @@ async def sync_clock(peers: Peers) -> bool:
             if other_count >= len(later_offsets_ms) + _DECISIVE_MARGIN:
                 break
     return False
+
+
+async def fetch_confirmed_slot(peers: Peers) -> int:
+    """Returns a slot that an honest validator and the local clock have both reached."""
+    parameters, times_ms = peers.network.parameters, []
+    validators = await peers.fetch_current_validators()
+    statuses = peers.poll_pooled(validators, request_node_status, parameters.quorum)
+    async with aclosing(statuses):
+        async for status in statuses:
+            times_ms.append(status.time_ms)
+            if len(times_ms) == parameters.quorum:
+                time_ms = sorted(times_ms, reverse=True)[parameters.max_faulty_count]
+                if parameters.get_slot(time_ms) > parameters.get_current_slot():
+                    await sync_clock(peers)
+                return min(parameters.get_slot(time_ms), parameters.get_current_slot())
+    raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
 
 
 async def _request_floor_offset(connection: Connection, _: Validator) -> int:

@@ -4,27 +4,25 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import aclosing, suppress
+from contextlib import suppress
 from itertools import groupby
 from typing import Self
 
-from .clock import sync_clock
+from .clock import fetch_confirmed_slot
 from .cursor import Cursor
 from .errors import CoreguardError, ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
-from .lookup import fetch_guarantee, request_node_status
+from .lookup import fetch_guarantee
 from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position, Report
-from .seals import ClosedSlots, fetch_closed_slots, get_max_scope_slots
+from .seals import ClosedSlots, fetch_closed_slots, get_max_scope_slots, skip_expiring_slots
 from .search import fetch_header
 
 _logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECS = 0.1
-# With a very short retention, the boundary passes slots this long before they expire unclosed.
-_EXPIRY_MARGIN_SLOTS = 8
 # Liars can list reports that do not exist. The boundary waits rather than record more of them.
 _MAX_UNDECIDED_COUNT = 4096
 
@@ -78,15 +76,26 @@ class Follower:
 
     async def _run_pass(self, *, is_complete: bool) -> AsyncIterator[Guarantee]:
         """Lists one scope of seals at a time, so that the boundary keeps up with the listing."""
-        has_closed_scope = True
+        parameters, has_closed_scope = self._parameters, True
         while has_closed_scope:
-            cursor, end_slot = self._cursor, self._parameters.get_anchor_end_slot()
-            start = max(cursor.boundary.anchor_slot, self._parameters.get_first_retained_slot())
-            scope = range(start, end_slot)[: get_max_scope_slots(self._parameters, cursor.cores)]
-            closed = ClosedSlots(0, frozenset())
+            # Only a confirmed slot may move the boundary: the local clock can be ahead.
+            confirmed_slot = None
             if is_complete:
                 with suppress(UnavailableError):
-                    closed = await self._fetch_closed_slots(scope)
+                    confirmed_slot = await self._apply_retention()
+            current_slot = (
+                parameters.get_current_slot() if confirmed_slot is None else confirmed_slot
+            )
+            cursor, end_slot = self._cursor, parameters.get_anchor_end_slot()
+            start = max(
+                cursor.boundary.anchor_slot, parameters.get_first_retained_slot(current_slot)
+            )
+            scope = range(start, end_slot)[: get_max_scope_slots(parameters, cursor.cores)]
+            closed = ClosedSlots(0, frozenset())
+            if confirmed_slot is not None:
+                with suppress(UnavailableError):
+                    slots = skip_expiring_slots(parameters, scope, confirmed_slot)
+                    closed = await fetch_closed_slots(self._peers, cursor.cores, slots)
                 async for guarantee in self._resolve_undecided():
                     yield guarantee
             has_closed_scope = scope.stop <= closed.end_slot < end_slot
@@ -101,11 +110,10 @@ class Follower:
         cursor, closed_end_slot = self._cursor, closed.end_slot
         listing = Listing(self._peers, cursor.cores, cursor.is_new, is_complete=is_complete)
         sealed_positions = sorted(closed.positions, reverse=True)
-        async for guarantees, end_slot in listing.fetch_batches(slots):
+        async for guarantees, end_slot in listing.fetch_batches(slots, closed_end_slot):
             # The caller may have paused since the previous batch for longer than retention.
             if self._has_expired(self._parameters.get_current_slot()):
                 await self._apply_retention()
-                raise UnavailableError("the cursor has expired by the local clock only")
             # A report that the listing lacks may still be certified, unless a quorum excludes it.
             while sealed_positions and sealed_positions[-1].anchor_slot < end_slot:
                 position = sealed_positions.pop()
@@ -119,35 +127,15 @@ class Follower:
                 yield guarantee
             self._cursor = self._cursor.advance_boundary(min(end_slot, closed_end_slot))
 
-    async def _fetch_closed_slots(self, scope: range) -> ClosedSlots:
-        expiry_slot = await self._apply_retention() + _EXPIRY_MARGIN_SLOTS
-        start = max(scope.start, expiry_slot + 1 - self._parameters.get_retention_end_slot(0))
-        slots = range(start, max(start, scope.stop))
-        return await fetch_closed_slots(self._peers, self._cursor.cores, slots)
-
     async def _apply_retention(self) -> int:
         """Drops what has expired by a quorum's clocks, and returns the slot of those clocks."""
-        confirmed_slot = await self._fetch_confirmed_slot()
+        confirmed_slot = await fetch_confirmed_slot(self._peers)
         if self._has_expired(confirmed_slot):
             raise ExpiredCursorError(self._cursor.boundary.anchor_slot)
         for position in self._cursor.undecided:
             if self._parameters.get_retention_end_slot(position.anchor_slot) <= confirmed_slot:
                 self._cursor = self._cursor.mark_done(position)
         return confirmed_slot
-
-    async def _fetch_confirmed_slot(self) -> int:
-        parameters, times_ms = self._parameters, []
-        validators = await self._peers.fetch_current_validators()
-        statuses = self._peers.poll_pooled(validators, request_node_status, parameters.quorum)
-        async with aclosing(statuses):
-            async for status in statuses:
-                times_ms.append(status.time_ms)
-                if len(times_ms) == parameters.quorum:
-                    time_ms = sorted(times_ms, reverse=True)[parameters.max_faulty_count]
-                    if parameters.get_slot(time_ms) > parameters.get_current_slot():
-                        await sync_clock(self._peers)
-                    return min(parameters.get_slot(time_ms), parameters.get_current_slot())
-        raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
 
     def _has_expired(self, slot: int) -> bool:
         end_slot = self._parameters.get_retention_end_slot(self._cursor.boundary.anchor_slot)

@@ -1,10 +1,11 @@
 """Lists the guarantees of cores (CE 208), and counts the validators that hold them (CE 232)."""
 
 from collections.abc import AsyncGenerator, Callable, Collection, Iterator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from itertools import pairwise
 
+from .clock import fetch_confirmed_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, InvalidDataError, UnavailableError
 from .lookup import KeyKind, request_lookups
@@ -12,14 +13,15 @@ from .network import MAX_CLOCK_SKEW_MS, Validator
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position
+from .seals import fetch_closed_slots, get_max_scope_slots, skip_expiring_slots
 from .transport import Connection
 
 _PAGE_LENGTH = 4096
 _MAX_PAGE_SIZE = 3 + _PAGE_LENGTH * 36
 _MAX_SCANNED_ENTRIES = 1 << 20
 _MAX_CHECK_LENGTH = 512
-_RECENT_WINDOW_COUNT = 3
-_MAX_HISTORY_LISTER_COUNT = 16
+# Seals name the reports that these listers omit.
+_MAX_SEALED_LISTER_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -39,12 +41,57 @@ class HolderCount:
 
 
 async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPackage]:
+    """Merges the seals of a quorum, as far as they reach, with the CE 208 pages."""
+    parameters = peers.network.parameters
+    current_slot, sealed_end_slot, sealed = parameters.get_current_slot(), 0, set[Position]()
+    with suppress(UnavailableError):
+        current_slot = await fetch_confirmed_slot(peers)
+        remaining_slots = skip_expiring_slots(parameters, slots, current_slot)
+        while scope := remaining_slots[: get_max_scope_slots(parameters, [core])]:
+            closed = await fetch_closed_slots(peers, [core], scope, include_sealed=True)
+            sealed_end_slot, remaining_slots = closed.end_slot, remaining_slots[len(scope) :]
+            sealed |= closed.positions
+            if sealed_end_slot < scope.stop:
+                break
+
+    async def append_packages(guarantees: dict[Position, Guarantee]) -> None:
+        for position, count in (await count_holders(peers, list(guarantees))).items():
+            packages.append(ListedPackage(guarantees[position], count.minimum >= parameters.quorum))
+
     packages: list[ListedPackage] = []
-    quorum = peers.network.parameters.quorum
-    async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots):
-        counts = await count_holders(peers, list(guarantees))
-        packages += (ListedPackage(guarantees[p], counts[p].minimum >= quorum) for p in counts)
-    return packages
+    slots = range(max(slots.start, parameters.get_first_retained_slot(current_slot)), slots.stop)
+    async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots, sealed_end_slot):
+        sealed.difference_update(guarantees)
+        await append_packages(guarantees)
+    await append_packages(await _fetch_sealed_guarantees(peers, core, sealed))
+    return sorted(packages, key=lambda each: each.guarantee.report.position)
+
+
+async def _fetch_sealed_guarantees(
+    peers: Peers, core: int, positions: set[Position]
+) -> dict[Position, Guarantee]:
+    """Returns the guarantees of `core` among `positions`, which may include false ones."""
+    parameters = peers.network.parameters
+    guarantees: dict[Position, Guarantee] = {}
+    if not positions:
+        return guarantees
+
+    async def request_missing(connection: Connection, _: Validator) -> None:
+        hashes = [each.report_hash for each in positions - guarantees.keys()]
+        for found in await request_lookups(peers, connection, KeyKind.REPORT_HASH, hashes):
+            guarantees.update((each.report.position, each) for each in found)
+
+    # Two thirds of the validators include an honest holder of every certified report.
+    answer_count, required_count = 0, parameters.validator_count - parameters.max_faulty_count
+    validators = await peers.fetch_current_validators()
+    async with aclosing(peers.poll_pooled(validators, request_missing, required_count)) as replies:
+        async for _ in replies:
+            answer_count += 1
+            if answer_count == required_count or positions <= guarantees.keys():
+                return {
+                    p: g for p, g in guarantees.items() if p in positions and g.report.core == core
+                }
+    raise UnavailableError(f"{answer_count} synced validators answer, expected {required_count}")
 
 
 async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Position, HolderCount]:
@@ -101,10 +148,13 @@ class Listing:
         self._excluded_validators: set[Validator] = set()
 
     async def fetch_batches(
-        self, slots: range
+        self, slots: range, sealed_end_slot: int
     ) -> AsyncGenerator[tuple[dict[Position, Guarantee], int], None]:
-        """Yields the guarantees of whole anchor slots, ascending, and the end of those slots."""
-        for part, lister_count in self._split_slots(slots):
+        """Yields the guarantees of whole anchor slots, ascending, and the end of those slots.
+
+        The caller must complete the slots before `sealed_end_slot` from seals.
+        """
+        for part, lister_count in self._split_slots(slots, sealed_end_slot):
             guarantees: dict[Position, Guarantee] = {}
             last_position = None
             while True:
@@ -115,19 +165,15 @@ class Listing:
                 if last_position is None:
                     break
 
-    def _split_slots(self, slots: range) -> Iterator[tuple[range, int]]:
-        """Yields the retained `slots` in ranges that CE 208 accepts, with their lister counts."""
+    def _split_slots(self, slots: range, sealed_end_slot: int) -> Iterator[tuple[range, int]]:
+        """Yields `slots` in ranges that CE 208 accepts, with their lister counts."""
         parameters = self._parameters
         count = parameters.max_faulty_count + 1 if self._is_complete else 1
-        start = max(slots.start, parameters.get_first_retained_slot())
-        recent_slot_count = _RECENT_WINDOW_COUNT * len(parameters.get_signing_window(0))
-        recent_start = min(
-            max(start, parameters.get_current_slot() - recent_slot_count), slots.stop
-        )
+        sealed_count = max(0, sealed_end_slot - slots.start)
         step = _MAX_SCANNED_ENTRIES // parameters.core_count
         for part, lister_count in [
-            (range(start, recent_start), min(count, _MAX_HISTORY_LISTER_COUNT)),
-            (range(recent_start, slots.stop), count),
+            (slots[:sealed_count], min(count, _MAX_SEALED_LISTER_COUNT)),
+            (slots[sealed_count:], count),
         ]:
             for offset in range(0, len(part), step):
                 yield part[offset : offset + step], lister_count

@@ -104,9 +104,9 @@ class Parameters:
     def get_retention_end_slot(self, anchor_slot: int) -> int:
         return self.get_signing_window(anchor_slot).stop + self.retention_slots
 
-    def get_first_retained_slot(self) -> int:
-        """Returns the oldest anchor slot whose retention has not ended."""
-        return max(0, self.get_current_slot() + 1 - self.get_retention_end_slot(0))
+    def get_first_retained_slot(self, current_slot: int) -> int:
+        """Returns the oldest anchor slot whose retention has not ended in `current_slot`."""
+        return max(0, current_slot + 1 - self.get_retention_end_slot(0))
 
     def get_shard_index(self, core: int, validator_index: int) -> int:
         return (core * self.recovery_threshold + validator_index) % self.validator_count

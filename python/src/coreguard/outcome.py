@@ -59,8 +59,10 @@ class _Resolver:
 
     async def resolve_outcome(self) -> Receipt:
         failover = self._failover
-        if failover.count_refusals(Reason.INDEX_OUT_OF_RANGE) and (
-            missing := await find_import_beyond_exports(self._peers, self._header.imports)
+        if (
+            failover.guarantee is None
+            and failover.count_refusals(Reason.INDEX_OUT_OF_RANGE)
+            and (missing := await find_import_beyond_exports(self._peers, self._header.imports))
         ):
             detail = f"0x{missing.source.hex()} has no segment {missing.segment_index}"
             raise RejectedError(Reason.INDEX_OUT_OF_RANGE, detail)

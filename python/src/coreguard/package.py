@@ -141,7 +141,10 @@ class WorkItem:
     @property
     def is_pvm(self) -> bool:
         """Whether the last extrinsic is the program."""
-        return bool(self.extrinsics) and self.extrinsics[-1][0] == self.code_hash
+        is_built_in = self.code_hash in _PROGRAM_NAMES
+        return (
+            not is_built_in and bool(self.extrinsics) and self.extrinsics[-1][0] == self.code_hash
+        )
 
     def is_permitted(self, roster: Roster) -> bool:
         code_hashes = roster.code_hashes

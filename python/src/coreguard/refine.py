@@ -66,10 +66,7 @@ def compute_report(
 
     parts = [package.encoding, package.extrinsic_data, *(segment.data for segment in imports)]
     bundle = b"".join([*parts, *(encode_list(segment.proof) for segment in imports)])
-    if binary is None:
-        erasure_root, segments_root = compute_roots(parameters, bundle, exports)
-    else:
-        erasure_root, segments_root = _run_commit(binary, parameters, bundle, exports)
+    erasure_root, segments_root = compute_roots(parameters, bundle, exports, binary)
     fields = [
         package.hash + encode_int(len(bundle), 4),
         erasure_root + encode_int(parameters.validator_count, 2),
@@ -83,9 +80,14 @@ def compute_report(
 
 
 def compute_roots(
-    parameters: Parameters, bundle: bytes, exports: Sequence[bytes]
+    parameters: Parameters,
+    bundle: bytes,
+    exports: Sequence[bytes],
+    binary: str | Path | None = None,
 ) -> tuple[bytes, bytes]:
-    """Returns the erasure root and the segments root."""
+    """Returns the erasure root and the segments root, from `binary` if there is one."""
+    if binary is not None:
+        return _run_commit(binary, parameters, bundle, exports)
     threshold, shard_count = parameters.recovery_threshold, parameters.validator_count
     words = np.frombuffer(bundle + bytes(-len(bundle) % (2 * threshold)), WORD_TYPE)
     shards = encode_shards(words.reshape(threshold, -1), shard_count)

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from .codec import Reader, decode_exact, encode_int, encode_list
 from .crypto import compute_hash
-from .errors import InvalidDataError
+from .errors import InvalidDataError, UnavailableError
 from .network import Parameters, Validator
 from .peers import Peers
 from .report import Position
@@ -24,6 +24,8 @@ _MAX_SEAL_SIZE = _MAX_SCOPE_SLOTS * 36 + 16
 _MAX_LISTS_SIZE = 2 << 20
 # The pairs of a slot and a core whose lists one validator is asked for.
 _CORE_SLOTS_PER_REQUEST = 8192
+# Validators may drop the seal of a slot that expires this soon, before a quorum has been read.
+_EXPIRY_MARGIN_SLOTS = 8
 
 
 @dataclass(frozen=True)
@@ -44,10 +46,23 @@ def get_max_scope_slots(parameters: Parameters, cores: Collection[int]) -> int:
     )
 
 
-async def fetch_closed_slots(peers: Peers, cores: Collection[int], slots: range) -> ClosedSlots:
-    """Asks the current validators until further answers would exclude nothing more."""
+def skip_expiring_slots(parameters: Parameters, slots: range, current_slot: int) -> range:
+    """Returns those of `slots` whose seals are retained for long enough to be read."""
+    start = max(
+        slots.start, parameters.get_first_retained_slot(current_slot + _EXPIRY_MARGIN_SLOTS)
+    )
+    return range(start, max(start, slots.stop))
+
+
+async def fetch_closed_slots(
+    peers: Peers, cores: Collection[int], slots: range, *, include_sealed: bool = False
+) -> ClosedSlots:
+    """Asks the current validators until further answers would exclude nothing more.
+
+    With `include_sealed`, a sealed slot counts as closed, which suffices for a listing only.
+    """
     parameters = peers.network.parameters
-    tally, answer_count = _Tally(parameters, cores, slots), 0
+    tally, answer_count = _Tally(parameters, cores, slots, include_sealed), 0
     validators = await peers.fetch_current_validators()
     # Counting visits every list, so it is repeated only a few times.
     count_interval = parameters.max_faulty_count // 8 + 1
@@ -59,6 +74,11 @@ async def fetch_closed_slots(peers: Peers, cores: Collection[int], slots: range)
             excess_count = answer_count - parameters.quorum
             if excess_count >= 0 and excess_count % count_interval == 0 and tally.is_conclusive():
                 break
+    # `validators` is an earlier roster if the schedule was unreachable before the poll.
+    if [v.ed25519 for v in await peers.fetch_current_validators()] != [
+        v.ed25519 for v in validators
+    ]:
+        raise UnavailableError("validators were replaced while their seals were read")
     end_slot, positions = slots.start, set()
     for slot, closed_count, _, lister_counts in tally.count_slots():
         if closed_count < parameters.quorum:
@@ -73,8 +93,11 @@ async def fetch_closed_slots(peers: Peers, cores: Collection[int], slots: range)
 class _Tally:
     """The seals of one scope. Healthy validators' lists are equal, so each is fetched once."""
 
-    def __init__(self, parameters: Parameters, cores: Collection[int], slots: range) -> None:
+    def __init__(
+        self, parameters: Parameters, cores: Collection[int], slots: range, include_sealed: bool
+    ) -> None:
         self._parameters = parameters
+        self._include_sealed = include_sealed
         self._slots = slots
         self._cores = encode_list(encode_int(core, 2) for core in sorted(cores))
         self._max_list_count = max(1, _CORE_SLOTS_PER_REQUEST // len(cores))
@@ -90,10 +113,11 @@ class _Tally:
         [reply] = await connection.send_request(214, [request], 1, _MAX_SEAL_SIZE)
 
         def read_seal(reader: Reader) -> tuple[range, dict[int, bytes] | None]:
-            current_slot, _sealed_end, closed_end = (reader.read_int(4) for _ in range(3))
-            retained_slot = current_slot + 1 - self._parameters.get_retention_end_slot(0)
+            current_slot, sealed_end, closed_end = (reader.read_int(4) for _ in range(3))
+            retained_slot = self._parameters.get_first_retained_slot(current_slot)
+            end_slot = sealed_end if self._include_sealed else closed_end
             entries = reader.read_option(lambda _: reader.read_list(Position.read))
-            closed_slots = range(max(retained_slot, slots.start), min(closed_end, slots.stop))
+            closed_slots = range(max(retained_slot, slots.start), min(end_slot, slots.stop))
             return closed_slots, None if entries is None else dict(entries)
 
         closed_slots, slot_digests = decode_exact(reply, read_seal)

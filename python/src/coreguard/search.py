@@ -24,7 +24,8 @@ from .transport import Connection
 async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
     """Runs a lookup, and a survey unless over a third of the indices return one sole report."""
     parameters = peers.network.parameters
-    holders = await peers.fetch_holders(parameters.get_first_retained_slot())
+    first_slot = parameters.get_first_retained_slot(parameters.get_current_slot())
+    holders = await peers.fetch_holders(first_slot)
     pending_validators = {holder.validator for holder in holders if holder.is_current}
     confirming_validators: set[Validator] = set()
     guarantees: dict[bytes, Guarantee] = {}
