@@ -1,0 +1,48 @@
+# The three-region target on 256 machines, and twice the load on 128
+
+## The runs
+One run each of `a5cf562`, on virtual machines with 8 cores. That commit lacks "Read a stream unordered only after an ordered read has blocked".
+The figures of `6912f48` are from an earlier cluster, so the two were not alternated.
+
+| `target-internet.toml --mtu 1452`, 256 machines | `6912f48` | `a5cf562` | Target |
+|---|---|---|---|
+| p99 less refine, worst class | 2,216 | 2,040 | 1,200 |
+| Median less refine | About 1,400 | 1,212 (`data`), 1,313 (`imports`) | |
+| Network executor, ms per validator and slot | 614 | 476 | 300 |
+| Bytes lost | 1.0% | 0.76% | 0.5% |
+| Memory | | 558 MB | 700 |
+
+All 4,080 packages were inside their slot, and every invariant held.
+
+## Where the time is
+Means on the second signer, in milliseconds. The roofline is for the slowest placement.
+
+| | `data`: middle fifth | Slowest 2% | `imports`: middle fifth | Slowest 2% | Roofline |
+|---|---|---|---|---|---|
+| Until it has the bundle | 379 | 870 | 480 | 692 | 330 to 395 |
+| Refine's CPU time beyond 1,000 | 62 | 91 | 58 | 109 | 0 |
+| Refine waits for the CPU | 83 | 276 | 93 | 237 | 0 |
+| Encoding, its wait, and signing | 125 | 135 | 130 | 155 | 20 to 100 |
+| From the signature to the receipt | 549 | 726 | 580 | 757 | 350 to 440 |
+
+- **A late bundle is late three times.** The slowest packages' signers stored 217 other cores' shards during refine, against 32 at the
+  median, and their executors used 130 ms against 41. A bundle that is 490 ms late thus arrives 900 ms later at the builder.
+- **The tail of `data` is in the chain, not only in the upload.** The lead had the extrinsics after 200 ms at the median and 494 at p99. In the traces of two of the
+  slowest packages, the lead needed 202 and 334 ms, and its co-guarantors 468 to 992. The simulation has no such tail (`bundles-across-regions.md`),
+  since it has one package and no CPU cost. The likely cause is that a lead's or a middle's uplink also serves imports, which have
+  priority, and that several senders meet at one downlink. That is inferred, not traced.
+- **The profile is flat.** On one machine, beside refine and hashing, no symbol of a validator had more than 0.2% of the samples. The
+  machines' tunnel used about as much CPU time as the four executors.
+
+## What to try next
+1. Trace the chain's tail with 126 validators on 32 machines. Let a chain that is behind precede the imports that its validators serve.
+2. Have a guarantor that is still refining defer the hashing of other cores' shards, or the reverse, whichever has less slack.
+3. One push format and fewer visits per connection (`executor-profile.md`), after which early bundle shards should gain 110 ms (`takeover.md`).
+
+## Twice the load
+`target-double.toml --mtu 8900` on 128 machines **fails invariant 6**: one of 5,440 packages got no receipt in five slots. Its bounds hold, with 93.6% of `data` and
+96.8% of `imports` inside the slot; `6912f48` had 33%, and 361 packages without a receipt. The p99 is 3,572 and memory 818 MB.
+
+That package's lead signed after 1.6 s. One co-guarantor needed 2.4 s to send a first status and never had the bundle. The other kept the job
+queued, cancelled it after two slots, and did so again. One rollup missed ten slots in a row, so a group with a starved member and a backlog does not catch up
+within its rotation. Why that member was slow was not established.
