@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
+from .addresses import Dialer
 from .codec import encode_int
 from .errors import (
     BusyError,
@@ -60,12 +61,14 @@ class Peers:
 
     def __init__(self, network: Network) -> None:
         self.network = network
-        self._pool = ConnectionPool(network.id)
+        self._dialer = Dialer(lambda: self.network)
+        self._pool = ConnectionPool(self._dialer.dial)
         self._failure_times: dict[Validator, float] = {}
         self._poll_reply_times: dict[Validator, float] = {}
 
     def close(self) -> None:
         self._pool.close()
+        self._dialer.close()
 
     async def verify_guarantee(self, guarantee: Guarantee, package_hash: bytes) -> None:
         if guarantee.report.package_hash != package_hash:
@@ -230,7 +233,7 @@ class Peers:
 
         async def poll_validator(validator: Validator) -> T:
             async with semaphore, asyncio.timeout(_POLL_TIMEOUT_SECS):
-                connection = await Connection.dial(self.network.id, validator)
+                connection = await self._dialer.dial(validator)
                 try:
                     return await request(connection, validator)
                 finally:

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime
 from typing import Self
@@ -230,8 +230,8 @@ class Connection(QuicConnectionProtocol):
 class ConnectionPool:
     """One connection per validator, dialed on first use."""
 
-    def __init__(self, network_id: bytes) -> None:
-        self._network_id = network_id
+    def __init__(self, dial: Callable[[Validator], Awaitable[Connection]]) -> None:
+        self._dial = dial
         self._connections: dict[Validator, Connection] = {}
         self._locks: dict[Validator, asyncio.Lock] = {}
 
@@ -244,7 +244,7 @@ class ConnectionPool:
             if connection is None or connection.quic_connection.is_closing():
                 if connection is not None:
                     connection.disconnect()
-                connection = await Connection.dial(self._network_id, validator)
+                connection = await self._dial(validator)
                 self._evict_connections()
             # `_connections` is ordered by last use.
             self._connections.pop(validator, None)

@@ -1,0 +1,74 @@
+"""Validators that have moved, and announce their addresses."""
+
+import asyncio
+import socket
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+from harness import Deployment, generate_data, start_devnet
+
+from coreguard import Client, InvalidDataError, UnavailableError
+from coreguard.addresses import Announcement, Dialer
+from coreguard.codec import encode_blob, encode_int, encode_option
+
+
+def move_validator(devnet: Deployment, index: int, host: str) -> None:
+    """Configures the stopped validator `index` for another port."""
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        _, port = udp_socket.getsockname()
+    path = devnet.directory / f"validator-{index}/config.toml"
+    lines = [line for line in path.read_text().splitlines() if "listen_address" not in line]
+    settings = f'[settings]\npublic_address = "{host}:{port}"'
+    text = "\n".join([f'listen_address = "127.0.0.1:{port}"', *lines])
+    path.write_text(text.replace("[settings]", settings))
+
+
+def sign_announcement(devnet: Deployment, sequence: int, address: bytes | None) -> Announcement:
+    """Returns an announcement of validator 0."""
+    option = encode_option(None if address is None else encode_blob(address))
+    message = b"coreguard_address" + devnet.network.id + encode_int(sequence, 8) + option
+    signature = devnet.load_validator_key(0).sign(message)
+    return Announcement(devnet.get_validator(0).ed25519, sequence, address, signature)
+
+
+async def test_a_core_stays_usable_after_all_its_guarantors_have_moved() -> None:
+    with start_devnet(validators=6, slot_ms=1000, rotation_slots=600) as devnet:
+        indices, data = devnet.get_guarantor_indices(0), generate_data(5_000)
+        async with Client(devnet.network) as connected_client:
+            await connected_client.submit_package(devnet.build_package(0, b"before the move"))
+            devnet.kill_validators(indices)
+            for index, host in zip(indices, ["127.0.0.1", "localhost", "localhost"], strict=True):
+                move_validator(devnet, index, host)
+            with devnet.start_nodes(indices):
+                # A restarted guarantor signs no package that is anchored before its start.
+                await devnet.wait_for_slot(devnet.network.parameters.get_current_slot() + 5)
+                receipt = await connected_client.submit_package(devnet.build_package(0, data))
+                async with Client(devnet.network) as new_client:
+                    # A quorum includes at least two of the moved validators.
+                    collected = await new_client.collect_receipt(receipt.guarantee)
+                    assert await new_client.fetch_file(collected.guarantee) == data
+
+
+def test_only_a_signed_higher_sequence_changes_the_address(devnet: Deployment) -> None:
+    dialer, validator = Dialer(lambda: devnet.network), devnet.get_validator(0)
+    older, newer = (sign_announcement(devnet, n, b"127.0.0.1:%d" % n) for n in (1, 2))
+    dialer.insert_announcements([newer, older])
+    with pytest.raises(InvalidDataError, match="bad signature"):
+        dialer.insert_announcements([replace(older, sequence=3)])
+    assert dialer.get_address(validator) == newer.address
+    dialer.insert_announcements([sign_announcement(devnet, 3, None)])
+    assert dialer.get_address(validator) is None
+
+
+@pytest.mark.parametrize("address", [b"", b"localhost", b"localhost:70000", b"\xff:1", b"a..b:1"])
+async def test_a_malformed_address_only_makes_its_validator_unavailable(
+    devnet: Deployment, address: bytes
+) -> None:
+    with closing(Dialer(lambda: devnet.network)) as dialer:
+        dialer.insert_announcements([sign_announcement(devnet, 1, address)])
+        async with asyncio.timeout(30):
+            with pytest.raises(UnavailableError, match="cannot resolve"):
+                await dialer.dial(devnet.get_validator(0))
+            (await dialer.dial(devnet.get_validator(1))).disconnect()
