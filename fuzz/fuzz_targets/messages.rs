@@ -1,12 +1,14 @@
 //! Every message type decodes only its canonical encoding. The first byte selects the type.
 #![no_main]
 
-use coreguard_fuzz::{FIXTURE, define_target};
+use coreguard_fuzz::{FIXTURE, build_announcement, define_target};
 use coreguard_protocol::{
-    Assurance, ChainView, Refusal, ReportGuarantee, Schedule, ValIndex, VerifiedGuarantee,
+    AddressAnnouncement, Assurance, ChainView, Refusal, ReportGuarantee, Schedule, ValIndex,
+    VerifiedGuarantee,
     codec::{self, Decode, Encode},
     messages::*,
 };
+use coreguard_refine::{Diagnosis, Fault, ProgramLog, PvmRun};
 
 fn decode<T: Decode + Encode>(data: &[u8]) -> Option<T> {
     if let Ok(values) = codec::decode_sequence::<T>(data) {
@@ -59,6 +61,16 @@ fn check(data: &[u8]) -> Option<()> {
             assert!(request.select_lists(lists).len() <= request.slots.len());
         }
         23 => _ = decode::<SlotList>(data),
+        24 => _ = decode::<AddressAnnouncement>(data)?.address?.get_port(),
+        25 => _ = decode::<HandoverStatement>(data),
+        26 => _ = decode::<HandoverReply>(data),
+        27 => _ = decode::<NetworkTime>(data),
+        28 => _ = decode::<CoreQueue>(data),
+        29 => _ = decode::<CustodyStatus>(data),
+        30 => _ = decode::<ProcessInfo>(data),
+        31 => _ = RelayReply::decode(data),
+        // A PVM worker's reply.
+        32 => _ = decode::<Result<PvmRun, String>>(data)?.ok()?.result.err()?.to_string(),
         _ => _ = decode::<LotteryStatus>(data),
     }
     Some(())
@@ -66,6 +78,10 @@ fn check(data: &[u8]) -> Option<()> {
 
 fn build_seeds() -> Vec<Vec<u8>> {
     let guarantee: &ReportGuarantee = FIXTURE.receipt.guarantee().guarantee();
+    let diagnosis =
+        Diagnosis { fault: Fault::RustPanic { message: "text".into() }, program_counter: Some(1) };
+    let log = ProgramLog { dropped_count: 0, entries: [(1, b"text".to_vec())].into() };
+    let run = PvmRun { result: Err(diagnosis), gas_used: 1, export_count: 1, log };
     vec![
         (0_u8, guarantee).encode(),
         (1_u8, FIXTURE.schedule.get_records(0, 1)).encode(),
@@ -78,6 +94,8 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (21_u8, [8_u32; 3], Some(vec![(1_u32, [1_u8; 32])])).encode(),
         (22_u8, vec![0_u16], vec![0_u32, 1]).encode(),
         (23_u8, vec![[1_u8; 32]], vec![[2_u8; 32]]).encode(),
+        (24_u8, build_announcement()).encode(),
+        (32_u8, Ok::<_, String>(run)).encode(),
     ]
 }
 

@@ -1,61 +1,48 @@
 //! A running validator survives any stream. The input is a role, a stream kind and raw bytes.
 #![no_main]
 
-use std::{
-    sync::{LazyLock, Mutex, mpsc},
-    thread,
-    time::Duration,
-};
+use std::{sync::LazyLock, time::Duration};
 
-use bytes::Bytes;
-use coreguard_fuzz::{FIXTURE, Fixture, build_config, define_target, encode_frames};
+use coreguard_fuzz::{
+    ClusterThread, FIXTURE, Fixture, Inputs, build_announcement, build_config, define_target,
+    encode_frames,
+};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ChainView,
     codec::Encode,
-    messages::{GroupUpdate, GuaranteeKey, ListRequest, ShardParts, ShareHeader, kind},
+    messages::{
+        GroupUpdate, GuaranteeKey, ListPosition, ListRequest, ShardParts, ShareHeader, kind,
+    },
 };
-use coreguard_simulation::{get_peer, simulate};
+use coreguard_simulation::{Cluster, get_peer};
 use tokio::time::timeout;
 
-/// Sends inputs to the thread of a cluster, which acknowledges each.
-static CLUSTER: LazyLock<Mutex<(mpsc::Sender<Bytes>, mpsc::Receiver<()>)>> = LazyLock::new(|| {
-    let ((input_sender, inputs), (acknowledge, acknowledgements)) =
-        (mpsc::channel(), mpsc::channel());
-    thread::spawn(move || serve(inputs, acknowledge));
-    Mutex::new((input_sender, acknowledgements))
-});
+static CLUSTER: LazyLock<ClusterThread> =
+    LazyLock::new(|| ClusterThread::spawn(build_config(), send_streams));
 
-fn serve(inputs: mpsc::Receiver<Bytes>, acknowledge: mpsc::Sender<()>) {
-    simulate(build_config(), async |cluster| {
-        let core = Fixture::create(cluster).await.package.signed.core;
-        let [target, co_guarantor, _] = cluster.get_guarantors(core);
-        let endpoints =
-            [cluster.create_client().endpoint().clone(), cluster.impersonate(co_guarantor)];
-        let peer = get_peer(target);
-        for input in inputs {
-            let endpoint = &endpoints[usize::from(input[0] & 1)];
-            let stream = endpoint.open(&peer, input[1], TrafficClass::Critical).await;
-            let (mut sender, mut receiver) = stream.expect("the validator is up").split();
-            let exchange = async {
-                sender.write_unframed(input.slice(2..)).await?;
-                sender.finish();
-                while receiver.receive_optional(usize::MAX).await?.is_some() {}
-                Ok::<_, coreguard_network::Error>(())
-            };
-            // Any reply or refusal is acceptable.
-            let _ = timeout(Duration::from_millis(100), exchange).await;
-            acknowledge.send(()).unwrap();
-        }
-    });
+async fn send_streams(cluster: &mut Cluster, inputs: &mut Inputs) {
+    let core = Fixture::create(cluster).await.package.signed.core;
+    let [target, co_guarantor, _] = cluster.get_guarantors(core);
+    let endpoints = [cluster.create_client().endpoint().clone(), cluster.impersonate(co_guarantor)];
+    let peer = get_peer(target);
+    for input in inputs.filter(|input| input.len() >= 2) {
+        let endpoint = &endpoints[usize::from(input[0] & 1)];
+        let stream = endpoint.open(&peer, input[1], TrafficClass::Critical).await;
+        let (mut sender, mut receiver) = stream.expect("the validator is up").split();
+        let exchange = async {
+            sender.write_unframed(input.slice(2..)).await?;
+            sender.finish();
+            while receiver.receive_optional(usize::MAX).await?.is_some() {}
+            Ok::<_, coreguard_network::Error>(())
+        };
+        // Any reply or refusal is acceptable.
+        let _ = timeout(Duration::from_millis(100), exchange).await;
+    }
 }
 
 fn check(data: &[u8]) {
-    if data.len() >= 2 {
-        let (inputs, acknowledgements) = &*CLUSTER.lock().unwrap();
-        inputs.send(Bytes::copy_from_slice(data)).unwrap();
-        acknowledgements.recv().unwrap();
-    }
+    CLUSTER.run_input(data);
 }
 
 fn build_seeds() -> Vec<Vec<u8>> {
@@ -74,6 +61,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let (package_hash, report_hash) = (package.hash().encode(), guarantee.report_hash().encode());
     let spec = &guarantee.report().package_spec;
     let early_header = (spec.hash, core, spec.len, spec.exports_count).encode();
+    let position = ListPosition::from(guarantee);
     let requests: [(&[u8], &[&[u8]]); _] = [
         (
             &[kind::PUSH_SHARD_EARLY],
@@ -131,6 +119,15 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::LIST_GUARANTEES], &[&list.encode()]),
         (&[kind::GET_SEAL], &[&(0..8_u32, vec![0_u16], [0_u8; 32]).encode()]),
         (&[kind::GET_SLOT_LISTS], &[&(vec![0_u16], vec![0_u32, 1]).encode()]),
+        (&[kind::CONFIRM_HANDOVER], &[&(group[0], vec![position]).encode()]),
+        (&[kind::COPY_SHARDS, kind::CHECK_SHARDS], &[&position.encode()]),
+        (&[kind::CONFIRM_HOLDINGS], &[&(position, position, vec![core], [0_u8; 32]).encode()]),
+        (&[kind::SURVEY_KEY], &[&(GuaranteeKey::Package(package.hash()), position).encode()]),
+        (&[kind::GET_PACKAGE], &[&(package.hash(), guarantee.erasure_root()).encode()]),
+        (&[kind::EXCHANGE_ADDRESSES], &[&(Some(build_announcement()), Some([0_u8; 32])).encode()]),
+        (&[kind::GET_CORE_QUEUE], &[&core.encode()]),
+        (&[kind::GET_GUARANTOR_LOAD], &[&[0; 32]]),
+        (&[kind::GET_NETWORK_TIME, kind::CHECK_MAY_STOP, kind::GET_CUSTODY_STATUS], &[]),
         (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
         (&[kind::GET_SCHEDULE_RANGE], &[&(0_u32, 0_u32, u32::MAX).encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),

@@ -1,13 +1,15 @@
 //! What the fuzz targets share: valid inputs from a simulated network, and the mutator.
 
 use std::{
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, Mutex, mpsc},
+    thread,
     time::Duration,
 };
 
 use bytes::Bytes;
 use coreguard_client::{PackageBuilder, SubmitOptions};
-use coreguard_protocol::{Schedule, VerifiedReceipt};
+use coreguard_network::simulation::get_address;
+use coreguard_protocol::{AddressAnnouncement, ChainView, Schedule, VerifiedReceipt, development};
 use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, simulate};
 use coreguard_store::{
     Entry, Identity, MemoryFileSystem, Record, ShardData, Store, StoreConfig, Tuning,
@@ -81,10 +83,65 @@ impl Fixture {
     }
 }
 
+/// Runs a scenario on its own thread, so that many inputs share the start-up of one cluster.
+pub struct ClusterThread(Mutex<(mpsc::Sender<Bytes>, mpsc::Receiver<()>)>);
+
+/// The inputs of a [`ClusterThread`]. Taking one completes the previous one.
+pub struct Inputs {
+    receiver: mpsc::Receiver<Bytes>,
+    completions: mpsc::Sender<()>,
+    is_input_pending: bool,
+}
+
+impl Iterator for Inputs {
+    type Item = Bytes;
+
+    fn next(&mut self) -> Option<Bytes> {
+        if std::mem::replace(&mut self.is_input_pending, true) {
+            self.completions.send(()).ok()?;
+        }
+        self.receiver.recv().ok()
+    }
+}
+
+impl ClusterThread {
+    /// Runs `scenario` on a new cluster whenever it has returned.
+    pub fn spawn(
+        config: ClusterConfig,
+        scenario: impl AsyncFn(&mut Cluster, &mut Inputs) + Send + 'static,
+    ) -> Self {
+        let ((sender, receiver), (completions, completion_receiver)) =
+            (mpsc::channel(), mpsc::channel());
+        let mut inputs = Inputs { receiver, completions, is_input_pending: false };
+        thread::spawn(move || {
+            loop {
+                let outcome =
+                    simulate(config.clone(), async |cluster| scenario(cluster, &mut inputs).await);
+                assert!(outcome.violations.is_empty(), "{:?}", outcome.violations);
+            }
+        });
+        Self(Mutex::new((sender, completion_receiver)))
+    }
+
+    /// Returns once the scenario has handled `input`.
+    pub fn run_input(&self, input: &[u8]) {
+        let (sender, completions) = &*self.0.lock().unwrap();
+        sender.send(Bytes::copy_from_slice(input)).unwrap();
+        completions.recv().unwrap();
+    }
+}
+
 /// Returns `messages`, each after its length.
 pub fn encode_frames(messages: &[&[u8]]) -> Vec<u8> {
     let encode = |message: &&[u8]| [&(message.len() as u32).to_le_bytes(), *message].concat();
     messages.iter().flat_map(encode).collect()
+}
+
+/// Returns host 0's announcement of the address that it has anyway.
+pub fn build_announcement() -> AddressAnnouncement {
+    let (key, address) = (development::get_seed(0).derive_signing_key(), get_address(0));
+    let network_id = FIXTURE.schedule.network().id();
+    AddressAnnouncement::sign(&network_id, &key, 1, address.to_string().parse().ok())
 }
 
 /// Opens a store that flushes its index after a few records.
