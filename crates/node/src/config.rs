@@ -64,6 +64,12 @@ impl Config {
             .map_err(|source| ConfigError::Read { path: path.into(), source })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|source| ConfigError::Parse { path: path.into(), source })?;
+        // The files of earlier releases have these two keys.
+        Settings {
+            import_path: config.settings.import_path,
+            is_hedging_enabled: config.settings.is_hedging_enabled,
+            ..
+        } = Settings::default();
         let directory = path.parent().unwrap_or(Path::new(""));
         for (key, file) in [
             ("network_file", &mut config.network_file),
@@ -102,11 +108,13 @@ pub struct Settings {
     pub cache_mib: u32,
     /// Whether small shards reach their assurers through relays.
     pub shard_relay: ShardRelay,
-    /// Where imported segments come from.
+    /// Where imported segments come from. It is for experiments, so [`Config::load`] ignores it.
+    #[serde(skip_serializing)]
     pub import_path: ImportPath,
     /// Whether a fetch asks more assurers than it needs. Disabling it saves the extra requests,
-    /// but one silent assurer then stalls a fetch. Do so only as an experimental control; see
-    /// `journal/hedged-fetch.md`.
+    /// but one silent assurer then stalls a fetch. It is for experiments, so [`Config::load`]
+    /// ignores it; see `journal/hedged-fetch.md`.
+    #[serde(skip_serializing)]
     pub is_hedging_enabled: bool,
     /// Whether the validator makes its own lottery tickets. It forwards and pools others' anyway.
     pub is_ticket_generation_enabled: bool,

@@ -1,7 +1,7 @@
 //! `config.toml`, and its sample in the operator guide.
 #![allow(clippy::unwrap_used)]
 
-use coreguard_node::Config;
+use coreguard_node::{Config, ImportPath};
 use serde_json::Value;
 
 /// Returns the first TOML block of the guide's section on configuration.
@@ -46,4 +46,13 @@ fn empty_data_directory_is_refused() {
     std::fs::write(&file, read_sample().replace("\"data\"", "\"\"")).unwrap();
     let message = Config::load(file.path()).unwrap_err().to_string();
     assert!(message.contains("data_directory is empty"), "{message}");
+}
+
+#[test]
+fn experiment_controls_of_earlier_releases_are_accepted_and_ignored() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let controls = "[settings]\nimport_path = \"shards\"\nis_hedging_enabled = false";
+    std::fs::write(&file, read_sample().replace("[settings]", controls)).unwrap();
+    let settings = Config::load(file.path()).unwrap().settings;
+    assert_eq!((settings.import_path, settings.is_hedging_enabled), (ImportPath::Any, true));
 }

@@ -44,6 +44,9 @@ pub(super) fn list_changed_settings(settings: &Settings, worker_threads: usize) 
     let to_json = |settings: &Settings, worker_threads: usize| -> Value {
         let mut values = json!(settings);
         values["worker_threads"] = worker_threads.into();
+        // These two are not part of `config.toml`.
+        values["import_path"] = json!(settings.import_path);
+        values["is_hedging_enabled"] = settings.is_hedging_enabled.into();
         values
     };
     let defaults = to_json(&Settings::default(), Config::get_default_worker_threads().get());
