@@ -1,8 +1,6 @@
 //! Settings of an endpoint, and the arithmetic of link rates.
 
-use std::{sync::Arc, time::Duration};
-
-use crate::Interceptor;
+use std::time::Duration;
 
 /// The part that an endpoint plays in the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +54,8 @@ pub struct EndpointConfig {
     /// As [`OutsiderLimits::max_buffered_bytes`], for all other connections together.
     pub max_validator_buffered_bytes: usize,
     /// Observes or alters outgoing messages, for tests.
-    pub interceptor: Option<Arc<dyn Interceptor>>,
+    #[cfg(feature = "fault-injection")]
+    pub interceptor: Option<std::sync::Arc<dyn crate::Interceptor>>,
 }
 
 impl EndpointConfig {
@@ -74,6 +73,7 @@ impl EndpointConfig {
             seed: 0,
             outsider_limits: OutsiderLimits::default(),
             max_validator_buffered_bytes: 512 << 20,
+            #[cfg(feature = "fault-injection")]
             interceptor: None,
         }
     }

@@ -12,9 +12,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    EndpointConfig, Error, Interceptor, PeerDetails, PeerId, Result, Stream, TrafficClass,
+    EndpointConfig, Error, PeerDetails, PeerId, Result, Stream, TrafficClass,
     engine::{Engine, EngineHandle, StreamKey, run_driver},
-    interceptor::Interception,
+    interceptor::{Interception, Interceptor},
     quic::QuicSettings,
 };
 
@@ -89,7 +89,10 @@ pub struct EndpointStats {
 impl Endpoint {
     /// Creates an endpoint on `socket` and spawns its task on the current Tokio runtime.
     pub fn new(config: EndpointConfig, socket: Arc<dyn AsyncUdpSocket>) -> Result<Self> {
+        #[cfg(feature = "fault-injection")]
         let interceptor = config.interceptor.clone();
+        #[cfg(not(feature = "fault-injection"))]
+        let interceptor = None;
         let local_address = socket.local_addr().map_err(Error::from_setup)?;
         let settings = QuicSettings::new(config)?;
         let local_id = settings.get_local_id();

@@ -26,6 +26,7 @@ mod tls;
 pub use config::{EndpointConfig, OutsiderLimits, Role, get_transfer_time};
 pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
 pub use error::{CANCELLED, Error, Result};
+#[cfg(feature = "fault-injection")]
 pub use interceptor::{Interceptor, MessageContext};
 pub use jam_std_common::{PeerAddr, PeerDetails, PeerId};
 pub use quinn;

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use coreguard_network::{Interceptor, bind_socket, quinn::AsyncUdpSocket};
+use coreguard_network::{bind_socket, quinn::AsyncUdpSocket};
 use coreguard_refine::{BuiltinRefiner, Refiner};
 use coreguard_runtime::{Clock, SystemClock};
 use coreguard_store::{FileSystem, OsFileSystem};
@@ -18,8 +18,9 @@ pub struct Environment {
     pub file_system: Arc<dyn FileSystem>,
     /// Runs work items.
     pub refiner: Arc<dyn Refiner>,
-    /// Observes outgoing messages.
-    pub interceptor: Option<Arc<dyn Interceptor>>,
+    /// Observes or alters outgoing messages.
+    #[cfg(feature = "fault-injection")]
+    pub interceptor: Option<Arc<dyn coreguard_network::Interceptor>>,
 }
 
 impl Environment {
@@ -30,6 +31,7 @@ impl Environment {
             clock: Arc::new(SystemClock),
             file_system: Arc::new(OsFileSystem),
             refiner: Arc::new(BuiltinRefiner),
+            #[cfg(feature = "fault-injection")]
             interceptor: None,
         }
     }

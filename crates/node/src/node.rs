@@ -100,7 +100,7 @@ impl Node {
         }
         start_validator_pools().map_err(StartError::Threads)?;
         coreguard_coding::start_helper_threads();
-        let Environment { socket, clock, file_system, refiner, interceptor } = environment;
+        let Environment { socket, clock, file_system, refiner, .. } = environment;
         let (key, network_id) = (seed.derive_signing_key(), network.id());
         let store_config = StoreConfig {
             directory: data_directory,
@@ -128,7 +128,8 @@ impl Node {
             loopback_mtu: settings.mtu.unwrap_or(defaults.loopback_mtu),
             link_mbit: settings.link_mbit.get(),
             seed: random_seed,
-            interceptor,
+            #[cfg(feature = "fault-injection")]
+            interceptor: environment.interceptor,
             ..defaults
         };
         let endpoint = Endpoint::new(endpoint_config, socket)?;
