@@ -5,20 +5,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coreguard_network::{Interceptor, MessageContext};
 use coreguard_protocol::{
-    SEGMENT_LEN, codec,
-    messages::{ShareHeader, kind},
+    SEGMENT_LEN, SigningKey, codec,
+    messages::{GroupUpdate, GuaranteeLookup, ShareHeader, kind},
 };
 use parking_lot::Mutex;
 use rand::{Rng, rngs::SmallRng};
 
-use super::{fault_state::FaultState, recorder::Recorder, sabotage::Forger};
+use super::{
+    fault_state::FaultState,
+    recorder::Recorder,
+    sabotage::{Forger, sign_other_report},
+};
 use crate::scenario::FaultKind;
 
-/// Applies faults to each outgoing message, and records what is left of it.
+/// Applies faults to each outgoing message, and records the signatures in it.
 pub(super) struct FaultyInterceptor {
     pub faults: Arc<FaultState>,
     pub recorder: Arc<Recorder>,
     pub forger: Option<Forger>,
+    pub key: SigningKey,
     pub segment_shard_len: usize,
     pub rng: Mutex<SmallRng>,
 }
@@ -44,10 +49,6 @@ pub(crate) fn is_data_request(stream_kind: u8) -> bool {
     )
 }
 
-fn is_share_header(context: &MessageContext) -> bool {
-    context.kind == kind::SHARE_BUNDLE && context.is_initiator && context.message_index == 0
-}
-
 impl FaultyInterceptor {
     /// Alters each shard, segment or proof in `message` with `probability`.
     fn corrupt(&self, context: &MessageContext, message: Bytes, probability: f64) -> Bytes {
@@ -69,17 +70,40 @@ impl FaultyInterceptor {
         message.into()
     }
 
-    /// Maps each package to a random root. A header without mappings gains one.
-    fn falsify_mappings(&self, message: Bytes) -> Bytes {
-        let Ok(mut header) = codec::decode::<ShareHeader>(&message) else { return message };
+    /// Returns `message` as a validator would send it that maps packages to other segments roots.
+    fn falsify_mappings(&self, context: &MessageContext, message: &[u8]) -> Option<Bytes> {
         let draw_hash = || self.rng.lock().random::<[u8; 32]>();
-        let mut package_hashes: Vec<_> = header.mappings.keys().copied().collect();
-        if package_hashes.is_empty() {
-            package_hashes.push(draw_hash().into());
+        match (context.kind, context.is_initiator, context.message_index) {
+            (kind::SHARE_BUNDLE, true, 0) => {
+                let mut header: ShareHeader = codec::decode(message).ok()?;
+                let mut package_hashes: Vec<_> = header.mappings.keys().copied().collect();
+                if package_hashes.is_empty() {
+                    package_hashes.push(draw_hash().into());
+                }
+                header.mappings =
+                    package_hashes.into_iter().map(|hash| (hash, draw_hash().into())).collect();
+                Some(codec::encode(&header))
+            }
+            // Other shares have no mappings. Their recipient learns them from lookups, and sees the
+            // sender's only in the hash of the report that it signs.
+            (kind::FIND_GUARANTEES, false, _) => {
+                let GuaranteeLookup::Found(mut guarantees) = codec::decode(message).ok()? else {
+                    return None;
+                };
+                for guarantee in &mut guarantees {
+                    guarantee.report.package_spec.exports_root = draw_hash().into();
+                }
+                Some(codec::encode(&GuaranteeLookup::Found(guarantees)))
+            }
+            (kind::SHARE_BUNDLE | kind::SHARE_PACKAGE, false, _) => {
+                Some(codec::encode(&sign_other_report(&self.key, codec::decode(message).ok()?)))
+            }
+            (kind::UPDATE_GROUP, true, 1..) => {
+                let GroupUpdate::Signed(signed) = codec::decode(message).ok()? else { return None };
+                Some(codec::encode(&GroupUpdate::Signed(sign_other_report(&self.key, signed))))
+            }
+            _ => None,
         }
-        header.mappings =
-            package_hashes.into_iter().map(|hash| (hash, draw_hash().into())).collect();
-        codec::encode(&header)
     }
 }
 
@@ -92,8 +116,6 @@ impl Interceptor for FaultyInterceptor {
             if let Some(probability) = self.faults.get_value(FaultKind::CorruptReplies) {
                 message = self.corrupt(context, message, probability);
             }
-        } else if is_share_header(context) && self.faults.is_active(FaultKind::WrongMapping) {
-            message = self.falsify_mappings(message);
         }
         if let Some(forged) =
             self.forger.as_ref().and_then(|forger| forger.forge(context, &message))
@@ -101,6 +123,10 @@ impl Interceptor for FaultyInterceptor {
             message = forged;
         }
         self.recorder.record_message(context, &message);
+        // The history keeps what the node itself signed, so the invariants still apply to it.
+        if self.faults.is_active(FaultKind::WrongMapping) {
+            message = self.falsify_mappings(context, &message).unwrap_or(message);
+        }
         Some(message)
     }
 

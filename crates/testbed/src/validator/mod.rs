@@ -179,6 +179,7 @@ fn build_environment(
         faults: faults.clone(),
         recorder: recorder.clone(),
         forger: sabotage.map(|sabotage| Forger { sabotage, key: derive_key() }),
+        key: derive_key(),
         segment_shard_len: network.parameters().code().segment_shard_len(),
         rng: Mutex::new(SmallRng::from_seed(config.fault_seed)),
     };

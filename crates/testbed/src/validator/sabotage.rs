@@ -30,6 +30,12 @@ pub enum Sabotage {
     CensorsTickets,
 }
 
+/// Returns a valid signature by `key` of a report that differs from that of `signed`.
+pub(super) fn sign_other_report(key: &SigningKey, signed: ReportSignature) -> ReportSignature {
+    let report_hash = WorkReportHash::from(signed.report_hash.0.map(|byte| !byte));
+    ReportSignature { report_hash, signature: key.sign(&get_guarantee_message(report_hash)) }
+}
+
 /// Applies the defects that show in messages.
 pub(super) struct Forger {
     pub sabotage: Sabotage,
@@ -42,12 +48,7 @@ impl Forger {
         match (self.sabotage, context.kind, context.is_initiator) {
             (Sabotage::SignsTwice, kind::UPDATE_GROUP, true) => {
                 let GroupUpdate::Signed(signed) = codec::decode(message).ok()? else { return None };
-                let report_hash = WorkReportHash::from(signed.report_hash.0.map(|byte| !byte));
-                let signature = self.key.sign(&get_guarantee_message(report_hash));
-                Some(codec::encode(&GroupUpdate::Signed(ReportSignature {
-                    report_hash,
-                    signature,
-                })))
+                Some(codec::encode(&GroupUpdate::Signed(sign_other_report(&self.key, signed))))
             }
             (
                 Sabotage::ReportsOneSignature,

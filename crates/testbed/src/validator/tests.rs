@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coreguard_network::{Interceptor, MessageContext, PeerId};
 use coreguard_node::{Config, Settings};
 use coreguard_protocol::{
-    Assurance, Mappings, Parameters, SEGMENT_LEN, codec, development,
+    Assurance, Mappings, Parameters, SEGMENT_LEN, codec, development, get_guarantee_message,
     messages::{GroupUpdate, ReportSignature, ShareHeader, kind},
 };
 use coreguard_runtime::{Clock, SystemClock, get_thread_cpu_time};
@@ -38,7 +38,8 @@ fn build_faults(
 fn build_interceptor(faults: Arc<FaultState>, history_path: &Path) -> FaultyInterceptor {
     let recorder = Arc::new(Recorder::open(history_path, 0, 0, None, faults.clone()).unwrap());
     let rng = Mutex::new(SmallRng::seed_from_u64(1));
-    FaultyInterceptor { faults, recorder, forger: None, segment_shard_len: 12, rng }
+    let key = get_seed(0).derive_signing_key();
+    FaultyInterceptor { faults, recorder, forger: None, key, segment_shard_len: 12, rng }
 }
 
 fn build_context(kind: u8, is_initiator: bool, message_index: usize) -> MessageContext {
@@ -88,6 +89,24 @@ fn wrong_mapping_changes_the_roots_of_a_share() {
     let sent = intercept(faults, kind::SHARE_BUNDLE, true, codec::encode(&header)).unwrap();
     let sent: ShareHeader = codec::decode(&sent).unwrap();
     assert!(sent.mappings.keys().eq(header.mappings.keys()) && sent != header);
+}
+
+#[test]
+fn wrong_mapping_signs_another_report_for_co_guarantors() {
+    let (key, report_hash) = (get_seed(0).derive_signing_key(), [9; 32].into());
+    let signed =
+        ReportSignature { report_hash, signature: key.sign(&get_guarantee_message(report_hash)) };
+    let history = NamedTempFile::new().unwrap();
+    let faults = build_faults(FaultKind::WrongMapping, 0.0, 0.0, false);
+    let interceptor = build_interceptor(faults, history.path());
+    let reply_context = build_context(kind::SHARE_PACKAGE, false, 0);
+    let reply = interceptor.intercept(&reply_context, codec::encode(&signed)).unwrap();
+    let sent: ReportSignature = codec::decode(&reply).unwrap();
+    assert_ne!(sent.report_hash, report_hash);
+    assert_eq!(sent.signature, key.sign(&get_guarantee_message(sent.report_hash)));
+    let [update, expected] = [signed, sent].map(|each| codec::encode(&GroupUpdate::Signed(each)));
+    let update_context = build_context(kind::UPDATE_GROUP, true, 1);
+    assert_eq!(interceptor.intercept(&update_context, update), Some(expected));
 }
 
 #[test]
