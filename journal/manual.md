@@ -1,0 +1,121 @@
+# A shorter manual
+
+**Problem.** The manual had 28,300 words. Most pages mixed the model with thresholds, so that a newcomer could not tell which sentences mattered, and every change of a constant outdated a page.
+
+**Options.** Shortening sentences had been tried, and left passages that only their author could follow. This time whole kinds of content left instead:
+
+| Content | Now in |
+|---|---|
+| Thresholds and tie-breaks of a mechanism | The module's constants, and the notes below |
+| Options and their defaults | `--help` |
+| The meaning of each metric | The `# HELP` lines of `/metrics` |
+| The bytes of streams that only validators use | `crates/protocol/src/messages` |
+
+What a client's author, a builder or an operator acts on stayed: formats, limits, conditions and procedures.
+
+## Notes that left the manual
+
+They describe the code at b8a2fb3, and are not kept up to date.
+
+### Bundle transfer
+
+All three guarantors should have the bundle after about the time that it occupies one link (`guarantor/bundle`). The builder uploads to its nearest guarantor. One co-guarantor forwards large extrinsics to the other as they arrive, and the lead supplies what that path fails to deliver. Many imports are cut into three stripes, which the guarantors copy from each other if they are near. If the rotation ends during an upload, the lead forwards it to the next group.
+
+### CPU order and admission
+
+One queue orders all refine and coding, and grants their memory (`guarantor/scheduler`). It runs one package per CPU, three at most, and can pause and cancel each. The three guarantors must choose alike, so the order does not depend on arrival:
+
+1. The current core precedes an earlier one.
+2. The builder that has recently used less CPU time goes first.
+3. A package that started as its builder's newest keeps the CPU against that builder's later ones, apart from a short trial for each.
+4. The newest anchor slot goes first, and then the lowest package hash.
+
+A package is cancelled when it has had no CPU for two slots, is no longer needed or signable, or holds resources that a package ahead of it needs.
+
+A package beyond the [admission rate](../docs/builder-guide.md#package-limits) is refused as `RateLimited`. The lead also estimates a package's CPU time from the builder's last one, and refuses it as `Overloaded` if it would wait for more than a slot. Co-guarantors do not judge a share by their load, so all three have the same packages.
+
+### Load shedding
+
+When CPU time is short, late replies look like failures, and retries add load. A node therefore charges every repeated shard to a retry budget, which assurances refill (`limits/retry.rs`). It also measures its *queueing delay*, the average lateness of its timers, to which a stalled disk adds (`limits/load.rs`). As that grows, it slows repair, lengthens timeouts and refuses builders as `Overloaded`. From 25 ms on, it reports itself as overloaded.
+
+Memory is charged to a peer before its data is read, so a peer at its limit waits and delays no other. One peer may use 2/V of each shard budget, and a quarter of `package_memory_mib`.
+
+### Scatter and early shards
+
+A guarantor counts the assurances that it has or still expects. While they are fewer than the quorum plus a tenth of the validators, it takes over shards of the other thirds (`distribution/plan.rs`). It verifies a whole quorum of assurances if a builder waits, and otherwise a secret random sample. Large shards travel before their guarantee exists, and the assurer cannot serve, store or assure them until they verify.
+
+A small shard costs less than its message, so large networks send small shards through *relays* (`relay`). Validators form rows of floor(sqrt(V)) indices, and one member batches the row's shards from all cores, in larger batches for a slower disk. A relay is not trusted, and another member delivers what it does not.
+
+### Recovery
+
+The `recovery` crate fetches imports, repairs and clients' reads, and verifies all that it returns. It tries the local cache, the package's signers and then shards, although a client reads large packages from shards first. It *hedges*: it asks more assurers than it needs, adds others when replies are overdue, and finishes on the first R. A peer that is silent, overloaded or not synced is asked again until the caller's timeout, and one that fails a check is asked last. Validators serve imports and outside readers in separate queues.
+
+### PVM execution
+
+Each work item of a [PVM program](../docs/programs.md) runs in a [confined worker process](../docs/operator-guide.md#pvm-sandbox), which is the same executable started again. A constructor takes it over before `main`, so a program that embeds the library needs no change. Pausing and cancelling are signals.
+
+### Transport
+
+One task drives all QUIC connections of an endpoint (`network`). A validator keeps one connection to every other, and idle connections send nothing. A peer that acknowledges nothing for 1.2 s plus two round trips counts as unreachable and is probed, and its open streams fail after 10 s. Connections survive a NAT's change of address, and a validator's signed announcement overrides its address in the schedule.
+
+One scheduler orders all traffic: bundles, imports and statuses first, then shards, then outside reads, and last tickets, repair and sync. Each waiting class keeps about 5% of the link.
+
+A transfer lasts only a round trip or two, so there is no slow start. Sending begins at `link_mbit`, and the rate and windows follow measured loss and are remembered between slots. Delay alone never lowers the rate below `link_mbit`, because a peer that waits for its CPU looks like a queue. Loss on one slow connection lowers only that connection's rate. This scheme takes bandwidth from TCP on a congested link. On distant paths, long streams carry 1.2% of XOR parity, so a single lost packet costs no round trip.
+
+### Parity frames
+
+A peer that announces QUIC DATAGRAM frames (RFC 9221) gets parity in them, and may ignore it. A frame has the stream ID and an end offset as QUIC variable-length integers, a flag byte, and 726 bytes. Each stream byte before the end offset is added by XOR into column (offset mod 1,452). Flag bit 0 selects the second half of the columns, and bit 1 says that the stream ends at the end offset. A receiver that completes a stream from parity sends STOP_SENDING with code 0.
+
+### Store recovery
+
+At start-up, the store rescans whatever no readable run covers. After a damaged entry it searches for the next frame, so later entries are not hidden. It verifies the last batch, which alone can be torn, and writes it again, because after a failed sync Linux may cache data that the disk lacks.
+
+While the node runs, an entry that fails a checksum is no longer offered, and is repaired. A background scrub finds damage that no read touches. An unreadable block is damage like any other, in every file. If `identity` cannot be read either, the device counts as failing, and nothing is recorded as lost.
+
+### Tickets
+
+Submission and the window follow JAMNP-S and scale with `epoch_slots`. The rest are fractions of the window.
+
+| Slot of 600 | Window | Step |
+|---|---|---|
+| 10 to 30 | | Each validator builds the ring and proves its tickets, at a time that depends on its index |
+| 30 | | The sender hands each ticket to its proxy, which verifies and stores it before it answers |
+| 50 to 220 | 0 to 85% | First pass: the proxy tries each validator once, equally many in each slot, in an order of its own |
+| 150 | 50% | Later tickets are refused |
+| 220 to 240 | 85 to 95% | The proxy spreads its remaining retries over this time, then retries whoever returns. A second proxy serves the missing validators too. |
+| 246 | 98% | The sender has its outcome, by its own clock, or earlier once all have acknowledged |
+| 250 | 100% | The half-lottery point |
+
+A recipient verifies and stores a ticket before it signs an acknowledgement. After the half-lottery point it fetches what it lacks from three peers. Only the ticket's proxy and seven fallbacks may forward it. A retry first asks for the acknowledgement by ID, and has a capped rate, so a backlog adds almost no traffic. The sender believes only signed acknowledgements, and moves to the next fallback if its proxy fails or falls behind.
+
+### Porting to a chain
+
+- Implement `ChainView` from finalized state. It assumes that an epoch never changes, so forks need new code.
+- Check contexts against recent blocks, and put the genesis hash in the ALPN.
+- Add bitfield assurances (CE 141), block announcements (UP 0), audits and judgements (CE 144, 145) and block production.
+- Look up code and preimages in the service's state, run PVM authorizers and remove the native programs. A package may then have several reports.
+- Admit one report per core at a time, with a signing window of 8 slots.
+
+### Memory budgets
+
+| Memory budget | Default, MiB |
+|---|---|
+| Packages being guaranteed (`package_memory_mib`) | 1,024 |
+| Signed packages (`cache_mib`) | 256 |
+| Shards that are early, queued at a relay, or waiting for their fsync | 384 |
+| Replies to reads, and the validator's own fetches | 512 |
+| QUIC buffers of validators and of clients | 640 |
+| JSON-RPC requests, submissions and reads, and their fetches | 1,024 |
+| The store's write buffer and recent entry heads | 40 |
+| **Sum** | **3,880** |
+| Each of at most four PVM workers, paused ones included | 1,050 |
+
+An ordinary program's worker takes under 300 MiB, and returns it when its work item ends. Connections and code take about 100 MiB more. Freed memory is kept for reuse, so the resident size stays at its peak.
+
+### Failover
+
+The client moves to another guarantor when one refuses, is lost, sends an invalid status or stops advancing. It gives a running refine or scatter a slot, and a queued package half a slot. After a rotation it lets running attempts finish and sends further ones to the new group. After the signing window it looks for the guarantee and collects a receipt.
+
+### Dashboard surveys
+
+Only guarantors receive assurances, so a validator *surveys* its peers for their disks' state and for their shards of unconfirmed packages. The answers are the peers' word, not a certificate. While the page is open, a survey runs about once a second, or every 6 s at 1,023 validators. Otherwise it runs every V/2 seconds. One survey covers 65,536 / V packages and at most 512, the selected cell first, so most cells of a large network stay *Guaranteed, quorum unknown*. Only a guarantor knows when the quorum came: on other validators, *Certified* can hide a quorum that was late between two surveys.
