@@ -43,3 +43,22 @@ literally, ran its commands against release binaries, and then read the workspac
 
 I expected input parsing to be the weak part. The two findings that could do harm were instead in
 what a command writes and in which key it trusts.
+
+## The second read, and fuzzing after 6912f48
+
+New targets reach the parsers that were added since: `reassembly` (parity), `programs` (the worker against the interpreter), `state_files`, `texts` (commitments, cursors, addresses) and `faulty_validator`. The last one edits a real validator's outgoing messages, so it reaches the code that counts seals and floors, which a decoder's target does not.
+
+| Finding | Fix |
+|---|---|
+| `state_files` hung within 250 inputs. With a time beyond the last slot, four loops slept for zero seconds until "the next slot". A wall clock can cause that too. | One `Chain::get_time_until_next_slot` replaces the four copies. |
+| `wrong_mapping` altered only CE 134, which validators now send only as a retry. In `rotation.toml` the faulty validators behaved correctly, while the checker excused their packages. | It also falsifies lookups, and signs another report for its co-guarantors. The history keeps the node's own signature, so invariant 1 still applies. |
+| `import_path` and `is_hedging_enabled` were operator settings. | `Config::load` ignores them. Refusing them would have stopped every validator whose file was copied from the guide. |
+| Any program that embedded a node could set an `Interceptor`. | It needs the feature `fault-injection`. |
+
+No fault was found in these:
+
+- The modules of `node` have no import cycle, and no source file has more than 470 lines.
+- 126 variants of a network, configuration, desired-state and scenario file were read correctly or refused with their cause.
+- The worker's system calls. `polkavm` calls `madvise`, which the filter denies, only to clear pages that are already present. The outer machine never does that, and inner machines are interpreted. `PR_SET_PDEATHSIG` fires when the parent *thread* ends, and that thread waits for the worker.
+
+The store's `Record` and the schedule's `Record` keep one name, because released metric names use the first.

@@ -306,12 +306,9 @@ impl FloorKeeper {
     /// Saves the floor one skew before each slot, so that a run that resumes from it signs only
     /// later ones. It also logs each change of the clock's offset.
     async fn save_periodically(self: Arc<Self>) {
-        let (chain, parameters) = (&self.chain, self.chain.parameters());
-        let mut logged_offset = Duration::ZERO;
+        let (chain, mut logged_offset) = (&self.chain, Duration::ZERO);
         loop {
-            let time = chain.now() + MAX_CLOCK_SKEW;
-            let next_start = parameters.get_slot_start(parameters.get_slot(time).saturating_add(1));
-            sleep(next_start.saturating_sub(time).min(parameters.slot_duration())).await;
+            sleep(chain.get_time_until_next_slot(MAX_CLOCK_SKEW)).await;
             if chain.agreement.is_confirmed() {
                 let floor = chain.now().max(self.get_proven_floor());
                 self.set_floor(floor);

@@ -95,6 +95,16 @@ impl Chain {
         self.parameters().get_slot_start(slot).saturating_sub(self.now())
     }
 
+    /// Returns the time until `lead` before the next slot. It is at most one slot, so that a loop
+    /// that sleeps for it notices a jump of the clock.
+    pub fn get_time_until_next_slot(&self, lead: Duration) -> Duration {
+        let (parameters, time) = (self.parameters(), self.now() + lead);
+        // No slot follows `Slot::MAX`, which a wrong clock can reach.
+        let next_slot = parameters.get_slot(time).checked_add(1);
+        let delay = next_slot.map_or(Duration::MAX, |slot| parameters.get_slot_start(slot) - time);
+        delay.min(parameters.slot_duration())
+    }
+
     /// Returns when `slot` starts on the monotonic clock, or now if it has.
     pub fn get_instant(&self, slot: Slot) -> Instant {
         Instant::now() + self.get_time_until(slot)

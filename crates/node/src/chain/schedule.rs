@@ -1,6 +1,6 @@
 //! Follows, stores and serves schedule records, and keeps the mesh in line with them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
@@ -145,9 +145,7 @@ impl ScheduleFollower {
         let mut mesh_epoch = parameters.get_epoch_index(self.chain.get_current_slot());
         let mut saved_end_epoch = self.chain.network().first_record().epochs().end;
         loop {
-            // Waking at least once per slot notices a jump of the clock.
-            let next_slot = self.chain.get_current_slot().saturating_add(1);
-            sleep(self.chain.get_time_until(next_slot).min(parameters.slot_duration())).await;
+            sleep(self.chain.get_time_until_next_slot(Duration::ZERO)).await;
             let epoch = parameters.get_epoch_index(self.chain.get_current_slot());
             // A `fetch_schedule` that was cancelled may have added records, too.
             let has_new_records = self.chain.schedule.end_epoch() > saved_end_epoch;

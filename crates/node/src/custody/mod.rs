@@ -32,7 +32,10 @@ mod synchronizer;
 mod transfers;
 mod verifier;
 
-use std::sync::{Arc, Weak};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
@@ -140,11 +143,8 @@ impl Custody {
 
     async fn expire_cache(self: Arc<Self>) {
         loop {
-            let slot = self.chain.get_current_slot();
-            self.cache.expire(slot);
-            // Waking at least once per slot notices a jump of the clock.
-            let delay = self.chain.get_time_until(slot.saturating_add(1));
-            sleep(delay.min(self.chain.parameters().slot_duration())).await;
+            self.cache.expire(self.chain.get_current_slot());
+            sleep(self.chain.get_time_until_next_slot(Duration::ZERO)).await;
         }
     }
 }

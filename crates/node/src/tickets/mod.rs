@@ -216,7 +216,6 @@ impl Tickets {
 
     /// Opens each lottery when its epoch starts, and removes the pools of past epochs.
     async fn follow_epochs(self: Arc<Self>) {
-        let (chain, parameters) = (&self.handles.chain, self.handles.chain.parameters());
         let mut unopened_epochs = self.list_resumed_epochs().await;
         let mut first_kept_epoch = 0;
         loop {
@@ -236,8 +235,7 @@ impl Tickets {
             {
                 self.expire_sessions(first_kept_epoch).await;
             }
-            let next_slot = chain.get_current_slot().saturating_add(1);
-            sleep(chain.get_time_until(next_slot).min(parameters.slot_duration())).await;
+            sleep(self.handles.chain.get_time_until_next_slot(Duration::ZERO)).await;
         }
     }
 

@@ -398,3 +398,16 @@ fn guarantor_signs_no_second_report_after_a_disk_wipe_and_a_clock_correction() {
         }
     });
 }
+
+#[test]
+fn validator_resumes_after_its_clock_was_beyond_the_last_slot() {
+    run(async |cluster| {
+        let offset = cluster.parameters().slot_duration() * Slot::MAX;
+        cluster.get_host(0).set_clock_offset(offset.as_millis() as i64);
+        cluster.wait_slots(3).await;
+        cluster.get_host(0).set_clock_offset(0);
+        cluster.wait_slots(2).await;
+        certify_after_step(cluster).await;
+        assert_network_slot(cluster, [0]);
+    });
+}
