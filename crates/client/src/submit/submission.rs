@@ -158,7 +158,7 @@ impl<'a> Submission<'a> {
     fn set_group(&mut self, group: Vec<Guarantor>) {
         let keys: Vec<_> = group.iter().map(|guarantor| guarantor.validator.ed25519).collect();
         self.guarantors.extend(keys.iter().copied().zip(group));
-        self.failover.set_group(keys);
+        self.failover.set_group(Instant::now(), keys);
     }
 
     fn perform_actions(&mut self) -> Result<(), Refusal> {

@@ -71,6 +71,7 @@ struct Timeouts {
 pub(super) struct Failover {
     package_hash: WorkPackageHash,
     upload_len: usize,
+    slot_duration: Duration,
     stage_timeout: Duration,
     /// The current guarantors, in order of preference.
     group: Vec<Public>,
@@ -97,6 +98,8 @@ struct Attempt {
     progress: Progress,
     /// Whether both the furthest stage and the last reported one are `Refining`.
     is_refining: bool,
+    /// When its guarantor can no longer sign. Present once the next group has taken over.
+    release_deadline: Option<Instant>,
     is_late: bool,
     is_verifying: bool,
 }
@@ -119,6 +122,7 @@ impl Failover {
         Self {
             package_hash,
             upload_len,
+            slot_duration,
             stage_timeout: (slot_duration / 3).max(SILENCE_TIMEOUT),
             group: Vec::new(),
             attempts: BTreeMap::new(),
@@ -135,7 +139,10 @@ impl Failover {
 
     /// Sets the guarantors that new attempts go to. Running attempts continue, because the
     /// outgoing group may sign for one more slot.
-    pub(super) fn set_group(&mut self, group: Vec<Public>) {
+    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>) {
+        for attempt in self.attempts.values_mut() {
+            attempt.release_deadline.get_or_insert(now + self.slot_duration);
+        }
         self.group = group;
     }
 
@@ -172,7 +179,8 @@ impl Failover {
         round_trip_time: Duration,
     ) {
         if let Some(attempt) = self.attempts.get_mut(&key) {
-            *attempt = Attempt { round_trip_time, is_late: attempt.is_late, ..Attempt::new(now) };
+            let Attempt { is_late, release_deadline, .. } = *attempt;
+            *attempt = Attempt { round_trip_time, is_late, release_deadline, ..Attempt::new(now) };
         }
     }
 
@@ -289,7 +297,7 @@ impl Failover {
         let timeouts = self
             .attempts
             .values()
-            .filter_map(|attempt| Some(attempt.get_timeout(self.get_timeouts())?.0));
+            .filter_map(|attempt| Some(attempt.get_timeout(self.get_timeouts(attempt))?.0));
         let retry_times = self.get_candidates().filter_map(|(_, history)| history?.retry_time);
         timeouts.chain(retry_times).min()
     }
@@ -313,13 +321,21 @@ impl Failover {
         &self.group
     }
 
-    fn get_timeouts(&self) -> Timeouts {
-        let refining = self.attempts.values().filter(|attempt| attempt.is_refining);
-        // One of two guarantors is honest, and the next group would only repeat their work.
+    fn get_timeouts(&self, attempt: &Attempt) -> Timeouts {
+        let refining = (self.attempts.values()).filter(|other| {
+            other.is_refining && other.release_deadline == attempt.release_deadline
+        });
+        // Two members of one group can sign, or else are both faulty, and then the third cannot help.
         let is_confirmed = refining.count() >= SIGNER_COUNT;
+        let queue_factor = match (attempt.release_deadline, is_confirmed) {
+            // The guarantor's new core goes first there.
+            (Some(_), _) => 1.0,
+            (None, false) => 1.5,
+            (None, true) => 3.0,
+        };
         Timeouts {
             stage: self.stage_timeout,
-            queue: self.stage_timeout.mul_f64(if is_confirmed { 3.0 } else { 1.5 }),
+            queue: self.stage_timeout.mul_f64(queue_factor),
             advancing_stage: (!is_confirmed).then_some(self.stage_timeout * 3),
             first_status: self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
         }
@@ -346,8 +362,9 @@ impl Failover {
     }
 
     fn mark_late_attempts(&mut self, now: Instant) {
-        let timeouts = self.get_timeouts();
-        for (key, attempt) in &mut self.attempts {
+        let timeouts =
+            Vec::from_iter(self.attempts.values().map(|attempt| self.get_timeouts(attempt)));
+        for ((key, attempt), timeouts) in self.attempts.iter_mut().zip(timeouts) {
             if let Some((deadline, lateness)) = attempt.get_timeout(timeouts)
                 && deadline <= now
             {
@@ -399,6 +416,7 @@ impl Attempt {
             stage_start_time: now,
             progress: Progress { stage: Stage::Receiving, count: 0 },
             is_refining: false,
+            release_deadline: None,
             is_late: false,
             is_verifying: false,
         }
@@ -414,8 +432,11 @@ impl Attempt {
         ];
         let stage_end = (timeouts.advancing_stage.filter(|_| stage >= Stage::Refining))
             .map(|timeout| (self.stage_start_time + timeout, Lateness::Stalled(stage)));
+        let release_end = (self.release_deadline.filter(|_| self.is_refining))
+            .map(|deadline| (deadline, Lateness::Stalled(stage)));
         (deadlines.into_iter())
             .chain(stage_end)
+            .chain(release_end)
             .chain(timeouts.first_status.map(|deadline| (deadline, Lateness::Silent)))
             .min_by_key(|&(deadline, _)| deadline)
             .filter(|_| !self.is_late && !self.is_verifying)

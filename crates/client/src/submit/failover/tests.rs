@@ -34,7 +34,7 @@ impl Harness {
     }
 
     fn set_group(&mut self, indices: [u8; 3]) -> Vec<Action> {
-        self.failover.set_group(indices.map(get_key).into());
+        self.failover.set_group(self.now, indices.map(get_key).into());
         self.poll_actions()
     }
 
@@ -259,11 +259,19 @@ fn only_the_first_lead_is_compared_with_the_nearest_guarantor() {
 }
 
 #[test]
-fn next_group_is_not_started_while_two_guarantors_refine() {
+fn third_guarantor_is_not_started_for_a_slot_while_two_have_the_package_queued() {
+    let mut harness = Harness::new();
+    assert!(harness.report_progress(0, Stage::Refining, 0, 100).contains(&start(1)));
+    assert_eq!(harness.report_progress(1, Stage::Refining, 0, 24), NO_ACTIONS);
+    assert!(harness.report_progress(1, Stage::Refining, 0, 1).contains(&start(2)));
+}
+
+#[test]
+fn package_that_is_queued_at_an_earlier_group_goes_to_the_next_after_a_third_of_a_slot() {
     let mut harness = Harness::new();
     assert!(harness.report_progress(0, Stage::Refining, 0, 100).contains(&start(1)));
     assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
-    assert_eq!(harness.report_progress(1, Stage::Refining, 0, 24), NO_ACTIONS);
+    assert_eq!(harness.report_progress(1, Stage::Refining, 0, 8), NO_ACTIONS);
     assert!(harness.report_progress(1, Stage::Refining, 0, 1).contains(&start(3)));
 }
 
@@ -272,8 +280,18 @@ fn refine_that_has_a_cpu_is_confirmed_by_one_more_guarantor_after_a_slot() {
     let mut harness = Harness::new();
     assert_eq!(harness.report_progress(0, Stage::Refining, 1, 24), NO_ACTIONS);
     assert!(harness.report_progress(0, Stage::Refining, 1, 1).contains(&start(1)));
-    assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
     assert_eq!(harness.report_progress(1, Stage::Refining, 1, 200), NO_ACTIONS);
+}
+
+#[test]
+fn guarantors_that_claim_to_refine_are_left_once_they_can_no_longer_sign() {
+    let mut harness = Harness::new();
+    assert!(harness.report_progress(0, Stage::Refining, 1, 25).contains(&start(1)));
+    assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
+    assert_eq!(harness.report_progress(1, Stage::Refining, 1, 23), NO_ACTIONS);
+    assert!(harness.report_progress(1, Stage::Refining, 1, 1).contains(&start(3)));
+    // They confirm no member of the new group.
+    assert!(harness.report_progress(3, Stage::Refining, 1, 25).contains(&start(4)));
 }
 
 #[test]
