@@ -31,8 +31,8 @@ pub enum Pool {
 
 /// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
 const SHORT_THREAD_COUNT: usize = 8;
-/// A validator refines on a [`PausablePool`]. It uses [`Pool::Long`] to encode its packages' bundles,
-/// and to verify the bundles that its RPC server fetches.
+/// A validator refines and encodes on a [`PausablePool`]. It uses [`Pool::Long`] only to verify what
+/// its RPC server fetches.
 const VALIDATOR_LONG_THREAD_COUNT: usize = 1;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 const BACKGROUND_NICENESS: i32 = 10;

@@ -3,9 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{
-    AttemptError, Error, EventKind, PackageBuilder, SubmitError, SubmitOptions,
+    AttemptError, Error, EventKind, PackageBuilder, ReportCheck, SubmitError, SubmitOptions,
 };
 use coreguard_protocol::{Parameters, Reason, SegmentTreeRoot, development};
+use coreguard_runtime::{Pool, get_cpu_count, run_blocking};
+use futures::FutureExt;
 use tokio::sync::mpsc;
 
 use crate::cluster::{
@@ -37,6 +39,21 @@ async fn lead_that_dies_is_replaced_and_then_avoided() {
         client.submit_work(&work, &key, 0, &[], options).await.unwrap();
         assert_ne!(events.lock()[0].0, lead);
     }
+}
+
+#[tokio::test]
+async fn verification_of_rpc_reads_does_not_delay_a_package() {
+    let cluster = Cluster::start(get_parameters(6)).await;
+    let lock = Arc::new(tokio::sync::RwLock::new(()));
+    let _guard = lock.write().await;
+    for _ in 0..get_cpu_count() {
+        let lock = lock.clone();
+        run_blocking(Pool::Long, move || drop(lock.blocking_read())).now_or_never();
+    }
+    let work = PackageBuilder::publish(generate_file(1_000)).build().unwrap();
+    // The builder's own check needs that pool.
+    let options = SubmitOptions { report_check: ReportCheck::Skip, ..Default::default() };
+    cluster.client.submit_work(&work, &get_builder_key(), 0, &[], options).await.unwrap();
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::{future::pending, sync::Arc};
 use coreguard_coding::{BundleShards, EncodedPackage, SegmentShards};
 use coreguard_protocol::VerifiedBundle;
 use coreguard_refine::{ComputedReport, Refiner, ReportError, refine_bundle};
-use coreguard_runtime::{Pool, get_thread_cpu_time, run_blocking};
+use coreguard_runtime::get_thread_cpu_time;
 use futures::FutureExt;
 use tokio::time::sleep;
 
@@ -33,14 +33,13 @@ impl Computation<'_> {
         bundle: &VerifiedBundle,
         scatter_task: &mut ScatterTask<'_, JobState>,
     ) -> Result<ComputedReport, RequestError> {
-        self.reservation.wait_until_running().await;
         let (code, encoded_bundle) = (self.chain.parameters().code(), bundle.encoded().clone());
-        let bundle_shards = run_blocking(Pool::Long, move || {
+        let encode_bundle = move |_: &_| {
             let shards = BundleShards::encode(code, &encoded_bundle);
             shards.hash_rows();
             shards
-        })
-        .shared();
+        };
+        let bundle_shards = self.reservation.run(encode_bundle).shared();
         let refine = self.reservation.run({
             let (refiner, job, bundle) = (self.refiner.clone(), job.clone(), bundle.clone());
             move |control| {
@@ -55,6 +54,7 @@ impl Computation<'_> {
             }
         });
         let send_bundle_shards = async {
+            self.reservation.wait_until_running().await;
             // Assurers receive their own cores' bundles at about this time, and for about as long.
             let delay = job.get_age().min(self.chain.timing.max_early_delay);
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
