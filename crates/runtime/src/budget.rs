@@ -24,6 +24,11 @@ impl ByteBudget {
         Self { semaphore: Arc::new(Semaphore::new(capacity)), capacity }
     }
 
+    /// Returns the bytes of the whole budget.
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// Waits for `byte_count` bytes. A request above the capacity takes the whole budget.
     pub async fn acquire(&self, byte_count: usize) -> BytePermit {
         let permit = self.semaphore.clone().acquire_many_owned(self.clamp(byte_count)).await;

@@ -17,7 +17,7 @@ use super::{
     job::JobState,
     overload::OverloadCounters,
     rate_limit::{Arrival, RateLimiter},
-    scheduler::{Claim, Scheduler},
+    scheduler::{CATCH_UP_SLOTS, Claim, Scheduler},
     table::Jobs,
 };
 use crate::{Settings, chain::Chain, limits::LoadMonitor, signer::Signer};
@@ -178,6 +178,9 @@ impl Admission {
             package_hash: package.hash(),
             assignment_end_slot: assignment.end_slot(),
             release_deadline: self.chain.get_instant(assignment.release_end_slot()),
+            catch_up_deadline: self
+                .chain
+                .get_instant(package.anchor_slot().saturating_add(CATCH_UP_SLOTS)),
             memory_len: data_len * (1 + code.shard_count().div_ceil(code.recovery_threshold())),
         }
     }

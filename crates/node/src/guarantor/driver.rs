@@ -1,6 +1,6 @@
 //! Drives a job through its stages: refine, code, log, sign, form the guarantee and scatter.
 
-use std::sync::Arc;
+use std::{future::pending, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
@@ -129,8 +129,13 @@ impl Driver {
                 guarantee = timeout_at(job.release_deadline, self.form_guarantee(job, report)) => {
                     guarantee.map_err(|_| Reason::NoCosigner)??
                 }
+                () = reservation.wait_until_evicted() => {
+                    self.overload.record_cancellation(job.core);
+                    return Err(Reason::NoCosigner.retry_after(self.chain.timing.slot).into());
+                }
                 never = self.bundles.repeat_shares(job, &bundle, &self.load) => match never {},
             };
+            reservation.record_guarantee();
             if guarantee.report_hash() != report_hash {
                 return Err(RequestError::from_local(
                     "both co-guarantors signed a different report",
@@ -147,8 +152,14 @@ impl Driver {
             let refusal = state.get_guarantee_outcome()?.err()?;
             matches!(refusal.reason, Reason::Overloaded | Reason::RateLimited).then_some(refusal)
         };
+        let record_cosignature = async {
+            job.wait_until(JobState::is_cosigned).await;
+            reservation.record_cosignature();
+            pending().await
+        };
         tokio::select! {
             biased;
+            never = record_cosignature => never,
             () = sleep_until(job.release_deadline) => Reason::NotAssigned.into(),
             refusal = job.wait_for(get_group_refusal) => refusal,
             () = reservation.follow_queue(|has_cpu| job.update(|state| state.set_has_cpu(has_cpu))) => {

@@ -4,7 +4,7 @@
 
 use std::{convert::Infallible, future::pending, sync::Arc};
 
-use coreguard_network::{Endpoint, TrafficClass};
+use coreguard_network::{Endpoint, SendHalf, TrafficClass};
 use coreguard_protocol::{
     Reason, ValIndex, VerifiedGuarantee, codec,
     messages::{GroupUpdate, MAX_STATUS_LEN, ReportSignature, kind},
@@ -86,6 +86,21 @@ impl GroupUpdates {
             .await?;
         // It stays open for the whole scatter, so its pings would grow with a backlog.
         stream.set_dormant(true);
+        let (mut sender, mut replies) = stream.split();
+        // A refusal arrives on `replies`, also while there is nothing to send.
+        let end = async { Ok(replies.receive_end().await?) };
+        let updates = self.write_updates(job, signed, receiver, finished, &mut sender);
+        tokio::try_join!(biased; end, updates).map(drop)
+    }
+
+    async fn write_updates(
+        &self,
+        job: &Job,
+        signed: ReportSignature,
+        receiver: ValIndex,
+        finished: &CancellationToken,
+        stream: &mut SendHalf,
+    ) -> Result<(), RequestError> {
         stream.send(codec::encode(&job.package.hash())).await?;
         let is_released =
             job.assignment.check_release(self.chain.parameters(), self.chain.now()).is_ok();
@@ -124,7 +139,7 @@ impl GroupUpdates {
             }
             if is_last {
                 stream.finish();
-                return Ok(stream.receive_end().await?);
+                return Ok(());
             }
             finished.run_until_cancelled(assurances.changed()).await;
         }

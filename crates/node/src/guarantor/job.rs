@@ -156,6 +156,10 @@ impl JobState {
         self.signatures.get(&signer).copied()
     }
 
+    pub fn is_cosigned(&self) -> bool {
+        self.signatures.keys().any(|&signer| signer != self.own_index)
+    }
+
     /// Returns this guarantor's signature, or why there will be none.
     pub fn get_signature_outcome(&self) -> Option<Result<ReportSignature, Refusal>> {
         match self.get_signature(self.own_index) {

@@ -141,7 +141,12 @@ impl Guarantor {
     pub async fn handle_group_updates(&self, request: &mut Request) -> Result<(), RequestError> {
         let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
         let (job, sender) = self.jobs.find_shared_job(package_hash, request.peer).await?;
-        self.group.receive_updates(&job, sender, request).await
+        tokio::select! {
+            biased;
+            result = self.group.receive_updates(&job, sender, request) => result,
+            // The sender then repeats its updates, which the new job lacks.
+            () = self.jobs.wait_until_replaced(&job) => Err(Reason::NotFound.into()),
+        }
     }
 
     /// Serves CE 242.

@@ -75,6 +75,18 @@ impl JobTable {
         timeout(JOB_ARRIVAL_TIMEOUT, search).await.ok()
     }
 
+    /// Returns once `job` has failed and its package has a new job in the same assignment.
+    pub async fn wait_until_replaced(&self, job: &Arc<Job>) {
+        let key = (job.package.hash(), job.assignment.guarantee_slot());
+        loop {
+            let job_created = self.job_created.notified();
+            if self.jobs.lock().get(&key).is_some_and(|current| !Arc::ptr_eq(current, job)) {
+                return;
+            }
+            job_created.await;
+        }
+    }
+
     pub fn list_timelines(&self) -> Vec<Timeline> {
         let (now, jobs) = (Instant::now(), self.jobs.lock());
         jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()

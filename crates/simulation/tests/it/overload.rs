@@ -24,7 +24,7 @@ use coreguard_simulation::{
 use futures::future::join_all;
 use tokio::{
     task::JoinHandle,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::support::*;
@@ -64,7 +64,16 @@ impl Builder {
 
     /// Submits one package in the background.
     fn offer(&self, cluster: &mut Cluster, refine_time: Duration) -> JoinHandle<Option<Duration>> {
-        let (client, package) = (self.client.clone(), self.prepare(cluster, 1_000, refine_time));
+        self.offer_large(cluster, 1_000, refine_time)
+    }
+
+    fn offer_large(
+        &self,
+        cluster: &mut Cluster,
+        len: usize,
+        refine_time: Duration,
+    ) -> JoinHandle<Option<Duration>> {
+        let (client, package) = (self.client.clone(), self.prepare(cluster, len, refine_time));
         let attempt_count = self.attempt_count.clone();
         let options = SubmitOptions {
             timeout: 5 * SLOT,
@@ -153,15 +162,66 @@ fn five_times_the_cpu_time_keeps_the_throughput_and_ends_within_two_slots() {
     run_with(build_config(), async |cluster| check_overload(cluster, SLOT * 5 / 2, 3..=5).await);
 }
 
+/// Lengthens each refine on the current guarantors of core 0 by `extra_percents` of a slot.
+fn slow_down_group(cluster: &Cluster, extra_percents: [u32; 3]) {
+    for (host, percent) in cluster.get_guarantors(0).into_iter().zip(extra_percents) {
+        let delay_refine = move || delay_current_job(SLOT * percent / 100);
+        cluster.get_host(host).behavior.lock().on_refine = Some(Arc::new(delay_refine));
+    }
+}
+
+/// Offers one package of `refine_time` per slot to each core, for `slot_count` slots.
+async fn offer_to_both_cores(
+    cluster: &mut Cluster,
+    refine_time: Duration,
+    slot_count: u32,
+) -> Offers {
+    let builders = [0, 1].map(|core| Builder::new(cluster, get_builder_key(), core));
+    let mut offers = Offers::new();
+    for _ in 0..slot_count {
+        offers.extend(builders.iter().map(|builder| builder.offer(cluster, refine_time)));
+        cluster.wait_slots(1).await;
+    }
+    offers
+}
+
+#[test]
+fn group_with_a_starved_and_a_slow_member_skips_no_package() {
+    for extra_percents in [[0, 60, 900], [0, 80, 900], [30, 70, 100], [70, 70, 70]] {
+        run_with(build_config(), async |cluster| {
+            slow_down_group(cluster, extra_percents);
+            let offers = offer_to_both_cores(cluster, SLOT / 2, 3 * ROTATION_SLOTS).await;
+            let (offered_count, latencies) = (offers.len(), collect_latencies(offers).await);
+            assert_eq!(latencies.len(), offered_count, "{extra_percents:?}: {latencies:?}");
+        });
+    }
+}
+
+#[test]
+fn packages_without_a_cosigner_leave_memory_for_later_ones() {
+    let mut config = build_config();
+    config.parameters.rotation_slots = 60;
+    config.settings.package_memory_mib = NonZeroU32::new(16).unwrap();
+    run_with(config, async |cluster| {
+        slow_down_group(cluster, [0, 10_000, 10_000]);
+        let builder = Builder::new(cluster, get_builder_key(), 0);
+        for _ in 0..12 {
+            drop(builder.offer_large(cluster, 500_000, LIGHT_REFINE_TIME));
+            cluster.wait_slots(1).await;
+        }
+        let lead = cluster.get_guarantors(0)[0];
+        let package = builder.prepare(cluster, 500_000, LIGHT_REFINE_TIME);
+        let _ = timeout(SLOT, submit_to(&builder.client, lead, &package.signed)).await;
+        assert!(cluster.observer.has_signed(lead, &package));
+    });
+}
+
 #[test]
 fn guarantors_of_unequal_speed_keep_choosing_alike() {
     let mut config = build_config();
     config.parameters.rotation_slots = 60;
     run_with(config, async |cluster| {
-        for (host, extra_ms) in cluster.get_guarantors(0).into_iter().zip([0, 900, 1_900]) {
-            let delay_refine = move || delay_current_job(Duration::from_millis(extra_ms));
-            cluster.get_host(host).behavior.lock().on_refine = Some(Arc::new(delay_refine));
-        }
+        slow_down_group(cluster, [0, 15, 32]);
         let (builder, mut offers) = (Builder::new(cluster, get_builder_key(), 0), Offers::new());
         for _ in 0..40 {
             offers.push(builder.offer(cluster, SLOT * 9 / 4));

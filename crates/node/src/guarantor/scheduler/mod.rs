@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub use self::queue::{AccountKey, Claim, Phase};
+pub use self::queue::{AccountKey, CATCH_UP_SLOTS, Claim, Phase};
 use self::queue::{EntryId, MAX_STARTED_COUNT, Queue, Time};
 use crate::chain::Chain;
 
@@ -112,6 +112,22 @@ impl Reservation<'_> {
     /// Returns whether some CPU computes no package.
     pub fn has_spare_cpu(&self) -> bool {
         self.scheduler.queue.borrow().has_spare_cpu()
+    }
+
+    /// Notes that a co-guarantor has signed, so that this guarantor's signature completes a guarantee.
+    pub fn record_cosignature(&self) {
+        self.scheduler.update(|queue| queue.record_cosignature(self.id));
+    }
+
+    /// Returns when the queue takes back the memory of a finished reservation.
+    pub async fn wait_until_evicted(&self) {
+        let mut receiver = self.scheduler.queue.subscribe();
+        drop(receiver.wait_for(|queue| queue.get_phase(self.id) == Phase::Cancelled).await);
+    }
+
+    /// Keeps the memory of a finished reservation until it is dropped.
+    pub fn record_guarantee(&self) {
+        self.scheduler.update(|queue| queue.record_guarantee(self.id));
     }
 
     /// Frees the CPU. The memory stays reserved.

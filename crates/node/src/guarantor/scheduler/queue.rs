@@ -4,7 +4,11 @@
 //! depends on the packages, the slot and coarse CPU times, and not on the order of arrival.
 //! `journal/scheduler.md` has the reasons for the rules.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use coreguard_protocol::{CoreIndex, Public, Reason, Refusal, Slot, WorkPackageHash};
 use coreguard_runtime::{ByteBudget, BytePermit};
@@ -20,6 +24,14 @@ const QUANTA_PER_SLOT: u32 = 4;
 const PROTECTED_QUANTA: u32 = 6;
 /// A job that gets no CPU for this long is cancelled, so that its builder can go elsewhere.
 const MAX_WAIT_SLOTS: u32 = 2;
+/// A package that newer ones have passed goes first while it can end within this many slots of the
+/// start of its anchor slot. Preferring older ones too would make every receipt of an overload late.
+pub const CATCH_UP_SLOTS: Slot = 5;
+/// The last quanta of those slots are left for the scatter.
+const SCATTER_QUANTA: u32 = 2;
+/// A builder whose packages run for longer asks for more than one per slot can get. Its backlog
+/// would outlast the overload, so it goes first only to complete a co-guarantor's signature.
+const MAX_SUSTAINABLE_QUANTA: u32 = 5;
 /// A builder's history is forgotten after this many slots without a package.
 const ACCOUNT_RETENTION_SLOTS: Slot = 8;
 
@@ -45,6 +57,8 @@ pub struct Claim {
     pub assignment_end_slot: Slot,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
+    /// The end of its [`CATCH_UP_SLOTS`].
+    pub catch_up_deadline: Instant,
     /// The bytes that its exports and shards occupy, until the entry is removed.
     pub memory_len: usize,
 }
@@ -54,8 +68,10 @@ pub enum Phase {
     Queued,
     Running,
     Paused,
-    /// It holds only memory.
+    /// It holds only memory, and waits for a second signature.
     Computed,
+    /// It holds only memory, until its scatter ends.
+    Guaranteed,
     Cancelled,
 }
 
@@ -81,6 +97,8 @@ struct Entry {
     /// Present if it is committed: the `run_time` up to which no package of its builder preempts it.
     /// Otherwise no package that takes longer than a slot would ever finish.
     protection_end: Option<Duration>,
+    /// Whether a co-guarantor has signed it.
+    is_cosigned: bool,
 }
 
 #[derive(Default)]
@@ -91,6 +109,10 @@ struct Account {
     recent_run_time: Duration,
     /// The `run_time` of its last computed job.
     last_job_time: Duration,
+    /// The anchors of its computed jobs, within `CATCH_UP_SLOTS`.
+    computed_anchor_slots: BTreeSet<Slot>,
+    /// Its newest anchor when one of its jobs last ran beyond `MAX_SUSTAINABLE_QUANTA`.
+    overload_anchor_slot: Option<Slot>,
 }
 
 /// The least rank runs first. Fields compare in order, and `false` precedes `true`.
@@ -100,6 +122,8 @@ struct Rank {
     /// The builder's `recent_run_time`, in quanta.
     used_quanta: u128,
     is_preemptible: bool,
+    /// The anchor of an overdue package, and `Slot::MAX` for others.
+    overdue_anchor_slot: Slot,
     anchor_slot: Reverse<Slot>,
     package_hash: WorkPackageHash,
 }
@@ -120,16 +144,22 @@ impl Queue {
 
     /// Accounts for the time since the last call. It precedes every other input.
     pub fn advance_time(&mut self, time: Time) {
-        let elapsed = time.instant - self.time.instant;
+        let (elapsed, quantum) = (time.instant - self.time.instant, self.get_quantum());
         for entry in self.entries.values_mut().filter(|entry| entry.phase == Phase::Running) {
             (entry.run_time, entry.wait_start) = (entry.run_time + elapsed, time.instant);
-            self.accounts.entry(entry.claim.account).or_default().recent_run_time += elapsed;
+            let account = self.accounts.entry(entry.claim.account).or_default();
+            account.recent_run_time += elapsed;
+            if entry.run_time > quantum * MAX_SUSTAINABLE_QUANTA {
+                account.overload_anchor_slot = Some(account.newest_anchor_slot);
+            }
         }
         let (slot, slot_count) = (self.slot_duration, time.slot.saturating_sub(self.time.slot));
         if slot_count > 0 {
             self.accounts.retain(|key, account| {
                 account.recent_run_time =
                     account.recent_run_time.min(slot).saturating_sub(slot / 2 * slot_count);
+                (account.computed_anchor_slots)
+                    .retain(|&anchor_slot| time.slot.abs_diff(anchor_slot) < CATCH_UP_SLOTS);
                 time.slot.abs_diff(account.last_arrival_slot) <= ACCOUNT_RETENTION_SLOTS
                     || self.entries.values().any(|entry| entry.claim.account == *key)
             });
@@ -172,19 +202,35 @@ impl Queue {
         self.record_arrival(&claim);
         let (id, wait_start) = (EntryId(self.next_id), self.time.instant);
         self.next_id += 1;
-        let (phase, run_time) = (Phase::Queued, Duration::ZERO);
-        self.entries.insert(
-            id,
-            Entry { claim, phase, memory: None, run_time, wait_start, protection_end: None },
-        );
+        let entry = Entry {
+            claim,
+            phase: Phase::Queued,
+            memory: None,
+            run_time: Duration::ZERO,
+            wait_start,
+            protection_end: None,
+            is_cosigned: false,
+        };
+        self.entries.insert(id, entry);
         id
+    }
+
+    pub fn record_cosignature(&mut self, id: EntryId) {
+        self.entries.entry(id).and_modify(|entry| entry.is_cosigned = true);
+    }
+
+    /// Keeps the memory of `id`, which is computed, until it is removed.
+    pub fn record_guarantee(&mut self, id: EntryId) {
+        self.entries.entry(id).and_modify(|entry| entry.phase = Phase::Guaranteed);
     }
 
     /// Frees the CPU and the thread of `id`, but not its memory.
     pub fn finish(&mut self, id: EntryId) {
         let entry = self.entries.get_mut(&id).expect("an entry lasts until `remove`");
         entry.phase = Phase::Computed;
-        self.accounts.entry(entry.claim.account).or_default().last_job_time = entry.run_time;
+        let account = self.accounts.entry(entry.claim.account).or_default();
+        account.last_job_time = entry.run_time;
+        account.computed_anchor_slots.insert(entry.claim.anchor_slot);
     }
 
     pub fn remove(&mut self, id: EntryId) {
@@ -195,12 +241,8 @@ impl Queue {
     /// an entry waits. Returns whether any phase changed.
     pub fn schedule(&mut self) -> bool {
         let previous_phases = self.list_phases();
-        let max_wait = self.slot_duration * MAX_WAIT_SLOTS;
-        for entry in self.entries.values_mut() {
-            if entry.needs_cpu() && self.time.instant >= entry.wait_start + max_wait {
-                entry.cancel();
-            }
-        }
+        self.cancel_starved_entries();
+        self.limit_unguaranteed_memory();
         let mut order: Vec<_> = (self.entries.iter())
             .filter(|(_, entry)| entry.needs_cpu())
             .map(|(&id, entry)| (self.get_rank(entry), id))
@@ -246,6 +288,37 @@ impl Queue {
         self.entries.values().map(|entry| entry.phase).collect()
     }
 
+    fn get_quantum(&self) -> Duration {
+        self.slot_duration / QUANTA_PER_SLOT
+    }
+
+    fn cancel_starved_entries(&mut self) {
+        let max_wait = self.slot_duration * MAX_WAIT_SLOTS;
+        let starved = self.entries.iter().filter(|(_, entry)| {
+            entry.needs_cpu()
+                && self.time.instant >= entry.wait_start + max_wait
+                && !self.is_overdue(entry)
+        });
+        for id in Vec::from_iter(starved.map(|(&id, _)| id)) {
+            self.entries.entry(id).and_modify(Entry::cancel);
+        }
+    }
+
+    /// Packages that wait for a second signature keep half of the memory, the last computed ones first.
+    /// A guarantor that outruns its group would otherwise fill all of it, until its rotation ends.
+    fn limit_unguaranteed_memory(&mut self) {
+        let computed = self.entries.values_mut().filter(|entry| entry.phase == Phase::Computed);
+        let mut computed = Vec::from_iter(computed);
+        computed.sort_by_key(|entry| Reverse(entry.wait_start));
+        let mut kept_len = 0;
+        for entry in computed {
+            match kept_len < self.memory.capacity() / 2 {
+                true => kept_len += entry.claim.memory_len,
+                false => entry.cancel(),
+            }
+        }
+    }
+
     fn record_arrival(&mut self, claim: &Claim) {
         let account = self.accounts.entry(claim.account).or_default();
         account.newest_anchor_slot = account.newest_anchor_slot.max(claim.anchor_slot);
@@ -269,7 +342,7 @@ impl Queue {
     /// Commits each job that runs while it is fresh, unless it has preempted a committed one. That
     /// one is protected again once the newer has run for a quantum without finishing.
     fn update_protections(&mut self) {
-        let quantum = self.slot_duration / QUANTA_PER_SLOT;
+        let quantum = self.get_quantum();
         let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
         for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
             let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
@@ -294,14 +367,34 @@ impl Queue {
             && claim.anchor_slot.saturating_add(1) >= self.time.slot
     }
 
+    /// Returns whether `entry` is worth the delay of its builder's newer packages: it lacks only this
+    /// signature, or spare CPU time has not sufficed for it. That holds for one of each anchor slot.
+    fn is_overdue(&self, entry: &Entry) -> bool {
+        let Claim { account: key, anchor_slot, catch_up_deadline, .. } = entry.claim;
+        let account = &self.accounts[&key];
+        let remaining_time = match entry.phase {
+            // An estimate that rises must not waste what has been computed.
+            Phase::Running => Duration::ZERO,
+            _ => {
+                self.estimate_job_time(key).saturating_sub(entry.run_time)
+                    + self.get_quantum() * SCATTER_QUANTA
+            }
+        };
+        let is_passed_over = anchor_slot.saturating_add(1) < self.time.slot
+            && account.overload_anchor_slot < Some(anchor_slot);
+        (entry.is_cosigned || is_passed_over)
+            && self.time.instant + remaining_time < catch_up_deadline
+            && !account.computed_anchor_slots.contains(&anchor_slot)
+    }
+
     fn get_rank(&self, entry: &Entry) -> Rank {
-        let claim = &entry.claim;
-        let quantum = self.slot_duration / QUANTA_PER_SLOT;
+        let (claim, quantum) = (&entry.claim, self.get_quantum());
         let recent_run_time = self.accounts[&claim.account].recent_run_time;
         Rank {
             is_for_earlier_core: self.time.slot >= claim.assignment_end_slot,
             used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
             is_preemptible: !entry.is_protected(),
+            overdue_anchor_slot: if self.is_overdue(entry) { claim.anchor_slot } else { Slot::MAX },
             anchor_slot: Reverse(claim.anchor_slot),
             package_hash: claim.package_hash,
         }

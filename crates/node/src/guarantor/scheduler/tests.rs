@@ -38,6 +38,8 @@ impl Harness {
             package_hash: [hash_byte; 32].into(),
             assignment_end_slot: ASSIGNMENT_END_SLOT,
             release_deadline: self.start_instant + Duration::from_millis(release_ms),
+            catch_up_deadline: self.start_instant
+                + Duration::from_millis(u64::from(anchor_slot + CATCH_UP_SLOTS) * SLOT_MS),
             memory_len: 1,
         }
     }
@@ -81,7 +83,7 @@ fn waiting_packages_run_by_newest_anchor_and_then_by_hash() {
     let mut harness = Harness::new(1);
     harness.advance_to(5 * SLOT_MS);
     let ids =
-        [(5, 9), (3, 1), (5, 3), (5, 2)].map(|(anchor, hash)| harness.insert(1, anchor, hash));
+        [(5, 9), (4, 1), (5, 3), (5, 2)].map(|(anchor, hash)| harness.insert(1, anchor, hash));
     for index in [0, 3, 2, 1] {
         assert_eq!(harness.queue.get_phase(ids[index]), Running);
         harness.finish(ids[index]);
@@ -179,6 +181,48 @@ fn package_without_a_cpu_for_two_slots_is_cancelled() {
 }
 
 #[test]
+fn cosigned_packages_go_first_by_oldest_anchor_while_they_can_end_in_time() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(5 * SLOT_MS);
+    let ids = [5, 4, 3, 0].map(|anchor| harness.insert(1, anchor, 1));
+    let newest = harness.insert(1, 6, 1);
+    ids[1..].iter().for_each(|&id| harness.queue.record_cosignature(id));
+    for id in [ids[0], ids[2], ids[1], newest, ids[3]] {
+        assert_eq!(harness.queue.get_phase(id), Running);
+        harness.finish(id);
+    }
+}
+
+#[test]
+fn package_that_was_passed_over_goes_first_unless_its_builder_asks_for_too_much() {
+    for (job_ms, expected) in [(7_500, [Running, Queued]), (7_501, [Queued, Running])] {
+        let mut harness = Harness::new(1);
+        harness.advance_to(SLOT_MS);
+        let [first, passed_over] = [1, 0].map(|anchor| harness.insert(1, anchor, 1));
+        harness.advance_to(2 * SLOT_MS);
+        let newest = harness.insert(1, 2, 1);
+        harness.advance_to(SLOT_MS + job_ms);
+        harness.finish(first);
+        assert_eq!(harness.get_phases([passed_over, newest]), expected, "{job_ms}");
+    }
+}
+
+#[test]
+fn packages_without_a_guarantee_keep_half_of_the_memory() {
+    let mut harness = Harness::new(1);
+    let ids = [0, 1, 2, 3].map(|index| {
+        let id = harness.insert_claim(Claim { memory_len: 25, ..harness.build_claim(1, 0, index) });
+        harness.advance_to(u64::from(index) * 100);
+        harness.finish(id);
+        if index == 0 {
+            harness.queue.record_guarantee(id);
+        }
+        id
+    });
+    assert_eq!(harness.get_phases(ids), [Guaranteed, Cancelled, Computed, Computed]);
+}
+
+#[test]
 fn memory_is_granted_in_the_order_of_the_queue() {
     let mut harness = Harness::new(3);
     let [first, large, small] = [(1, 60), (2, 60), (3, 10)].map(|(hash, memory_len)| {
@@ -195,7 +239,7 @@ fn memory_is_granted_in_the_order_of_the_queue() {
 fn backlog_is_cancelled_if_a_fresh_package_needs_its_memory() {
     let mut harness = Harness::new(1);
     harness.advance_to(5 * SLOT_MS);
-    let ids = [2, 5].map(|anchor| {
+    let ids = [0, 5].map(|anchor| {
         harness.insert_claim(Claim { memory_len: 60, ..harness.build_claim(1, anchor, 1) })
     });
     assert_eq!(harness.get_phases(ids), [Cancelled, Running]);
