@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
     ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Quota, Reason, Refusal, SEGMENT_LEN,
     Slot, WorkPackageHash,
@@ -40,6 +41,7 @@ pub struct Admission {
     scheduler: Arc<Scheduler>,
     overload: Arc<OverloadCounters>,
     denied_builders: BTreeSet<Public>,
+    link_mbit: u32,
     rate_limiter: Mutex<RateLimiter>,
 }
 
@@ -73,6 +75,7 @@ impl Admission {
             scheduler,
             overload,
             denied_builders: settings.denied_builders.iter().copied().collect(),
+            link_mbit: settings.link_mbit.get(),
             rate_limiter: Mutex::new(RateLimiter::new(handles.chain.timing.slot, Instant::now())),
         }
     }
@@ -208,17 +211,21 @@ impl Admission {
         (rate_limiter.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         if !is_share {
-            let receiving_anchors: Vec<_> = (jobs.values())
+            // A transfer from a slow peer leaves the link free, and may never reach the CPU.
+            let receiving_jobs: Vec<_> = (jobs.values())
                 .filter(|job| {
-                    job.claim.account == account && job.read(JobState::get_source_count) > 0
+                    job.claim.account == account
+                        && job.read(JobState::get_source_count) > 0
+                        && job.get_age() < self.chain.timing.overload_retry_delay
                 })
-                .map(|job| job.claim.anchor_slot)
                 .collect();
             // The queue orders no transfers, so a backlog would take the link from the newest package.
-            if !arrival.is_recent() && !receiving_anchors.is_empty() {
-                return Err(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay));
+            if !arrival.is_recent() && !receiving_jobs.is_empty() {
+                let len = receiving_jobs.iter().map(|job| job.package.max_bundle_len()).sum();
+                return Err(Reason::Overloaded.retry_after(get_transfer_time(len, self.link_mbit)));
             }
-            let preceding = receiving_anchors.iter().filter(|&&other| other >= anchor_slot);
+            let preceding =
+                receiving_jobs.iter().filter(|job| job.claim.anchor_slot >= anchor_slot);
             self.scheduler.check_admission(claim, preceding.count() as u32)?;
             self.check_load(arrival, jobs.values())?;
         }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use coreguard_client::{Client, EventKind, SubmitOptions};
-use coreguard_network::get_transfer_time;
+use coreguard_network::{get_transfer_time, simulation::Link};
 use coreguard_protocol::{
     ChainView, CoreIndex, Quota, Reason, SigningKey, development, messages::CoreQueue,
 };
@@ -314,6 +314,22 @@ fn backlog_of_large_packages_leaves_the_link_to_the_newest_one() {
         let backlog_time = get_transfer_time(backlog.len() * len, cluster.link.mbit as u32);
         assert!(latency < baseline + backlog_time, "{latency:?}, {baseline:?}");
         assert_eq!(results[..4].iter().flatten().count(), 1);
+    });
+}
+
+#[test]
+fn slow_transfer_does_not_keep_an_old_package_out() {
+    run_with(build_config(), async |cluster| {
+        let (builder, group) =
+            (Builder::new(cluster, get_builder_key(), 0), cluster.get_guarantors(0));
+        let old = builder.prepare(cluster, 1_000, LIGHT_REFINE_TIME);
+        cluster.wait_slots(2).await;
+        cluster.network.set_link(group[0], Link { mbit: 1, ..cluster.link });
+        let (client, slow) =
+            (cluster.create_client(), builder.prepare(cluster, 3_000_000, LIGHT_REFINE_TIME));
+        tokio::spawn(async move { submit_to(&client, group[0], &slow.signed).await });
+        sleep(SLOT / 2).await;
+        submit_to(&builder.client, group[1], &old.signed).await.unwrap();
     });
 }
 
