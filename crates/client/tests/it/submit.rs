@@ -178,7 +178,7 @@ async fn invalid_packages_fail_with_their_reasons() {
 async fn timeout_names_the_guarantors_that_were_tried() {
     let genesis = Genesis::new(get_parameters(6));
     let (client, work) = (genesis.create_client(0), PackageBuilder::compute(0).build().unwrap());
-    let options = SubmitOptions { timeout: Duration::from_millis(100), ..Default::default() };
+    let options = SubmitOptions { timeout: Duration::from_secs(1), ..Default::default() };
     let error = client.submit_work(&work, &get_builder_key(), 0, &[], options).await.unwrap_err();
     let SubmitError::Timeout { guarantee: None, last_events, .. } = &error else {
         panic!("{error}")
