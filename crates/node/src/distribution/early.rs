@@ -13,8 +13,9 @@ use futures::FutureExt;
 
 use super::{
     Distributor, ScatterTask,
-    targets::{Duty, list_targets},
+    targets::list_targets,
 };
+use crate::timing::get_knob;
 
 /// Fewer bytes take less time on the wire than their extra message takes on the CPUs.
 const MIN_EARLY_LEN: usize = 8 << 10;
@@ -26,6 +27,7 @@ const MIN_EARLY_LEN_BESIDE_REFINE: usize = 512 << 10;
 pub enum EarlyShards<'a> {
     DuringRefine { bundle_shards: &'a BundleShards, has_spare_cpu: bool },
     AfterRefine(&'a BundleShards, &'a SegmentShards),
+    Extension(&'a BundleShards, &'a SegmentShards),
 }
 
 /// The pushes of one package that have begun. Dropping it makes the assurers discard their bytes.
@@ -59,13 +61,15 @@ impl Distributor {
         else {
             return;
         };
+        let is_extension = matches!(shards, EarlyShards::Extension(..));
         let (bundle_shards, segment_shards, is_worthwhile) = match shards {
             EarlyShards::DuringRefine { bundle_shards, has_spare_cpu } => {
                 let min_len =
-                    if has_spare_cpu { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
+                    if has_spare_cpu || get_knob("X_EARLY", 0) > 0 { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
                 (bundle_shards, None, bundle_shard_len >= min_len)
             }
-            EarlyShards::AfterRefine(bundle_shards, segment_shards) => (
+            EarlyShards::AfterRefine(bundle_shards, segment_shards)
+            | EarlyShards::Extension(bundle_shards, segment_shards) => (
                 bundle_shards,
                 Some(segment_shards),
                 bundle_shard_len + segment_shards_len >= MIN_EARLY_LEN,
@@ -76,11 +80,44 @@ impl Distributor {
         }
         let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };
         let header = codec::encode(&task.header);
-        for target in list_targets(parameters, task.header.core, task.group, task.own_index, None) {
+        let targets = task.targets.get_or_insert_with(|| {
+            let mut targets =
+                list_targets(parameters, task.header.core, task.group, task.own_index, None);
+            let get_rtt = |target: &super::targets::Target| {
+                let peer = holders.get_validator(target.validators.start).to_peer();
+                let state = self.endpoint.get_peer_state(&peer.id);
+                match target.validators.start == task.own_index {
+                    true => std::time::Duration::ZERO,
+                    false => (state.rtt.filter(|_| state.is_connected))
+                        .unwrap_or(std::time::Duration::MAX),
+                }
+            };
+            let order = get_knob("X_ORDER", 0);
+            if order > 0 {
+                targets.sort_by_cached_key(|target| (target.duty, get_rtt(target)));
+            }
+            let wave = get_knob("X_WAVE", 341) as usize;
+            targets.iter_mut().skip(wave).for_each(|target| target.is_immediate = false);
+            let wave = wave.min(targets.len() / 3);
+            match order {
+                1 => targets[..wave].reverse(),
+                3 => targets[..wave].sort_by_key(|target| {
+                    (target.validators.start + 1023 - task.header.core * 3) % 1023
+                }),
+                _ => {}
+            }
+            targets
+        });
+        if is_extension {
+            let count = get_knob("X_WAVE2", 393) as usize;
+            targets.iter_mut().take(count).for_each(|target| target.is_immediate = true);
+        }
+        let bundle_count = get_knob("X_BUNDLES", 0) as usize;
+        for (position, target) in targets.iter().enumerate() {
             let validator = target.validators.start;
             if validator == task.own_index
                 || task.collector.borrow().contains(validator)
-                || target.duty != Duty::Own
+                || !(target.is_immediate || segment_shards.is_none() && position < bundle_count)
             {
                 continue;
             }

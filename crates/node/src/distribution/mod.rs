@@ -55,6 +55,7 @@ pub struct ScatterTask<'a, G> {
     pub group_view: watch::Receiver<G>,
     pub collector: &'a Collector,
     pub early_pushes: early::EarlyPushes,
+    pub targets: Option<Vec<targets::Target>>,
 }
 
 /// What a guarantor knows about the other two.

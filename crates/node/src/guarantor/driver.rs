@@ -75,6 +75,7 @@ impl Driver {
         let result = tokio::select! {
             biased;
             result = self.run_stages(&job) => result.map_err(|error| error.0),
+            never = self.group.announce_refine(&job) => match never {},
             never = self.group.audit_assurances(&job) => match never {},
         };
         job.update(|state| state.handle_end(result));
@@ -96,6 +97,16 @@ impl Driver {
 
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
+        if !job.get_timeline().is_lead {
+            // Reproduces the spread of real machines: exponential, and equal in every run.
+            static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+            let count = COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            let seed = count * 1024 + u64::from(job.assignment.own_index);
+            let mut rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(seed);
+            let uniform: f64 = rand::Rng::random_range(&mut rng, 0.01..1.0);
+            let mean = std::time::Duration::from_millis(crate::timing::get_knob("X_LATE", 0));
+            tokio::time::sleep(mean.mul_f64(-uniform.ln())).await;
+        }
         let bundle = job.update(JobState::begin_computation);
 
         let reservation = self.scheduler.reserve(job.claim);

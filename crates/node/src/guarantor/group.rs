@@ -40,6 +40,22 @@ impl GroupUpdates {
         pending().await
     }
 
+    /// Tells the co-guarantors when refine has ended.
+    pub async fn announce_refine(&self, job: &Job) -> Infallible {
+        job.wait_until(|state| state.refined.contains(&job.assignment.own_index)).await;
+        for receiver in job.assignment.get_co_guarantors() {
+            let peer = job.assignment.get_peer(receiver);
+            let open = self.endpoint.open(&peer, kind::UPDATE_GROUP, TrafficClass::Critical);
+            if let Ok(mut stream) = open.await {
+                let messages =
+                    [codec::encode(&job.package.hash()), codec::encode(&GroupUpdate::Refined)];
+                let _ = stream.send_all(messages).await;
+                stream.finish();
+            }
+        }
+        pending().await
+    }
+
     /// Sends `signed` and later updates to both co-guarantors until `work` ends.
     pub async fn inform_group_during<T>(
         self: &Arc<Self>,
@@ -166,6 +182,7 @@ impl GroupUpdates {
                     }
                     job.set_guarantee(guarantee);
                 }
+                GroupUpdate::Refined => drop(job.update(|state| state.refined.insert(sender))),
                 GroupUpdate::Assured(batch) => {
                     job.collector.insert(batch, Provenance::Forwarded(sender))
                 }

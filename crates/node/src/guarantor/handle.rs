@@ -159,6 +159,7 @@ impl Job {
             group_view: self.state.subscribe(),
             collector: &self.collector,
             early_pushes: Default::default(),
+            targets: None,
         }
     }
 

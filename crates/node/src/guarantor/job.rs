@@ -12,6 +12,7 @@ use crate::distribution::{GroupView, Presence};
 
 pub struct JobState {
     own_index: ValIndex,
+    pub refined: std::collections::BTreeSet<ValIndex>,
     /// Whether the signing log held the package at admission.
     was_signed: bool,
     stage: Stage,
@@ -57,6 +58,7 @@ impl JobState {
     pub fn new(own_index: ValIndex, was_signed: bool) -> Self {
         Self {
             own_index,
+            refined: Default::default(),
             was_signed,
             stage: Stage::Receiving(Reception::default()),
             signatures: BTreeMap::new(),
@@ -87,6 +89,10 @@ impl JobState {
             Stage::Verified(bundle) => bundle,
             _ => unreachable!("only the driver leaves `Stage::Verified`"),
         }
+    }
+
+    pub fn handle_own_refine(&mut self) {
+        self.refined.insert(self.own_index);
     }
 
     pub fn set_has_cpu(&mut self, has_cpu: bool) {

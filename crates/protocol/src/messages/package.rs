@@ -114,6 +114,8 @@ pub enum GroupUpdate {
     Guaranteed(Box<ReportGuarantee>),
     /// Assurances that the sender collected since its last update.
     Assured(Vec<Assurance>),
+    /// The sender has begun to send its segment shards.
+    Refined,
 }
 
 /// How far a package has come at one guarantor.
