@@ -96,6 +96,12 @@ impl Driver {
     }
 
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
+        if crate::timing::get_knob("X_COLD", 0) > 0 {
+            let len = job.claim.memory_len * 5 / 4;
+            let prefault = move || coreguard_coding::prefault_memory(len);
+            let pool = coreguard_runtime::Pool::Background;
+            self.supervisor.spawn("prefault", coreguard_runtime::run_blocking(pool, prefault));
+        }
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
         if !job.get_timeline().is_lead {
             // Reproduces the spread of real machines: exponential, and equal in every run.
