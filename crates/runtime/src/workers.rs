@@ -104,7 +104,11 @@ impl PausablePool {
         if INLINE_LATENCY.get().is_some() {
             return Ok(Self { threads: None });
         }
-        let threads = ThreadPool::new(name, thread_count, || ());
+        let threads = ThreadPool::new(name, thread_count, || {
+            if let Ok(niceness) = std::env::var("X_NICE") {
+                let _ = rustix::process::nice(niceness.parse().unwrap_or(0));
+            }
+        });
         threads.start_threads(usize::MAX)?;
         Ok(Self { threads: Some(threads) })
     }

@@ -75,6 +75,7 @@ impl Driver {
         let result = tokio::select! {
             biased;
             result = self.run_stages(&job) => result.map_err(|error| error.0),
+            never = self.trace(&job) => never,
             never = self.group.announce_refine(&job) => match never {},
             never = self.group.audit_assurances(&job) => match never {},
         };
@@ -93,6 +94,31 @@ impl Driver {
             }
         }
         self.events.emit(Event::PackageFinished(Box::new(timeline)));
+    }
+
+    async fn trace<T>(&self, job: &Job) -> T {
+        use std::io::Write;
+        if let Ok(path) = std::env::var("X_TRACE") {
+            job.wait_until(|state| state.refined.contains(&job.assignment.own_index)).await;
+            let start = tokio::time::Instant::now();
+            let first = self.distributor.endpoint.get_stats().sent_bytes;
+            let time = self.chain.now().as_millis() % 100_000;
+            let mut line = format!("{time} v{} lead={}", job.assignment.own_index, job.get_timeline().is_lead);
+            for step in 1..=12 {
+                sleep_until(start + std::time::Duration::from_millis(50) * step).await;
+                let sent = (self.distributor.endpoint.get_stats().sent_bytes - first) / 100_000;
+                let flag = job.read(|state| match (state.guarantee(), state.get_signature(job.assignment.own_index)) {
+                    (Some(_), Some(_)) => "G",
+                    (_, Some(_)) => "S",
+                    _ => "",
+                });
+                let set = job.collector.borrow();
+                line += &format!(" {flag}{sent}/{}/{}", set.collected().len(), set.len());
+            }
+            let mut file = std::fs::File::options().append(true).create(true).open(path).unwrap();
+            file.write_all((line + "\n").as_bytes()).unwrap();
+        }
+        std::future::pending().await
     }
 
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
