@@ -55,7 +55,7 @@ impl EarlyPushes {
 impl Distributor {
     /// Queues the rows that `task.early_pushes` still lacks, for this guarantor's own third.
     /// Any failure only means that the assurer gets its whole shard later.
-    pub fn send_early<G>(&self, task: &mut ScatterTask<'_, G>, shards: EarlyShards<'_>) {
+    pub fn send_early<G: super::GroupView>(&self, task: &mut ScatterTask<'_, G>, shards: EarlyShards<'_>) {
         let parameters = self.chain.parameters();
         let Some([bundle_shard_len, segment_shards_len]) = task.header.get_part_lens(parameters)
         else {
@@ -83,6 +83,39 @@ impl Distributor {
         let targets = task.targets.get_or_insert_with(|| {
             let mut targets =
                 list_targets(parameters, task.header.core, task.group, task.own_index, None);
+            let distances = task.group_view.borrow().get_distances();
+            if distances.len() == 3 {
+                // Nearest pairs first, up to a wave for each guarantor, and then up to a third.
+                let mut pairs: Vec<_> = (distances.iter())
+                    .flat_map(|(&owner, rtts)| {
+                        (0u16..).zip(rtts).map(move |(validator, &rtt)| (rtt, validator, owner))
+                    })
+                    .collect();
+                pairs.sort_unstable();
+                let (mut owners, mut counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+                for capacity in [get_knob("X_WAVE", 341) as usize, targets.len() / 3] {
+                    for &(_, validator, owner) in &pairs {
+                        let count = counts.entry(owner).or_default();
+                        if *count < capacity && !owners.contains_key(&validator) {
+                            *count += 1;
+                            owners.insert(validator, owner);
+                        }
+                    }
+                }
+                for target in &mut targets {
+                    use super::targets::Duty;
+                    let validator = target.validators.start;
+                    target.owner = owners[&validator];
+                    let backups = task.group.into_iter().filter(|&index| index != target.owner);
+                    let first_backup = backups.clone().nth(usize::from(validator % 2));
+                    target.duty = match task.own_index {
+                        index if index == target.owner => Duty::Own,
+                        index if Some(index) == first_backup => Duty::FirstBackup,
+                        _ => Duty::SecondBackup,
+                    };
+                    target.is_immediate = target.duty == Duty::Own;
+                }
+            }
             let get_rtt = |target: &super::targets::Target| {
                 let peer = holders.get_validator(target.validators.start).to_peer();
                 let state = self.endpoint.get_peer_state(&peer.id);

@@ -60,6 +60,9 @@ pub struct ScatterTask<'a, G> {
 
 /// What a guarantor knows about the other two.
 pub trait GroupView {
+    fn get_distances(&self) -> std::collections::BTreeMap<ValIndex, Vec<u16>> {
+        Default::default()
+    }
     fn get_presence(&self, guarantor: ValIndex) -> Presence;
 }
 

@@ -12,6 +12,7 @@ use crate::distribution::{GroupView, Presence};
 
 pub struct JobState {
     own_index: ValIndex,
+    pub distances: BTreeMap<ValIndex, Vec<u16>>,
     pub refined: std::collections::BTreeSet<ValIndex>,
     /// Whether the signing log held the package at admission.
     was_signed: bool,
@@ -58,6 +59,7 @@ impl JobState {
     pub fn new(own_index: ValIndex, was_signed: bool) -> Self {
         Self {
             own_index,
+            distances: BTreeMap::new(),
             refined: Default::default(),
             was_signed,
             stage: Stage::Receiving(Reception::default()),
@@ -225,6 +227,10 @@ impl JobState {
 }
 
 impl GroupView for JobState {
+    fn get_distances(&self) -> BTreeMap<ValIndex, Vec<u16>> {
+        self.distances.clone()
+    }
+
     fn get_presence(&self, guarantor: ValIndex) -> Presence {
         match self.shares.get(&guarantor) {
             Some(ShareState::Failed(_)) => Presence::Absent,

@@ -116,6 +116,8 @@ pub enum GroupUpdate {
     Assured(Vec<Assurance>),
     /// The sender has begun to send its segment shards.
     Refined,
+    /// The sender's round-trip time to each validator, in milliseconds.
+    Distances(Vec<u16>),
 }
 
 /// How far a package has come at one guarantor.
