@@ -104,11 +104,7 @@ impl PausablePool {
         if INLINE_LATENCY.get().is_some() {
             return Ok(Self { threads: None });
         }
-        let threads = ThreadPool::new(name, thread_count, || {
-            if let Ok(niceness) = std::env::var("X_NICE") {
-                let _ = rustix::process::nice(niceness.parse().unwrap_or(0));
-            }
-        });
+        let threads = ThreadPool::new(name, thread_count, || ());
         threads.start_threads(usize::MAX)?;
         Ok(Self { threads: Some(threads) })
     }

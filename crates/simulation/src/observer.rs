@@ -150,7 +150,6 @@ impl Probe {
             (kind::UPDATE_GROUP, true, 1..) => match codec::decode(message).ok()? {
                 GroupUpdate::Signed(signed) => self.check_signature(signed.report_hash),
                 GroupUpdate::Guaranteed(guarantee) => self.record_guarantee(&guarantee),
-                GroupUpdate::Refined | GroupUpdate::Distances(_) => {}
                 GroupUpdate::Assured(batch) => {
                     batch.iter().find(|assurance| self.is_own(assurance, context.subject))?;
                     // A retried update repeats an old assurance.

@@ -73,7 +73,6 @@ impl Client {
             biased;
             result = self.receive_statuses(receiver, package, verification_lock, &report_update) => result,
             never = upload => never,
-            receipt = Box::pin(self.collect_directly(package)) => Ok(receipt),
         };
         if let Err(AttemptError::Refused(Refusal { reason: Reason::AnchoredBeforeStart, .. })) =
             result
@@ -86,46 +85,6 @@ impl Client {
             report_update(Update::Restarted(now.checked_sub(uptime).unwrap_or(now))).await;
         }
         result
-    }
-
-    /// Merges the assurances that each guarantor has collected itself.
-    async fn collect_directly(&self, package: &SignedPackage) -> VerifiedReceipt {
-        if std::env::var("X_DIRECT").is_err() {
-            return pending().await;
-        }
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        let slot = self.get_current_slot();
-        let epoch = self.schedule.get_epoch_at(slot).expect("the epoch is known");
-        let assurances = std::sync::Mutex::new(std::collections::BTreeMap::new());
-        let watch = async |index| {
-            let peer = epoch.get_validator(index).to_peer();
-            let open = self.endpoint.open(&peer, kind::WATCH_PACKAGE, TrafficClass::Critical);
-            let mut stream = open.await.ok()?;
-            stream.send(codec::encode(&package.hash())).await.ok()?;
-            stream.finish();
-            let guarantee = codec::decode(&stream.receive(MAX_STATUS_LEN).await.ok()?).ok()?;
-            let guarantee = self.verify_guarantee(package, guarantee).await.ok()?;
-            loop {
-                let batch: Vec<coreguard_protocol::Assurance> =
-                    codec::decode(&stream.receive(MAX_STATUS_LEN).await.ok()?).ok()?;
-                let mut all = assurances.lock().ok()?;
-                all.extend(batch.into_iter().map(|assurance| (assurance.validator, assurance)));
-                if all.len() >= self.parameters().quorum() {
-                    let assurances = all.values().copied().take(self.parameters().quorum());
-                    let certificate =
-                        Certificate { epoch: epoch.index(), assurances: assurances.collect() };
-                    return VerifiedReceipt::new(&self.schedule, guarantee, certificate).ok();
-                }
-            }
-        };
-        let [first, second, third] =
-            epoch.get_guarantors(package.core, slot).expect("the core exists").map(|index| watch(index));
-        tokio::select! {
-            Some(receipt) = first => receipt,
-            Some(receipt) = second => receipt,
-            Some(receipt) = third => receipt,
-            else => pending().await,
-        }
     }
 
     async fn receive_statuses<F: Future<Output = ()>>(

@@ -78,7 +78,7 @@ impl PackageCache {
         if data_len > self.capacity_bytes {
             return;
         }
-        if data_len >= MIN_PREFAULTED_LEN && crate::timing::get_knob("X_COLD", 0) < 2 {
+        if data_len >= MIN_PREFAULTED_LEN {
             self.large_insertion.notify_one();
         }
         let erasure_root = shards.erasure_root().into();

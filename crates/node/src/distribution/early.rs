@@ -13,9 +13,8 @@ use futures::FutureExt;
 
 use super::{
     Distributor, ScatterTask,
-    targets::list_targets,
+    targets::{Duty, list_targets},
 };
-use crate::timing::get_knob;
 
 /// Fewer bytes take less time on the wire than their extra message takes on the CPUs.
 const MIN_EARLY_LEN: usize = 8 << 10;
@@ -27,7 +26,6 @@ const MIN_EARLY_LEN_BESIDE_REFINE: usize = 512 << 10;
 pub enum EarlyShards<'a> {
     DuringRefine { bundle_shards: &'a BundleShards, has_spare_cpu: bool },
     AfterRefine(&'a BundleShards, &'a SegmentShards),
-    Extension(&'a BundleShards, &'a SegmentShards),
 }
 
 /// The pushes of one package that have begun. Dropping it makes the assurers discard their bytes.
@@ -55,21 +53,19 @@ impl EarlyPushes {
 impl Distributor {
     /// Queues the rows that `task.early_pushes` still lacks, for this guarantor's own third.
     /// Any failure only means that the assurer gets its whole shard later.
-    pub fn send_early<G: super::GroupView>(&self, task: &mut ScatterTask<'_, G>, shards: EarlyShards<'_>) {
+    pub fn send_early<G>(&self, task: &mut ScatterTask<'_, G>, shards: EarlyShards<'_>) {
         let parameters = self.chain.parameters();
         let Some([bundle_shard_len, segment_shards_len]) = task.header.get_part_lens(parameters)
         else {
             return;
         };
-        let is_extension = matches!(shards, EarlyShards::Extension(..));
         let (bundle_shards, segment_shards, is_worthwhile) = match shards {
             EarlyShards::DuringRefine { bundle_shards, has_spare_cpu } => {
                 let min_len =
-                    if has_spare_cpu || get_knob("X_EARLY", 0) > 0 { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
+                    if has_spare_cpu { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
                 (bundle_shards, None, bundle_shard_len >= min_len)
             }
-            EarlyShards::AfterRefine(bundle_shards, segment_shards)
-            | EarlyShards::Extension(bundle_shards, segment_shards) => (
+            EarlyShards::AfterRefine(bundle_shards, segment_shards) => (
                 bundle_shards,
                 Some(segment_shards),
                 bundle_shard_len + segment_shards_len >= MIN_EARLY_LEN,
@@ -80,77 +76,11 @@ impl Distributor {
         }
         let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };
         let header = codec::encode(&task.header);
-        let targets = task.targets.get_or_insert_with(|| {
-            let mut targets =
-                list_targets(parameters, task.header.core, task.group, task.own_index, None);
-            let distances = task.group_view.borrow().get_distances();
-            if distances.len() == 3 {
-                // Nearest pairs first, up to a wave for each guarantor, and then up to a third.
-                let mut pairs: Vec<_> = (distances.iter())
-                    .flat_map(|(&owner, rtts)| {
-                        (0u16..).zip(rtts).map(move |(validator, &rtt)| (rtt, validator, owner))
-                    })
-                    .collect();
-                pairs.sort_unstable();
-                let (mut owners, mut counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-                for capacity in [get_knob("X_WAVE", 341) as usize, targets.len() / 3] {
-                    for &(_, validator, owner) in &pairs {
-                        let count = counts.entry(owner).or_default();
-                        if *count < capacity && !owners.contains_key(&validator) {
-                            *count += 1;
-                            owners.insert(validator, owner);
-                        }
-                    }
-                }
-                for target in &mut targets {
-                    use super::targets::Duty;
-                    let validator = target.validators.start;
-                    target.owner = owners[&validator];
-                    let backups = task.group.into_iter().filter(|&index| index != target.owner);
-                    let first_backup = backups.clone().nth(usize::from(validator % 2));
-                    target.duty = match task.own_index {
-                        index if index == target.owner => Duty::Own,
-                        index if Some(index) == first_backup => Duty::FirstBackup,
-                        _ => Duty::SecondBackup,
-                    };
-                    target.is_immediate = target.duty == Duty::Own;
-                }
-            }
-            let get_rtt = |target: &super::targets::Target| {
-                let peer = holders.get_validator(target.validators.start).to_peer();
-                let state = self.endpoint.get_peer_state(&peer.id);
-                match target.validators.start == task.own_index {
-                    true => std::time::Duration::ZERO,
-                    false => (state.rtt.filter(|_| state.is_connected))
-                        .unwrap_or(std::time::Duration::MAX),
-                }
-            };
-            let order = get_knob("X_ORDER", 0);
-            if order > 0 {
-                targets.sort_by_cached_key(|target| (target.duty, get_rtt(target)));
-            }
-            let wave = get_knob("X_WAVE", 341) as usize;
-            targets.iter_mut().skip(wave).for_each(|target| target.is_immediate = false);
-            let wave = wave.min(targets.len() / 3);
-            match order {
-                1 => targets[..wave].reverse(),
-                3 => targets[..wave].sort_by_key(|target| {
-                    (target.validators.start + 1023 - task.header.core * 3) % 1023
-                }),
-                _ => {}
-            }
-            targets
-        });
-        if is_extension {
-            let count = get_knob("X_WAVE2", 393) as usize;
-            targets.iter_mut().take(count).for_each(|target| target.is_immediate = true);
-        }
-        let bundle_count = get_knob("X_BUNDLES", 0) as usize;
-        for (position, target) in targets.iter().enumerate() {
+        for target in list_targets(parameters, task.header.core, task.group, task.own_index, None) {
             let validator = target.validators.start;
             if validator == task.own_index
                 || task.collector.borrow().contains(validator)
-                || !(target.is_immediate || segment_shards.is_none() && position < bundle_count)
+                || target.duty != Duty::Own
             {
                 continue;
             }

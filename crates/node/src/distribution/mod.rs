@@ -55,14 +55,10 @@ pub struct ScatterTask<'a, G> {
     pub group_view: watch::Receiver<G>,
     pub collector: &'a Collector,
     pub early_pushes: early::EarlyPushes,
-    pub targets: Option<Vec<targets::Target>>,
 }
 
 /// What a guarantor knows about the other two.
 pub trait GroupView {
-    fn get_distances(&self) -> std::collections::BTreeMap<ValIndex, Vec<u16>> {
-        Default::default()
-    }
     fn get_presence(&self, guarantor: ValIndex) -> Presence;
 }
 

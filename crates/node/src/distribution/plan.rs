@@ -30,7 +30,6 @@ pub struct ScatterPlan {
     surplus: usize,
     timing: Timing,
     is_relayed: bool,
-    deferral: Duration,
     /// The transfer time of half a third. Early shards can answer sooner, but a co-guarantor that
     /// signed later still needs it.
     min_median_time: Duration,
@@ -99,10 +98,9 @@ impl ScatterPlan {
         };
         Self {
             quorum: parameters.quorum(),
-            surplus: usize::from(parameters.validator_count).div_ceil(crate::timing::get_knob("X_SURPLUS", SURPLUS_DIVISOR as u64) as usize),
+            surplus: usize::from(parameters.validator_count).div_ceil(SURPLUS_DIVISOR),
             timing,
             is_relayed,
-            deferral: Duration::from_millis(crate::timing::get_knob("X_DEFER", 0)),
             min_median_time: third_transfer_time / 2,
             start,
             targets: targets.into_iter().map(to_state).collect(),
@@ -120,15 +118,6 @@ impl ScatterPlan {
         self.observe(now, view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         let mut expected_count = view.get_assured_count();
-        let wave_count = self.targets.iter().filter(|state| state.target.is_immediate).count();
-        let mut quotas = std::collections::BTreeMap::new();
-        for state in self.targets.iter().filter(|state| state.target.duty != Duty::Own) {
-            let quota = quotas.entry(state.target.owner).or_insert(match self.is_relayed {
-                true => usize::MAX,
-                false => wave_count,
-            });
-            *quota = quota.saturating_sub(state.assured_count);
-        }
         for (index, state) in self.targets.iter().enumerate() {
             let (is_in_flight, unassured_count) =
                 (state.push_start.is_some(), state.count_unassured());
@@ -136,21 +125,11 @@ impl ScatterPlan {
                 actions.obsolete_targets.extend(is_in_flight.then_some(index));
                 continue;
             }
-            let is_takeover = !state.target.is_immediate;
+            let is_takeover = state.target.duty != Duty::Own;
             let presence = view.get_presence(state.target.owner);
             if self.quorum_instant.is_none() {
                 let overdue_instant = self.get_overdue_instant(state, presence);
-                let is_left = is_takeover
-                    && !is_in_flight
-                    && quotas.get(&state.target.owner).is_none_or(|&quota| quota == 0);
-                if is_left && state.target.duty != Duty::Own && presence == Presence::Signed
-                    && overdue_instant.is_none_or(|instant| now < instant) {
-                    continue;
-                }
-                if !is_left && overdue_instant.is_none_or(|instant| now < instant) {
-                    if is_takeover && !is_in_flight {
-                        quotas.entry(state.target.owner).and_modify(|quota| *quota -= 1);
-                    }
+                if overdue_instant.is_none_or(|instant| now < instant) {
                     actions.limit_timeout(overdue_instant);
                     // The other sound guarantor takes over as many.
                     expected_count += unassured_count << usize::from(is_takeover && is_in_flight);
@@ -161,7 +140,7 @@ impl ScatterPlan {
             }
             match self.get_ready_instant(state, presence).filter(|_| !is_in_flight) {
                 Some(instant) if instant <= now => {
-                    ready.push((is_takeover, state.attempt_count, state.target.duty != Duty::Own, presence, index))
+                    ready.push((is_takeover, state.attempt_count, presence, index))
                 }
                 instant => actions.limit_timeout(instant),
             }
@@ -178,13 +157,13 @@ impl ScatterPlan {
         }
         ready.sort_unstable();
         let (backoff, push_timeout) = (self.get_backoff(), self.get_expectation_timeout());
-        for (is_takeover, attempt_count, is_foreign, presence, target_index) in ready {
+        for (is_takeover, attempt_count, presence, target_index) in ready {
             let state = &mut self.targets[target_index];
             if is_takeover && takeover_count == 0 {
                 break;
             }
             // An owner that has signed and is late may be waiting for a faulty relay.
-            let is_duplicate = is_takeover && is_foreign && presence == Presence::Signed;
+            let is_duplicate = is_takeover && presence == Presence::Signed;
             if attempt_count > 0 || is_duplicate {
                 if now >= self.budget_instant && !view.try_retry(state.count_unassured(), urgency) {
                     self.budget_instant = now + backoff.get_delay(0, state.get_seed());
@@ -223,7 +202,7 @@ impl ScatterPlan {
         }
         self.quorum_instant =
             (view.get_assured_count() >= self.quorum).then(|| self.quorum_instant.unwrap_or(now));
-        let own_third = self.targets.iter().filter(|state| state.target.is_immediate);
+        let own_third = self.targets.iter().take_while(|state| state.target.duty == Duty::Own);
         let answered = own_third.clone().filter(|state| state.assured_count > 0);
         let pending =
             own_third.filter(|state| state.assured_count == 0 && state.attempt_count == 0);
@@ -240,8 +219,8 @@ impl ScatterPlan {
         let not_before = match self.quorum_instant {
             // Those validators will pull their shards when they are back.
             Some(_) if is_served => return None,
-            Some(instant) => instant + self.deferral + (timing.backup_delay + (instant - self.start)) * duty as u32,
-            None if duty == Duty::Own || state.target.is_immediate => self.start,
+            Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
+            None if duty == Duty::Own => self.start,
             None if is_served => self.start + timing.slot / 2,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {

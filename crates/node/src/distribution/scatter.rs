@@ -58,8 +58,7 @@ impl Distributor {
         let start = Instant::now();
         let is_relayed = is_relayed(parameters, self.shard_relay, &guarantee);
         let rows = is_relayed.then(|| Rows::new(parameters));
-        let targets = (task.targets)
-            .unwrap_or_else(|| list_targets(parameters, header.core, group, own_index, rows));
+        let targets = list_targets(parameters, header.core, group, own_index, rows);
         let third_len = guarantee.get_commitment(parameters).get_shard_len()
             * usize::from(parameters.validator_count / 3);
         let transfer_time = get_transfer_time(third_len, self.link_mbit);

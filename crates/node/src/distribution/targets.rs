@@ -12,8 +12,6 @@ pub struct Target {
     /// The guarantor in whose third it lies.
     pub owner: ValIndex,
     pub duty: Duty,
-    /// Whether it is pushed as soon as the guarantee exists.
-    pub is_immediate: bool,
 }
 
 /// This guarantor's rank among the three that can push to a target.
@@ -56,7 +54,7 @@ pub fn list_targets(
                 index if index == first_backup => Duty::FirstBackup,
                 _ => Duty::SecondBackup,
             };
-            Target { validators, owner, duty, is_immediate: duty == Duty::Own }
+            Target { validators, owner, duty }
         })
         .collect();
     targets.sort_by_key(|target| target.duty);

@@ -15,7 +15,6 @@ use crate::{
     chain::Chain,
     distribution::{Distributor, EarlyShards, ScatterTask},
     request::RequestError,
-    timing::get_knob,
 };
 
 /// What one job's computation uses.
@@ -58,10 +57,6 @@ impl Computation<'_> {
             self.reservation.wait_until_running().await;
             // Assurers receive their own cores' bundles at about this time, and for about as long.
             let delay = job.get_age().min(self.chain.timing.max_early_delay);
-            let delay = match get_knob("X_EARLY", 0) {
-                0 | 1 => delay,
-                delay_ms => std::time::Duration::from_millis(delay_ms),
-            };
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
             let has_spare_cpu = self.reservation.has_spare_cpu();
             let shards = EarlyShards::DuringRefine { bundle_shards: &shards, has_spare_cpu };
@@ -77,8 +72,6 @@ impl Computation<'_> {
         let shards = EarlyShards::AfterRefine(&bundle_shards, &segment_shards);
         self.distributor.send_early(scatter_task, shards);
 
-        job.update(JobState::handle_own_refine);
-        let (shared_job, parts) = (job, (bundle_shards.clone(), segment_shards.clone()));
         let job = job.clone();
         let commit = move |_: &_| {
             let shards =
@@ -86,15 +79,6 @@ impl Computation<'_> {
             job.record(Milestone::Encoded);
             refined.build_report(exports, shards)
         };
-        let computed = self.reservation.run(commit).await;
-        let should_extend = match get_knob("X_EXTEND", 0) {
-            0 => false,
-            1 => shared_job.read(|state| state.guarantee().is_none()),
-            _ => shared_job.read(|state| state.refined.len() < 3 && state.guarantee().is_none()),
-        };
-        if should_extend {
-            self.distributor.send_early(scatter_task, EarlyShards::Extension(&parts.0, &parts.1));
-        }
-        Ok(computed)
+        Ok(self.reservation.run(commit).await)
     }
 }

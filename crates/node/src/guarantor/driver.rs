@@ -75,8 +75,6 @@ impl Driver {
         let result = tokio::select! {
             biased;
             result = self.run_stages(&job) => result.map_err(|error| error.0),
-            never = self.trace(&job) => never,
-            never = self.group.announce_refine(&job) => match never {},
             never = self.group.audit_assurances(&job) => match never {},
         };
         job.update(|state| state.handle_end(result));
@@ -96,49 +94,8 @@ impl Driver {
         self.events.emit(Event::PackageFinished(Box::new(timeline)));
     }
 
-    async fn trace<T>(&self, job: &Job) -> T {
-        use std::io::Write;
-        if let Ok(path) = std::env::var("X_TRACE") {
-            job.wait_until(|state| state.refined.contains(&job.assignment.own_index)).await;
-            let start = tokio::time::Instant::now();
-            let first = self.distributor.endpoint.get_stats().sent_bytes;
-            let time = self.chain.now().as_millis() % 100_000;
-            let mut line = format!("{time} v{} lead={}", job.assignment.own_index, job.get_timeline().is_lead);
-            for step in 1..=12 {
-                sleep_until(start + std::time::Duration::from_millis(50) * step).await;
-                let sent = (self.distributor.endpoint.get_stats().sent_bytes - first) / 100_000;
-                let flag = job.read(|state| match (state.guarantee(), state.get_signature(job.assignment.own_index)) {
-                    (Some(_), Some(_)) => "G",
-                    (_, Some(_)) => "S",
-                    _ => "",
-                });
-                let set = job.collector.borrow();
-                line += &format!(" {flag}{sent}/{}/{}", set.collected().len(), set.len());
-            }
-            let mut file = std::fs::File::options().append(true).create(true).open(path).unwrap();
-            file.write_all((line + "\n").as_bytes()).unwrap();
-        }
-        std::future::pending().await
-    }
-
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
-        if crate::timing::get_knob("X_COLD", 0) > 0 {
-            let len = job.claim.memory_len * 5 / 4;
-            let prefault = move || coreguard_coding::prefault_memory(len);
-            let pool = coreguard_runtime::Pool::Background;
-            self.supervisor.spawn("prefault", coreguard_runtime::run_blocking(pool, prefault));
-        }
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
-        if !job.get_timeline().is_lead {
-            // Reproduces the spread of real machines: exponential, and equal in every run.
-            static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-            let count = COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            let seed = count * 1024 + u64::from(job.assignment.own_index);
-            let mut rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(seed);
-            let uniform: f64 = rand::Rng::random_range(&mut rng, 0.01..1.0);
-            let mean = std::time::Duration::from_millis(crate::timing::get_knob("X_LATE", 0));
-            tokio::time::sleep(mean.mul_f64(-uniform.ln())).await;
-        }
         let bundle = job.update(JobState::begin_computation);
 
         let reservation = self.scheduler.reserve(job.claim);

@@ -40,38 +40,6 @@ impl GroupUpdates {
         pending().await
     }
 
-    /// Tells the co-guarantors when refine has ended.
-    pub async fn announce_refine(&self, job: &Job) -> Infallible {
-        if crate::timing::get_knob("X_AGREE", 0) > 0 {
-            let get_rtt_ms = |index| {
-                let state = self.endpoint.get_peer_state(&job.assignment.get_peer(index).id);
-                let rtt = state.rtt.filter(|_| state.is_connected);
-                let rtt_ms = rtt.map_or(10_000, |rtt| rtt.as_millis() as u16);
-                if index == job.assignment.own_index { 0 } else { rtt_ms }
-            };
-            let distances: Vec<_> =
-                (0..self.chain.parameters().validator_count).map(get_rtt_ms).collect();
-            job.update(|state| state.distances.insert(job.assignment.own_index, distances.clone()));
-            self.announce(job, GroupUpdate::Distances(distances)).await;
-        }
-        job.wait_until(|state| state.refined.contains(&job.assignment.own_index)).await;
-        self.announce(job, GroupUpdate::Refined).await;
-        pending().await
-    }
-
-    async fn announce(&self, job: &Job, update: GroupUpdate) {
-        for receiver in job.assignment.get_co_guarantors() {
-            let peer = job.assignment.get_peer(receiver);
-            let open = self.endpoint.open(&peer, kind::UPDATE_GROUP, TrafficClass::Critical);
-            if let Ok(mut stream) = open.await {
-                let messages =
-                    [codec::encode(&job.package.hash()), codec::encode(&update)];
-                let _ = stream.send_all(messages).await;
-                stream.finish();
-            }
-        }
-    }
-
     /// Sends `signed` and later updates to both co-guarantors until `work` ends.
     pub async fn inform_group_during<T>(
         self: &Arc<Self>,
@@ -198,10 +166,6 @@ impl GroupUpdates {
                     }
                     job.set_guarantee(guarantee);
                 }
-                GroupUpdate::Distances(distances) => {
-                    job.update(|state| state.distances.insert(sender, distances));
-                }
-                GroupUpdate::Refined => drop(job.update(|state| state.refined.insert(sender))),
                 GroupUpdate::Assured(batch) => {
                     job.collector.insert(batch, Provenance::Forwarded(sender))
                 }

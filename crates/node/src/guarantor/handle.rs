@@ -159,7 +159,6 @@ impl Job {
             group_view: self.state.subscribe(),
             collector: &self.collector,
             early_pushes: Default::default(),
-            targets: None,
         }
     }
 

@@ -12,8 +12,6 @@ use crate::distribution::{GroupView, Presence};
 
 pub struct JobState {
     own_index: ValIndex,
-    pub distances: BTreeMap<ValIndex, Vec<u16>>,
-    pub refined: std::collections::BTreeSet<ValIndex>,
     /// Whether the signing log held the package at admission.
     was_signed: bool,
     stage: Stage,
@@ -59,8 +57,6 @@ impl JobState {
     pub fn new(own_index: ValIndex, was_signed: bool) -> Self {
         Self {
             own_index,
-            distances: BTreeMap::new(),
-            refined: Default::default(),
             was_signed,
             stage: Stage::Receiving(Reception::default()),
             signatures: BTreeMap::new(),
@@ -91,10 +87,6 @@ impl JobState {
             Stage::Verified(bundle) => bundle,
             _ => unreachable!("only the driver leaves `Stage::Verified`"),
         }
-    }
-
-    pub fn handle_own_refine(&mut self) {
-        self.refined.insert(self.own_index);
     }
 
     pub fn set_has_cpu(&mut self, has_cpu: bool) {
@@ -227,10 +219,6 @@ impl JobState {
 }
 
 impl GroupView for JobState {
-    fn get_distances(&self) -> BTreeMap<ValIndex, Vec<u16>> {
-        self.distances.clone()
-    }
-
     fn get_presence(&self, guarantor: ValIndex) -> Presence {
         match self.shares.get(&guarantor) {
             Some(ShareState::Failed(_)) => Presence::Absent,

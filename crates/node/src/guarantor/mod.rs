@@ -134,17 +134,6 @@ impl Guarantor {
         let package_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         let job = self.jobs.find_job(package_hash, |_| true).await.ok_or(Reason::NotFound)?;
         request.sender.set_class(TrafficClass::Critical);
-        if crate::timing::get_knob("X_DIRECT", 0) > 0 {
-            let guarantee = job.wait_for(|state| state.guarantee().cloned()).await;
-            request.sender.send(guarantee.encode()).await?;
-            let (mut assurances, mut sent_count) = (job.collector.subscribe(), 0);
-            loop {
-                let batch = assurances.borrow_and_update().collected()[sent_count..].to_vec();
-                sent_count += batch.len();
-                request.sender.send(coreguard_protocol::codec::encode(&batch)).await?;
-                let _ = assurances.wait_for(|set| set.collected().len() > sent_count).await;
-            }
-        }
         report_status(&self.chain, &job, &mut request.sender).await
     }
 

@@ -114,10 +114,6 @@ pub enum GroupUpdate {
     Guaranteed(Box<ReportGuarantee>),
     /// Assurances that the sender collected since its last update.
     Assured(Vec<Assurance>),
-    /// The sender has begun to send its segment shards.
-    Refined,
-    /// The sender's round-trip time to each validator, in milliseconds.
-    Distances(Vec<u16>),
 }
 
 /// How far a package has come at one guarantor.
