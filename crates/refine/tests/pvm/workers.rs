@@ -275,8 +275,8 @@ fn paused_worker_ends_with_its_parent() {
     wait_until(|| read_status(worker_id, "State").is_none_or(|state| state == "Z").then_some(()));
 }
 
-/// Makes the system calls of `case` fail on this thread and in its children.
-fn deny_system_calls(case: &str) {
+/// Makes the system calls of `case` fail with `errno` on this thread and in its children.
+fn deny_system_calls(case: &str, errno: i32) {
     let build_rules = |index, operator, value: i32| {
         let condition =
             SeccompCondition::new(index, SeccompCmpArgLen::Dword, operator, value as u64);
@@ -294,7 +294,7 @@ fn deny_system_calls(case: &str) {
         _ => vec![(libc::SYS_clone, vec![]), (libc::SYS_clone3, vec![])],
     };
     let (denial, arch) =
-        (SeccompAction::Errno(libc::EPERM as u32), std::env::consts::ARCH.try_into().unwrap());
+        (SeccompAction::Errno(errno as u32), std::env::consts::ARCH.try_into().unwrap());
     let filter = SeccompFilter::new(BTreeMap::from_iter(rules), SeccompAction::Allow, denial, arch);
     seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
 }
@@ -313,7 +313,7 @@ fn restricted_host_logs_one_message_and_computes_the_same_report() {
     };
     if let Ok(case) = std::env::var(CASE_VARIABLE) {
         tracing_subscriber::fmt().init();
-        deny_system_calls(&case);
+        deny_system_calls(&case, libc::EPERM);
         return println!("{}\n{}", format_report(), format_report());
     }
     let expected_report = format_report();
@@ -329,5 +329,18 @@ fn restricted_host_logs_one_message_and_computes_the_same_report() {
         let warning_count = text.matches("the PVM recompiler is unavailable").count();
         assert_eq!(warning_count, usize::from(cause.is_some()), "{case}: {text}");
         assert!(text.contains(cause.unwrap_or_default()), "{case}: {text}");
+    }
+}
+
+#[test]
+fn transient_failure_to_start_a_worker_is_a_local_failure() {
+    for errno in [libc::EAGAIN, libc::ENOMEM, libc::EMFILE, libc::ENFILE] {
+        let thread = thread::spawn(move || {
+            let bundle = build_bundle(&[Item::from_source("a1 = 0; ret")]);
+            deny_system_calls("processes", errno);
+            Pvm::new(&bundle, &RefineControl::default(), PvmConfig::default()).refine_item(0)
+        });
+        let message = thread.join().unwrap().unwrap_err().0;
+        assert!(message.contains("cannot start a worker"), "errno {errno}: {message}");
     }
 }

@@ -64,6 +64,19 @@ pub enum WorkerError {
     Failed(RefineFailure),
 }
 
+impl WorkerError {
+    /// A host that is short of resources must not run the program without `max_memory_len`.
+    fn from_start_error(error: io::Error) -> Self {
+        let message = format!("cannot start a worker: {error}");
+        match Errno::from_io_error(&error) {
+            Some(Errno::AGAIN | Errno::NOMEM | Errno::MFILE | Errno::NFILE) => {
+                RefineFailure(message).into()
+            }
+            _ => Self::Unavailable(message),
+        }
+    }
+}
+
 impl From<RefineFailure> for WorkerError {
     fn from(failure: RefineFailure) -> Self {
         Self::Failed(failure)
@@ -85,18 +98,16 @@ impl Workers {
         config: PvmConfig,
         deadline: &Deadline<'_>,
     ) -> Result<(PvmRun, Vec<u8>), WorkerError> {
-        let to_unavailable =
-            |error| WorkerError::Unavailable(format!("cannot start a worker: {error}"));
         let memory = match &mut self.memory {
             Some(memory) => memory,
-            empty => empty.insert(share_bundle(bundle).map_err(to_unavailable)?),
+            empty => empty.insert(share_bundle(bundle).map_err(WorkerError::from_start_error)?),
         };
         let request = Request {
             item_index: item_index as u32,
             prefers_recompiler: config.mode == PvmMode::Recompiler,
             max_memory_len: config.max_memory_len,
         };
-        let mut child = spawn_worker(memory, &request).map_err(to_unavailable)?;
+        let mut child = spawn_worker(memory, &request).map_err(WorkerError::from_start_error)?;
         let mut has_greeted = false;
         let reply = (|| {
             // A pause must not block this thread before it can stop the worker too.
