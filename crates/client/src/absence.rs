@@ -29,11 +29,17 @@ impl Client {
     }
 
     /// Returns whether `key` provably has no segment at `index`. Colluding guarantors can understate
-    /// a report's export count, so the exports are fetched and their root is recomputed.
+    /// a report's export count, so the count comes from the package that a hash names, or from the
+    /// exports that give a root.
     pub async fn is_beyond_exports(&self, key: GuaranteeKey, index: u16) -> Result<bool, Error> {
         let guarantee = self.find_guarantee(key).await?;
         if index < guarantee.export_count() {
             return Ok(false);
+        }
+        if let GuaranteeKey::Package(_) = key {
+            let options = self.prepare_read([&guarantee], Source::Any).await?;
+            let package = Box::pin(self.recovery.fetch_package_header(&guarantee, options)).await?;
+            return Ok(usize::from(index) >= package.export_count());
         }
         let indices = Vec::from_iter(0..guarantee.export_count());
         let segments = self.fetch_segments(&guarantee, &indices, Source::Any).await?;

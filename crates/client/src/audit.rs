@@ -14,6 +14,10 @@ use futures::future::BoxFuture;
 
 use crate::{Client, Error};
 
+/// The most audits of disputed parents that one audit starts, at all depths together. Guarantors
+/// can dispute a chain of any length, and each level holds its bundle and a stack frame.
+const MAX_PARENT_AUDIT_COUNT: usize = 8;
+
 /// The result of an audit that found no fault.
 #[derive(Clone, Debug)]
 pub struct Audit {
@@ -44,6 +48,15 @@ impl Client {
         guarantee: &VerifiedGuarantee,
         refiner: Arc<dyn Refiner>,
     ) -> Result<Audit, Error> {
+        self.audit_within_limit(guarantee, refiner, &mut 0).await
+    }
+
+    async fn audit_within_limit(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        refiner: Arc<dyn Refiner>,
+        parent_audit_count: &mut usize,
+    ) -> Result<Audit, Error> {
         let bundle = self.fetch_bundle(guarantee, Source::Shards).await?;
         let (code, input, program) = (self.parameters().code(), bundle.clone(), refiner.clone());
         let compute_hash =
@@ -53,7 +66,8 @@ impl Client {
             return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
         }
         self.audit_authorization(bundle.package())?;
-        let unverified_dependencies = self.audit_dependencies(&bundle, &refiner).await?;
+        let unverified_dependencies =
+            self.audit_dependencies(&bundle, &refiner, parent_audit_count).await?;
         Ok(Audit { bundle, unverified_dependencies })
     }
 
@@ -74,6 +88,7 @@ impl Client {
         &self,
         bundle: &VerifiedBundle,
         refiner: &Arc<dyn Refiner>,
+        parent_audit_count: &mut usize,
     ) -> Result<Vec<GuaranteeKey>, Error> {
         let package = bundle.package().contents();
         let prerequisites =
@@ -124,7 +139,9 @@ impl Client {
             };
             let is_verified = match mapped_root {
                 _ if guarantees.is_empty() => false,
-                Some(root) => self.is_root_confirmed(root, &guarantees, refiner).await,
+                Some(root) => {
+                    self.is_root_confirmed(root, &guarantees, refiner, parent_audit_count).await
+                }
                 None => true,
             };
             unverified.extend((!is_verified).then_some(key));
@@ -139,6 +156,7 @@ impl Client {
         root: &SegmentTreeRoot,
         guarantees: &[VerifiedGuarantee],
         refiner: &Arc<dyn Refiner>,
+        parent_audit_count: &mut usize,
     ) -> bool {
         let has_root = |guarantee: &&VerifiedGuarantee| guarantee.segments_root() == *root;
         let candidates = Vec::from_iter(guarantees.iter().filter(has_root));
@@ -146,7 +164,11 @@ impl Client {
             return true;
         }
         for candidate in candidates {
-            let audit = self.start_audit(candidate, refiner.clone()).await;
+            if *parent_audit_count == MAX_PARENT_AUDIT_COUNT {
+                break;
+            }
+            *parent_audit_count += 1;
+            let audit = self.start_audit(candidate, refiner.clone(), parent_audit_count).await;
             if audit.is_ok_and(|audit| audit.find_unverified_mapping().is_none()) {
                 return true;
             }
@@ -154,13 +176,14 @@ impl Client {
         false
     }
 
-    /// Erases the type of [`Self::audit`], which calls itself for a disputed import.
+    /// Erases the type of [`Self::audit_within_limit`], which calls itself for a disputed import.
     fn start_audit<'a>(
         &'a self,
         guarantee: &'a VerifiedGuarantee,
         refiner: Arc<dyn Refiner>,
+        parent_audit_count: &'a mut usize,
     ) -> BoxFuture<'a, Result<Audit, Error>> {
-        Box::pin(self.audit(guarantee, refiner))
+        Box::pin(self.audit_within_limit(guarantee, refiner, parent_audit_count))
     }
 }
 

@@ -9,12 +9,15 @@ use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
     Mappings, Package, VerifiedBundle, WorkPackageHash,
     codec::{self, Encode},
-    messages::{GuaranteeKey, Status, kind},
+    messages::{GuaranteeKey, GuaranteeLookup, Status, kind},
 };
 use coreguard_refine::{BuiltinRefiner, compute_report};
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage};
 
 use crate::support::*;
+
+/// The limit in `docs/cli.md`.
+const MAX_PARENT_AUDIT_COUNT: usize = 8;
 
 /// Has the first two guarantors of core 0 certify a report of `child`, which imports segment 0 of
 /// `parent_hash`, with that segment taken from `false_exports`. `peer` replaces the first of them.
@@ -127,5 +130,69 @@ fn audit_verifies_only_the_correct_mapping_of_a_disputed_parent() {
             assert_eq!(audit.find_unverified_mapping(), expected);
         }
         certify(cluster, &honest_child).await;
+    });
+}
+
+#[test]
+fn audit_of_a_chain_of_disputed_parents_ends_at_its_limit() {
+    run(async |cluster| {
+        let false_exports = prepare_small(cluster, 0).exports.clone();
+        let mut packages = vec![certify_small(cluster, 0).await];
+        for index in 0..=MAX_PARENT_AUDIT_COUNT {
+            let work = build_work(cluster, 100).import(packages[index].hash(), 0);
+            let child = cluster.prepare(0, work);
+            certify(cluster, &child).await;
+            let signer = cluster.get_pair(0)[0];
+            drop(dispute_package(cluster, &packages[index], &false_exports).await);
+            cluster.restart([signer]).await;
+            cluster.wait_slots(1).await;
+            packages.push(child);
+        }
+
+        let client = cluster.create_client();
+        let last_parent = packages[MAX_PARENT_AUDIT_COUNT].hash();
+        for (package, expected) in
+            packages[MAX_PARENT_AUDIT_COUNT..].iter().zip([None, Some(last_parent)])
+        {
+            let key = GuaranteeKey::Report(package.report.hash());
+            let guarantee = client.find_guarantee(key).await.unwrap();
+            let audit = client.audit(&guarantee, Arc::new(BuiltinRefiner)).await.unwrap();
+            assert_eq!(audit.find_unverified_mapping(), expected);
+        }
+    });
+}
+
+#[test]
+fn expired_report_that_claims_a_package_hash_does_not_bound_its_exports() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 16;
+    run_with(config, async |cluster| {
+        let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+        let mut report = cluster.prepare(0, PackageBuilder::compute(1)).report.clone();
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(slot) + 1).await;
+        let parent = prepare_small(cluster, 1);
+        report.package_spec.hash = parent.hash();
+        let forged = cluster.sign_report(report, pair, slot).guarantee().clone();
+        let reply = codec::encode(&GuaranteeLookup::Found(vec![forged]));
+        for host in pair {
+            let reply = reply.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    Some(if context.kind == kind::FIND_GUARANTEES {
+                        reply.clone()
+                    } else {
+                        message
+                    })
+                }));
+        }
+
+        let (client, key) = (cluster.create_client(), GuaranteeKey::Package(parent.hash()));
+        let result = client.is_beyond_exports(key, 0).await;
+        assert!(!matches!(result, Ok(true)), "{result:?}");
+
+        pair.into_iter().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        certify(cluster, &parent).await;
+        assert!(!client.is_beyond_exports(key, 2).await.unwrap());
+        assert!(client.is_beyond_exports(key, 3).await.unwrap());
     });
 }
