@@ -93,11 +93,8 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
 
 - A history is complete for the reports that were certified in their distribution window. One that
   repair certifies later is found by the sweep, once two thirds hold it.
-- A report that a third or more hold, and that gets no certificate, is never excluded by a quorum. Its
-  package's outcome stays unknown, it stays among a follower's exceptions, and a replaced holder of its
-  shard may not be told to stop, until retention ends. Of six validators the two signers are a third, so
-  a loss of the quorum can cause this. Two thirds of exclusions are not final, as the model shows. Nor
-  can a holder simply withdraw, because its assurance may already be in a certificate.
+- A report that a third or more hold, and that gets no certificate, was never excluded by a quorum.
+  [Withdrawal](withdrawal.md) decides it, and changes the first two rows of the table.
 - An exclusion needs a disk that accepts writes. With a third of the disks full, nothing expires.
 - A liar can make a reader hold 2 MiB of lists for one round.
 - The Python client's `list_packages` still merges 16 listings for old slots. Its follower and its

@@ -13,10 +13,13 @@ down counted as holding nothing, and on a backfill that moved on after a timeout
 
 A pass runs only when somebody asks (CE 236), and goes from the oldest shard to the newest. The successor copies in
 the other direction, so an early pass costs one request. A whole pass at full load is 270,000 requests, and the
-answer meanwhile is that of the last pass. That duration was not measured.
+answer meanwhile is that of the last pass. That duration was not measured. A review found that this answer survived a successor that
+was wiped and down, so it now counts only if the running pass has obtained a signature since the request, and the successors
+and the predecessor's tenures are unchanged.
 
 The predecessor waits for the end of the epoch after its last one, in which a certificate still accepts it and it can
-still gain shards. The successor's statement covers expired packages, so the predecessor's clock decides nothing.
+still gain shards. The successor's statement covers expired packages, so the predecessor's clock decides no expiry. It did decide
+when that epoch ends, so a pass now needs a time that two thirds confirm.
 
 A faulty pair can give a shard to the predecessor alone, and the successor then excludes that report and never signs for
 it. The predecessor drops such a shard from its statement once it has read the exclusion in the seals of a quorum.

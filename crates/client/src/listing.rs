@@ -149,8 +149,7 @@ impl Client {
                 unlisted.is_uncertified(parameters) && listed.values().all(is_known)
             })
         };
-        let tally =
-            self.fetch_seals(scope, parameters.confirmation_threshold(), is_sufficient).await?;
+        let tally = self.fetch_seals(scope, parameters.two_thirds(), is_sufficient).await?;
         let (mut end_slot, mut positions) = (tally.anchor_slots().start, BTreeSet::new());
         for anchor_slot in tally.anchor_slots() {
             let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);

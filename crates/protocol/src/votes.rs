@@ -1,8 +1,9 @@
 //! The rules by which seals admit a report to history, or exclude it for good.
 //!
 //! With V = 3f, at most f indices lie or are recovering from a lost disk. A quorum of exclusions
-//! thus leaves f + 1 honest validators that store the report only if 2f others hold it, and at most
-//! 2f - 1 can. `tests/it/seal_model.rs` checks the rules, and `journal/closed-slots.md` derives them.
+//! thus leaves f + 1 honest validators that take a shard only if 2f others hold the report, and at
+//! most 2f - 1 can. `tests/it/seal_model.rs` checks the rules, and `journal/closed-slots.md` and
+//! `journal/withdrawal.md` derive them.
 
 use crate::Parameters;
 
@@ -15,7 +16,7 @@ pub enum Statement {
     Open,
     /// It does not, and refuses a push.
     Absent,
-    /// It does not, and will not unless two thirds of the validators do.
+    /// It does not or has withdrawn it, and takes no shard unless two thirds of the validators have.
     Excluded,
 }
 
@@ -30,6 +31,8 @@ pub enum Decision {
     Admit,
     /// Stores it if its group has not used its quota, and stays undecided otherwise.
     AdmitWithinQuota,
+    /// Reverses its exclusion, if two thirds of the validators also store their shards.
+    Restore,
     /// States [`Statement::Excluded`] from now on.
     Exclude,
     /// Asks again later.
@@ -68,6 +71,12 @@ impl Votes {
         self.get_count(Statement::Excluded) >= parameters.quorum()
     }
 
+    /// Returns whether a holder withdraws the report. The remaining validators and the liars are one
+    /// short of a certificate, and after a withdrawal also one short of [`Decision::Restore`].
+    pub fn is_excluded_by_two_thirds(&self, parameters: &Parameters) -> bool {
+        self.get_count(Statement::Excluded) >= parameters.two_thirds()
+    }
+
     /// Returns whether the answers of the silent indices cannot change [`Self::is_excluded_by_quorum`].
     pub fn is_exclusion_known(&self, parameters: &Parameters) -> bool {
         let other_count = self.count_all() - self.get_count(Statement::Excluded);
@@ -75,19 +84,18 @@ impl Votes {
             || other_count + parameters.quorum() > parameters.validator_count.into()
     }
 
-    /// Returns whether the report got no certificate in its distribution window: an honest validator
-    /// has excluded it, or too few have received it.
+    /// Returns whether too few have the report for it to be certified. Fewer exclusions prove
+    /// nothing, since repair can certify a report that some honest validators have excluded.
     pub fn is_uncertified(&self, parameters: &Parameters) -> bool {
         let [_, _, absent, excluded] = self.0;
-        excluded >= parameters.confirmation_threshold()
-            || absent + excluded >= parameters.two_thirds()
+        absent + excluded >= parameters.two_thirds()
     }
 
     /// Decides for a validator that lacks the report, and that `has_excluded` it or not.
     pub fn decide(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
         let ([held, open, absent, _], two_thirds) = (self.0, parameters.two_thirds());
         if held >= two_thirds {
-            Decision::Admit
+            if has_excluded { Decision::Restore } else { Decision::Admit }
         } else if self.is_uncertified(parameters) {
             Decision::Exclude
         } else if !has_excluded

@@ -70,9 +70,17 @@ impl ClockAgreement {
     }
 
     pub async fn wait_for_agreed_time(&self) -> Duration {
+        self.wait_for_time(Self::get_agreed_time).await
+    }
+
+    pub async fn wait_for_expiry_time(&self) -> Duration {
+        self.wait_for_time(Self::get_expiry_time).await
+    }
+
+    async fn wait_for_time(&self, get_time: fn(&Self) -> Option<Duration>) -> Duration {
         let mut progress = self.progress.subscribe();
         loop {
-            if let Some(time) = self.get_agreed_time() {
+            if let Some(time) = get_time(self) {
                 return time;
             }
             // A clock that jumps back is agreed again without any change of `progress`.

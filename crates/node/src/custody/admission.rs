@@ -7,6 +7,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
 use coreguard_network::TrafficClass;
@@ -40,37 +41,64 @@ const GUARANTEES_PER_REQUEST: usize = 16;
 const MAX_UNSURE_COUNT: usize = 65_536;
 
 /// This validator's seal at the start of a round.
-struct OwnSeal {
+pub(super) struct OwnSeal {
     bounds: SealBounds,
     lists: BTreeMap<Slot, SlotList>,
+    closure: Arc<Closure>,
 }
 
 impl OwnSeal {
+    /// Returns the reports that this validator holds, if it has sealed `slot`.
+    pub fn list_held<'a>(
+        &'a self,
+        slot: Slot,
+        votes: &'a SlotVotes,
+    ) -> impl Iterator<Item = (ListPosition, Votes)> + 'a {
+        let list = self.lists.get(&slot).filter(|_| slot < self.bounds.sealed_end);
+        list.into_iter().flat_map(|list| &list.held).map(move |&report_hash| {
+            let votes = *votes.listed.get(&report_hash).unwrap_or(&votes.unlisted);
+            (ListPosition { anchor_slot: slot, report_hash }, votes)
+        })
+    }
+
     /// Returns the reports of `slot` that this validator lacks, each with its votes and whether
     /// this validator has excluded it.
-    fn list_absent(&self, slot: Slot, mut votes: SlotVotes) -> Vec<(ListPosition, Votes, bool)> {
+    pub fn list_absent(
+        &self,
+        slot: Slot,
+        mut votes: SlotVotes,
+    ) -> Vec<(ListPosition, Votes, bool)> {
         let empty_list = SlotList::default();
         let SlotList { held, unsure } = self.lists.get(&slot).unwrap_or(&empty_list);
         unsure.iter().for_each(|&hash| _ = votes.listed.entry(hash).or_insert(votes.unlisted));
         (votes.listed.into_iter().filter(|(report_hash, _)| !held.contains(report_hash)))
             .map(|(report_hash, votes)| {
-                let has_excluded = slot < self.bounds.closed_end && !unsure.contains(&report_hash);
-                (ListPosition { anchor_slot: slot, report_hash }, votes, has_excluded)
+                let position = ListPosition { anchor_slot: slot, report_hash };
+                let has_excluded = slot < self.bounds.closed_end && !unsure.contains(&report_hash)
+                    || self.closure.withdrawn.contains(&position);
+                (position, votes, has_excluded)
             })
             .collect()
     }
 
-    /// Returns whether two thirds have answered, and every absent report has a decision.
+    /// Returns whether two thirds have answered, and every report has a decision.
     fn is_decided(&self, parameters: &Parameters, tally: &SealTally) -> bool {
         tally.anchor_slots().all(|slot| {
             let (votes, is_sealed) = (tally.count_votes(slot), slot < self.bounds.sealed_end);
             let answer_count =
                 if is_sealed { votes.sealed_count } else { votes.unlisted.count_all() };
             answer_count >= parameters.two_thirds()
+                // A withdrawal can need the answer of every other validator.
+                && self.list_held(slot, &votes).all(|(_, votes)| {
+                    votes.get_count(Statement::Excluded) < parameters.confirmation_threshold()
+                        || votes.is_excluded_by_two_thirds(parameters)
+                })
                 && self.list_absent(slot, votes).into_iter().all(
                     |(position, votes, has_excluded)| {
                         match votes.decide(parameters, has_excluded) {
                             Decision::Admit | Decision::Exclude => true,
+                            // Some of the holders may lack their shards.
+                            Decision::Restore => false,
                             // In a closed slot it is unsure, perhaps for its quota, which more holders lift.
                             Decision::AdmitWithinQuota => {
                                 position.anchor_slot >= self.bounds.closed_end
@@ -116,7 +144,7 @@ impl Plan {
                         plan.unsure.insert(position);
                     }
                     Decision::Undecided if !has_excluded => _ = plan.unsure.insert(position),
-                    Decision::Undecided | Decision::Exclude => {}
+                    Decision::Undecided | Decision::Exclude | Decision::Restore => {}
                 }
             }
         }
@@ -138,6 +166,7 @@ impl Plan {
         closure.unsure.append(&mut self.unsure);
         let closed_slots = oldest_anchor..closure.closed_end;
         closure.unsure.retain(|position| closed_slots.contains(&position.anchor_slot));
+        closure.withdrawn.retain(|position| position.anchor_slot >= oldest_anchor);
         closure
     }
 }
@@ -181,12 +210,13 @@ impl Synchronizer {
             };
             self.custody.seals.identify_unsure(&guarantees);
         }
+        self.revise(own, tally).await?;
         Ok(answered_end)
     }
 
-    /// Returns whether a sample of the validators suggests that a round would admit a report of
-    /// `anchors`, which fit one scope. It fails unless two thirds of the sample answer.
-    pub(super) async fn find_absence(
+    /// Returns whether a sample of the validators suggests that a round would admit or withdraw a
+    /// report of `anchors`, which fit one scope. It fails unless two thirds of the sample answer.
+    pub(super) async fn find_difference(
         &self,
         anchors: Range<Slot>,
         sample_size: usize,
@@ -201,6 +231,8 @@ impl Synchronizer {
         Ok(tally.anchor_slots().any(|slot| {
             let votes = tally.count_votes(slot);
             votes.unlisted.count_all() < min_count
+                || (own.list_held(slot, &votes))
+                    .any(|(_, votes)| 2 * votes.get_count(Statement::Excluded) >= sample_size)
                 // One validator's word does not reopen a decision.
                 || (own.list_absent(slot, votes).into_iter()).any(|(_, votes, has_excluded)| {
                     votes.get_count(Statement::Held) > usize::from(has_excluded)
@@ -210,7 +242,7 @@ impl Synchronizer {
 
     /// Asks up to `max_count` indices in random order, until `min_count` have answered and
     /// `is_sufficient` holds.
-    async fn read_seals(
+    pub(super) async fn read_seals(
         &self,
         anchors: Range<Slot>,
         max_count: usize,
@@ -239,7 +271,7 @@ impl Synchronizer {
                 shared_reader.query_index(peer, predecessors).await;
             }
         });
-        let own = OwnSeal { bounds, lists };
+        let own = OwnSeal { bounds, lists, closure: self.custody.seals.get_closure() };
         reader.run(queries, min_count, |tally| is_sufficient(&own, tally)).await;
         Ok((own, reader.into_tally()))
     }
@@ -257,7 +289,7 @@ impl Synchronizer {
     }
 
     /// Stores the guarantees of `positions`, and returns those that have not expired.
-    async fn copy_admitted(
+    pub(super) async fn copy_admitted(
         &self,
         tally: &SealTally,
         positions: &[ListPosition],

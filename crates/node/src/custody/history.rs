@@ -4,7 +4,7 @@
 //! empty disk, those rounds are the backfill. A second looks again at unsure reports, if there are
 //! any. Then the *sweep* takes one step through the closed slots, and finds what a disk has lost.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{Reason, Slot, codec, messages::SealScope};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -22,13 +22,11 @@ const VALIDATORS_PER_INTERVAL_SLOT: Slot = 8;
 const MAX_ROUNDS_PER_INTERVAL: u32 = 8;
 /// The pairs of a slot and a core in one step. At 1,023 validators, 28 days take 9 to sweep.
 const CORE_SLOTS_PER_SWEEP_STEP: Slot = 1 << 17;
-const SWEEP_SAMPLE_SIZE: usize = 6;
+pub(super) const SWEEP_SAMPLE_SIZE: usize = 6;
 
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
-        let (parameters, progress) = (self.chain.parameters(), &self.custody.progress);
-        let interval_slots = Slot::from(parameters.validator_count) / VALIDATORS_PER_INTERVAL_SLOT;
-        let interval = parameters.slot_duration() * interval_slots.max(MIN_INTERVAL_SLOTS);
+        let (interval, progress) = (self.get_round_interval(), &self.custody.progress);
         let mut rng = self.chain.create_rng("history");
         let (mut unsure_cursor, mut sweep_cursor) = (0, progress.saved_sweep_cursor);
         // Validators that start together must not run their rounds together.
@@ -40,8 +38,18 @@ impl Synchronizer {
             unsure_cursor = self.revisit_unsure(unsure_cursor).await.unwrap_or(unsure_cursor);
             sweep_cursor = self.sweep(sweep_cursor).await.unwrap_or(sweep_cursor);
             due_time = Instant::now() + interval.mul_f64(rng.random_range(0.5..1.5));
-            sleep(interval / MAX_ROUNDS_PER_INTERVAL).await;
+            sleep(self.get_min_round_interval()).await;
         }
+    }
+
+    fn get_round_interval(&self) -> Duration {
+        let parameters = self.chain.parameters();
+        let interval_slots = Slot::from(parameters.validator_count) / VALIDATORS_PER_INTERVAL_SLOT;
+        parameters.slot_duration() * interval_slots.max(MIN_INTERVAL_SLOTS)
+    }
+
+    pub(super) fn get_min_round_interval(&self) -> Duration {
+        self.get_round_interval() / MAX_ROUNDS_PER_INTERVAL
     }
 
     /// Closes one or more of the settled slots, and returns whether that was all of them.
@@ -91,7 +99,7 @@ impl Synchronizer {
         let step = start..closed_end.min(start.saturating_add(step_slots));
         let anchors = SealScope::new(self.chain.parameters(), step, [].into()).anchor_slots;
         let end = anchors.end;
-        if !anchors.is_empty() && self.find_absence(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
+        if !anchors.is_empty() && self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
             self.run_round(anchors).await?;
         }
         let next_cursor = if end < closed_end { end } else { 0 };

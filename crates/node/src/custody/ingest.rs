@@ -173,9 +173,12 @@ impl Committer {
     fn commit(&self, origins: Vec<Origin>, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
         let (verdicts, mut records) = (self.verify_requests(requests), Vec::new());
         let (sealed_end, _commit) = self.seals.begin_commit();
+        let closure = self.seals.get_closure();
         let mut add_record = |origin, verdict: Verdict| {
             let (guarantee, shard) = verdict?;
-            if origin == Origin::Live && guarantee.anchor_slot() < sealed_end {
+            if origin == Origin::Live && guarantee.anchor_slot() < sealed_end
+                || shard.is_some() && closure.withdrawn.contains(&(&guarantee).into())
+            {
                 return Err(Reason::StaleAnchor.into());
             }
             let shard_index = shard.as_ref().map(|shard| shard.index);

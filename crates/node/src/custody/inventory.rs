@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     mem,
     ops::Range,
 };
@@ -115,6 +116,12 @@ impl Inventory {
         state.queues[queue as usize] = state.missing_counts.keys().copied().collect();
     }
 
+    /// Makes the next refresh count the anchor slots of `positions`.
+    pub(super) fn recount(&self, positions: &[ListPosition]) {
+        let slots = positions.iter().map(|position| position.anchor_slot);
+        self.verdicts.lock().new_slots.extend(slots);
+    }
+
     /// Returns whether a shard anchored before `slot` is missing and not proven unrecoverable.
     pub(super) fn has_missing_before(&self, slot: Slot) -> bool {
         self.state.lock().summary.is_some_and(|summary| summary.first_missing_anchor < slot)
@@ -187,6 +194,7 @@ impl Synchronizer {
             let first = *stale_slots.range(limit..).next().unwrap_or(&last);
             let missing = self.list_missing(first..last + 1).await?;
             inventory.verdicts.lock().retain_missing(first..last + 1, &missing);
+            inventory.verdicts.lock().update_withdrawn(&missing, &self.custody.seals.get_closure());
             inventory.state.lock().set_missing(first..last + 1, &missing);
             stale_slots.split_off(&first);
         }
@@ -218,6 +226,7 @@ impl Synchronizer {
         // After an error, the next refill queues the slot again.
         .then(move |slot| self.list_missing(slot..slot + 1))
         .flat_map(|missing| stream::iter(missing.unwrap_or_default()))
+        .filter(|&position| ready(!self.custody.seals.is_withdrawn(position)))
     }
 
     pub(super) fn can_store_shards(&self) -> bool {

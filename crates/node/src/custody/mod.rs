@@ -27,6 +27,7 @@ mod record;
 mod recoverability;
 mod repair;
 mod retirement;
+mod revision;
 mod seals;
 mod synchronizer;
 mod transfers;

@@ -1,20 +1,27 @@
 //! How much of its history this validator has compared with its peers.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_protocol::{
     Slot,
     codec::{self, Decode, Encode},
 };
 use coreguard_store::StateFiles;
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use rand::{Rng, seq::IteratorRandom};
+use tokio::sync::{Notify, watch};
 
 pub const SWEEP_STATE: &str = "sweep-slot";
 /// A node whose listings are further behind may have missed guarantees, as in a partition.
 const MAX_RECENT_LAG_SLOTS: Slot = 6;
+/// Builders repeat their requests, so further ones are only delayed.
+const MAX_AWAITED_SLOT_COUNT: usize = 4_096;
 
 pub struct SyncProgress {
     progress: watch::Sender<Progress>,
+    /// The closed slots in which a client waits for an outcome.
+    awaited_slots: Mutex<BTreeSet<Slot>>,
+    slot_awaited: Notify,
     /// Where the previous run's sweep would have continued.
     pub(super) saved_sweep_cursor: Slot,
 }
@@ -35,6 +42,8 @@ impl SyncProgress {
     pub(super) fn load(files: &StateFiles, settled_end: Slot) -> Self {
         Self {
             progress: watch::Sender::new(Progress { settled_end, ..Progress::default() }),
+            awaited_slots: Mutex::default(),
+            slot_awaited: Notify::new(),
             saved_sweep_cursor: load_state(files, SWEEP_STATE).unwrap_or(0),
         }
     }
@@ -43,16 +52,41 @@ impl SyncProgress {
         self.progress.borrow().is_caught_up
     }
 
-    /// Asks for the slots up to `anchor_slot` to be closed before their turn.
-    pub fn request_closing(&self, anchor_slot: Slot) {
-        self.progress.send_if_modified(|progress| {
+    /// Asks for the slots up to `anchor_slot` to be closed before their turn, or for a closed
+    /// `anchor_slot` to be revisited.
+    pub fn request_outcome(&self, anchor_slot: Slot) {
+        let is_open = self.progress.send_if_modified(|progress| {
             let is_open = anchor_slot >= progress.settled_end;
             progress.is_closing_requested |= is_open;
             is_open
         });
+        let mut slots = self.awaited_slots.lock();
+        if !is_open && slots.len() < MAX_AWAITED_SLOT_COUNT {
+            slots.insert(anchor_slot);
+            self.slot_awaited.notify_one();
+        }
     }
 
-    /// Waits for that, or for slots that are neither closed nor recent, as after an outage.
+    /// Waits for slots to revisit, and removes a range of at most `max_len` of them.
+    pub(super) async fn take_awaited_slots(
+        &self,
+        max_len: Slot,
+        rng: &mut impl Rng,
+    ) -> Range<Slot> {
+        loop {
+            {
+                let mut slots = self.awaited_slots.lock();
+                // With a random choice, no client can starve another.
+                if let Some(&start) = slots.iter().choose(rng) {
+                    let range = start..start.saturating_add(max_len);
+                    return start..slots.extract_if(range, |_| true).last().unwrap_or(start) + 1;
+                }
+            }
+            self.slot_awaited.notified().await;
+        }
+    }
+
+    /// Waits for a request to close slots, or for slots that are neither closed nor recent, as after an outage.
     pub(super) async fn wait_for_demand(&self) {
         let has_demand = |Progress { settled_end, recent, is_closing_requested, .. }: &Progress| {
             *is_closing_requested

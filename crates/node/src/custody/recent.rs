@@ -70,7 +70,7 @@ impl Synchronizer {
             let is_complete = gap.is_empty()
                 || is_sample_cheaper
                     && scope.anchor_slots == gap
-                    && !self.find_absence(gap.clone(), GAP_SAMPLE_SIZE).await?;
+                    && !self.find_difference(gap.clone(), GAP_SAMPLE_SIZE).await?;
             recent = if is_complete { gap } else { settled_limit..settled_limit };
         }
         let has_late_entries = recent.end < end && self.compare_listings(recent.end..end).await?;

@@ -13,14 +13,14 @@ use std::{
 };
 
 use coreguard_protocol::{
-    PeerDetails, Slot, ValIndex, list_tenures,
+    PeerDetails, Slot, ValIndex, VerifiedGuarantee, list_tenures,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Fanout, methods::CheckShards};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 
-use super::Synchronizer;
+use super::{Synchronizer, seals::Closure};
 use crate::request::RequestError;
 
 /// Further shards stay missing, and repair tries them again.
@@ -41,6 +41,8 @@ pub enum Verdict {
     TooFewHolders,
     /// The shards are not one encoding, so the others do not determine this one.
     InvalidEncoding,
+    /// This validator has withdrawn the report, and takes no shard of it.
+    Withdrawn,
 }
 
 impl Verdict {
@@ -49,7 +51,7 @@ impl Verdict {
         match self {
             Self::Undecided => Some(4),
             Self::NeedsFormerHolders | Self::TooFewHolders => Some(32),
-            Self::Recoverable | Self::InvalidEncoding => None,
+            Self::Recoverable | Self::InvalidEncoding | Self::Withdrawn => None,
         }
     }
 
@@ -59,7 +61,7 @@ impl Verdict {
 
     /// Returns whether the shard stays unrecoverable even if every former holder returns.
     pub fn is_proven_unrecoverable(self) -> bool {
-        matches!(self, Self::TooFewHolders | Self::InvalidEncoding)
+        matches!(self, Self::TooFewHolders | Self::InvalidEncoding | Self::Withdrawn)
     }
 }
 
@@ -94,9 +96,27 @@ impl Verdicts {
         self.entries.extract_if(to_positions(anchors), is_held).for_each(drop);
     }
 
+    /// Makes the verdicts of `missing` agree with the withdrawn reports of `closure`.
+    pub fn update_withdrawn(&mut self, missing: &[ListPosition], closure: &Closure) {
+        for position in missing {
+            if closure.withdrawn.contains(position) {
+                self.entries.insert(*position, (Verdict::Withdrawn, None));
+            } else if self.get(*position) == Some(Verdict::Withdrawn) {
+                self.entries.remove(position);
+            }
+        }
+    }
+
     pub fn count_matching(&self, anchors: Range<Slot>, predicate: fn(Verdict) -> bool) -> usize {
         let verdicts = self.entries.range(to_positions(anchors));
         verdicts.filter(|(_, (verdict, _))| predicate(*verdict)).count()
+    }
+
+    /// Returns as many positions with `verdict` as one poll covers.
+    pub fn list_matching(&self, anchors: Range<Slot>, verdict: Verdict) -> Vec<ListPosition> {
+        let entries = self.entries.range(to_positions(anchors));
+        let matching = entries.filter(|(_, (actual, _))| *actual == verdict);
+        matching.map(|(&position, _)| position).take(MAX_REQUESTED_POSITIONS).collect()
     }
 
     /// Returns the most overdue positions, in ascending order.
@@ -113,7 +133,9 @@ impl Verdicts {
     fn update(&mut self, position: ListPosition, verdict: Verdict, slot_duration: Duration) {
         let due_time =
             verdict.get_validity_slots().map(|count| Instant::now() + slot_duration * count);
-        self.entries.entry(position).and_modify(|entry| *entry = (verdict, due_time));
+        if self.get(position).is_some_and(|old_verdict| old_verdict != Verdict::Withdrawn) {
+            self.entries.insert(position, (verdict, due_time));
+        }
     }
 }
 
@@ -142,7 +164,33 @@ impl Synchronizer {
         }
     }
 
-    async fn update_verdicts(&self, positions: &[ListPosition], own_index: ValIndex, slot: Slot) {
+    /// Polls again, and keeps the guarantees that have too few holders and whose signers answered.
+    pub(super) async fn select_unrecoverable(
+        &self,
+        mut guarantees: Vec<VerifiedGuarantee>,
+    ) -> Vec<VerifiedGuarantee> {
+        let Some(own_index) = self.chain.get_own_index().filter(|_| !guarantees.is_empty()) else {
+            return Vec::new();
+        };
+        let positions = Vec::from_iter(guarantees.iter().map(ListPosition::from));
+        let presences =
+            self.update_verdicts(&positions, own_index, self.chain.get_current_slot()).await;
+        let (verdicts, mut columns) = (self.inventory.verdicts.lock(), 0..);
+        guarantees.retain(|guarantee| {
+            let column = columns.next().unwrap_or_default();
+            verdicts.get(guarantee.into()) == Some(Verdict::TooFewHolders)
+                && guarantee.signers().all(|signer| presences[&signer][column] != Presence::Unknown)
+        });
+        guarantees
+    }
+
+    /// Returns each index's answer for each of `positions`.
+    async fn update_verdicts(
+        &self,
+        positions: &[ListPosition],
+        own_index: ValIndex,
+        slot: Slot,
+    ) -> BTreeMap<ValIndex, Vec<Presence>> {
         let parameters = self.chain.parameters();
         let polls = (0..parameters.validator_count)
             .map(|index| async move { (index, self.poll_index(index, positions, slot).await) });
@@ -167,6 +215,7 @@ impl Synchronizer {
             };
             verdicts.update(position, verdict, parameters.slot_duration());
         }
+        presences
     }
 
     async fn poll_index(

@@ -86,7 +86,7 @@ impl Synchronizer {
 
     /// Returns a verdict if peers could not supply the shard. After any other failure it is tried
     /// again as before.
-    async fn repair(&self, position: ListPosition, lookup: Lookup) -> Option<Verdict> {
+    pub(super) async fn repair(&self, position: ListPosition, lookup: Lookup) -> Option<Verdict> {
         let parameters = self.chain.parameters();
         // The claim is held only during a download, so that handover never waits for a pacer.
         drop(self.transfers.claims.try_claim(position)?);

@@ -24,14 +24,15 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Catalog, catalog::to_list_position};
+use super::{Catalog, catalog::to_list_position, seals::Seals};
 use crate::{
     chain::{Chain, Peers},
     request::{Call, RequestError},
     supervisor::Supervisor,
 };
 
-/// CE 236 waits this long for the result of a new pass, and then answers with the last one.
+/// CE 236 waits this long for the result of a new pass, and then answers with the last one,
+/// provided that the running pass has obtained a signature meanwhile.
 const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pass fails after this many unanswered requests in a row.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -51,6 +52,7 @@ impl Catalog {
     pub fn verify_handover(
         &self,
         parameters: &Parameters,
+        seals: &Seals,
         statement: HandoverStatement,
         first_anchor: Slot,
     ) -> Result<Result<VerifiedHandover, HandoverReply>, RequestError> {
@@ -64,8 +66,8 @@ impl Catalog {
             let missing = group.iter().find(|position| held.binary_search(position).is_err());
             if let Some(&position) = missing.filter(|_| slot >= first_anchor) {
                 return Ok(Err(match self.find_at(position)? {
-                    Some(_) => HandoverReply::ShardMissing,
-                    None => HandoverReply::GuaranteeMissing(position),
+                    Some(_) if !seals.is_withdrawn(position) => HandoverReply::ShardMissing,
+                    _ => HandoverReply::GuaranteeMissing(position),
                 }));
             }
         }
@@ -88,6 +90,15 @@ impl Catalog {
     }
 }
 
+/// The current holder of an index that this validator has held.
+#[derive(Clone, PartialEq)]
+struct Successor {
+    index: ValIndex,
+    holder: Validator,
+    /// The end of this validator's tenure. After another tenure, it may hold further shards.
+    tenure_end_slot: Slot,
+}
+
 pub struct Retirement {
     chain: Arc<Chain>,
     peers: Peers,
@@ -95,8 +106,9 @@ pub struct Retirement {
     /// The stored reports that a quorum is known to have excluded.
     excluded: Mutex<BTreeSet<ListPosition>>,
     pass_requested: Notify,
-    /// When the last finished pass started, and whether every shard was confirmed in it.
-    last_pass: watch::Sender<(Instant, bool)>,
+    /// When the last finished pass started, and its successors if they confirmed every shard.
+    last_pass: watch::Sender<(Instant, Option<Vec<Successor>>)>,
+    last_signature_time: Mutex<Option<Instant>>,
 }
 
 impl Retirement {
@@ -107,7 +119,8 @@ impl Retirement {
             catalog,
             excluded: Mutex::default(),
             pass_requested: Notify::new(),
-            last_pass: watch::Sender::new((Instant::now(), false)),
+            last_pass: watch::Sender::new((Instant::now(), None)),
+            last_signature_time: Mutex::default(),
         });
         supervisor.spawn_service("retirement", this.clone().run_passes());
         this
@@ -123,24 +136,28 @@ impl Retirement {
         let (request_time, mut last_pass) = (Instant::now(), self.last_pass.subscribe());
         self.pass_requested.notify_one();
         let new_pass = last_pass.wait_for(|&(start_time, _)| start_time >= request_time);
-        drop(timeout(PASS_TIMEOUT, new_pass).await);
-        let (_, may_stop) = *last_pass.borrow();
+        let is_finished = timeout(PASS_TIMEOUT, new_pass).await.is_ok();
+        let is_current = is_finished || *self.last_signature_time.lock() >= Some(request_time);
+        let confirmed = last_pass.borrow().1.clone();
+        let may_stop = is_current && confirmed.is_some() && confirmed == self.list_successors();
         call.reply(&may_stop).await
     }
 
     async fn run_passes(self: Arc<Self>) {
         loop {
             self.pass_requested.notified().await;
+            self.chain.agreement.wait_for_expiry_time().await;
             let (start_time, result) = (Instant::now(), self.confirm_all_shards().await);
             if let Err(error) = &result {
                 tracing::debug!(%error, "this validator may not stop");
             }
-            self.last_pass.send_replace((start_time, result.is_ok()));
+            self.last_pass.send_replace((start_time, result.ok()));
         }
     }
 
-    async fn confirm_all_shards(&self) -> Result<(), RequestError> {
-        for (validator, successor) in self.list_successors().ok_or(Reason::Forbidden)? {
+    async fn confirm_all_shards(&self) -> Result<Vec<Successor>, RequestError> {
+        let successors = self.list_successors().ok_or(Reason::Forbidden)?;
+        for &Successor { index: validator, ref holder, .. } in &successors {
             // A successor copies the oldest shards last, so an early pass ends at its first page.
             let mut after = None;
             loop {
@@ -152,27 +169,34 @@ impl Retirement {
                 let positions = run_blocking(Pool::Background, list).await?;
                 let is_last = positions.len() < MAX_REQUESTED_POSITIONS;
                 after = positions.last().copied();
-                self.confirm_page(&successor, HandoverStatement { validator, positions }).await?;
+                self.confirm_page(holder, HandoverStatement { validator, positions }).await?;
                 if is_last {
                     break;
                 }
             }
         }
-        Ok(())
+        Ok(successors)
     }
 
     /// Returns the current holder of each index that this validator has held during retention, or
     /// `None` unless it can gain no further shard: a certificate accepts it for one more epoch.
-    fn list_successors(&self) -> Option<Vec<(ValIndex, Validator)>> {
-        let (chain, slot) = (&*self.chain, self.chain.get_current_slot());
+    fn list_successors(&self) -> Option<Vec<Successor>> {
+        let chain = &*self.chain;
+        // A clock that is ahead would end that epoch and the retention of a tenure early.
+        let slot = chain.parameters().get_slot(chain.agreement.get_expiry_time()?);
         let successors =
             Vec::from_iter((0..chain.parameters().validator_count).filter_map(|index| {
                 let tenures = list_tenures(chain, index, slot);
-                let was_held = tenures.iter().any(|tenure| tenure.holder.ed25519 == chain.own_key);
-                was_held.then(|| (index, tenures[0].holder.clone()))
+                let own_tenure =
+                    tenures.iter().find(|tenure| tenure.holder.ed25519 == chain.own_key)?;
+                Some(Successor {
+                    index,
+                    holder: tenures[0].holder.clone(),
+                    tenure_end_slot: own_tenure.end_slot,
+                })
             }));
         let is_retired = chain.get_own_index().is_none()
-            && successors.iter().all(|(_, holder)| holder.ed25519 != chain.own_key);
+            && successors.iter().all(|successor| successor.holder.ed25519 != chain.own_key);
         (is_retired && !successors.is_empty()).then_some(successors)
     }
 
@@ -191,6 +215,7 @@ impl Retirement {
                         signature,
                     ) =>
                 {
+                    *self.last_signature_time.lock() = Some(Instant::now());
                     return Ok(());
                 }
                 HandoverReply::GuaranteeMissing(position)

@@ -2,7 +2,8 @@
 //!
 //! A slot is *sealed* once its distribution windows have ended, and ingest then refuses its pushes.
 //! It is *closed* once `admission` has heard the seals of two thirds of the validators. Every report
-//! of a closed slot is held, unsure or excluded, and only the first two are recorded.
+//! of a closed slot is held, unsure or excluded. An exclusion is recorded only if the guarantee is
+//! stored, and the report is then *withdrawn*.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +32,8 @@ const CLOSURE_STATE: &str = "closed-slots";
 const SETTLED_END_STATE: &str = "settled-end";
 /// The newest digests, which every other validator asks for.
 const MAX_CACHED_DIGEST_COUNT: usize = 4_096;
+/// Further reports stay held.
+const MAX_WITHDRAWN_COUNT: usize = 65_536;
 
 /// The durable part of the seal.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -38,15 +41,24 @@ pub struct Closure {
     pub closed_end: Slot,
     /// The reports before `closed_end` that are neither stored nor excluded.
     pub unsure: BTreeSet<ListPosition>,
+    /// The reports that are stored but not listed. Ingest refuses their shards.
+    pub withdrawn: BTreeSet<ListPosition>,
 }
 
 impl Closure {
     /// Without a saved closure, no slot is closed, as on an empty disk.
     pub fn load(files: &StateFiles) -> Self {
-        let (closed_end, unsure) = load_state(files, CLOSURE_STATE)
-            .or_else(|| Some((load_state(files, SETTLED_END_STATE)?, BTreeSet::new())))
-            .unwrap_or_default();
-        Self { closed_end, unsure }
+        match load_state(files, CLOSURE_STATE) {
+            Some((closed_end, unsure, withdrawn)) => Self { closed_end, unsure, withdrawn },
+            None => {
+                let closed_end = load_state(files, SETTLED_END_STATE).unwrap_or(0);
+                Self { closed_end, ..Self::default() }
+            }
+        }
+    }
+
+    pub fn count_withdrawal_room(&self) -> usize {
+        MAX_WITHDRAWN_COUNT.saturating_sub(self.withdrawn.len())
     }
 
     pub fn list_unsure(&self, anchors: Range<Slot>) -> impl Iterator<Item = &ListPosition> {
@@ -74,6 +86,17 @@ struct State {
     digests: BTreeMap<Slot, Option<Hash>>,
     /// Increases whenever the list of a sealed slot changes.
     generation: u64,
+    /// The anchor slots that are being revised, about which this validator states nothing.
+    suspended_slots: Range<Slot>,
+}
+
+/// Ends [`Seals::suspend_answers`] when it is dropped.
+pub(super) struct Suspension<'a>(&'a Seals);
+
+impl Drop for Suspension<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().suspended_slots = 0..0;
+    }
 }
 
 impl State {
@@ -110,12 +133,28 @@ impl Seals {
                 doubtful_keys: BTreeSet::new(),
                 digests: BTreeMap::new(),
                 generation: 0,
+                suspended_slots: 0..0,
             }),
         }
     }
 
     pub(super) fn get_closure(&self) -> Arc<Closure> {
         self.state.lock().closure.clone()
+    }
+
+    pub fn is_withdrawn(&self, position: ListPosition) -> bool {
+        self.get_closure().withdrawn.contains(&position)
+    }
+
+    pub(super) fn suspend_answers(&self, anchors: Range<Slot>) -> Suspension<'_> {
+        self.state.lock().suspended_slots = anchors;
+        Suspension(self)
+    }
+
+    /// Returns whether a request for the seal of `anchors` must be refused.
+    pub fn is_suspended(&self, anchors: &Range<Slot>) -> bool {
+        let suspended = &self.state.lock().suspended_slots;
+        anchors.start.max(suspended.start) < anchors.end.min(suspended.end)
     }
 
     /// Returns whether an unsure report may have `key`, which then must not be called unknown.
@@ -217,7 +256,9 @@ impl Seals {
         scope: &SealScope,
         closure: &Closure,
     ) -> Result<BTreeMap<Slot, SlotList>, RequestError> {
-        let mut lists = build_slot_lists(self.catalog.list_scope(scope)?);
+        let stored = self.catalog.list_scope(scope)?.into_iter();
+        let mut lists =
+            build_slot_lists(stored.filter(|position| !closure.withdrawn.contains(position)));
         for position in closure.list_unsure(scope.anchor_slots.clone()) {
             lists.entry(position.anchor_slot).or_default().unsure.insert(position.report_hash);
         }
@@ -239,7 +280,8 @@ impl Seals {
 
     /// Continues like an empty disk, which has sealed and closed nothing. It blocks on the disk.
     pub(super) fn reopen(&self) -> Result<(), RequestError> {
-        self.publish(Closure::default())?;
+        let withdrawn = self.get_closure().withdrawn.clone();
+        self.publish(Closure { withdrawn, ..Closure::default() })?;
         let mut state = self.state.lock();
         self.sealed_end.store(0, Ordering::SeqCst);
         let cached_slots = Vec::from_iter(state.digests.keys().copied());
@@ -247,13 +289,38 @@ impl Seals {
         Ok(())
     }
 
+    /// Withdraws those of `positions` whose shard is not stored. It blocks on the disk.
+    pub(super) fn withdraw_without_shard(
+        &self,
+        mut positions: Vec<ListPosition>,
+    ) -> Result<(), RequestError> {
+        let _commit = self.commit_lock.lock();
+        let mut summaries = self.catalog.summarize_all(&positions)?.into_iter();
+        positions.retain(|_| summaries.next().flatten().is_some_and(|entry| !entry.has_shard));
+        positions.truncate(self.get_closure().count_withdrawal_room());
+        self.update_withdrawn(positions, &[])
+    }
+
+    /// It blocks on the disk.
+    pub(super) fn update_withdrawn(
+        &self,
+        added: Vec<ListPosition>,
+        removed: &[ListPosition],
+    ) -> Result<(), RequestError> {
+        let mut closure = Closure::clone(&self.get_closure());
+        closure.withdrawn.extend(added);
+        removed.iter().for_each(|position| _ = closure.withdrawn.remove(position));
+        self.publish(closure)
+    }
+
     /// Makes `closure` durable, and only then states it. It blocks on the disk.
     pub(super) fn publish(&self, closure: Closure) -> Result<(), RequestError> {
         let old_closure = self.get_closure();
         if closure != *old_closure {
-            let value = codec::encode(&(closure.closed_end, &closure.unsure));
+            let value = codec::encode(&(closure.closed_end, &closure.unsure, &closure.withdrawn));
             self.catalog.store.files().write_state(CLOSURE_STATE, &value)?;
-            let changes = closure.unsure.symmetric_difference(&old_closure.unsure);
+            let changes = (closure.unsure.symmetric_difference(&old_closure.unsure))
+                .chain(closure.withdrawn.symmetric_difference(&old_closure.withdrawn));
             let mut state = self.state.lock();
             state.invalidate(changes.map(|position| position.anchor_slot));
             state.unsure_keys.retain(|position, _| closure.unsure.contains(position));

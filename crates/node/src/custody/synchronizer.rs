@@ -5,6 +5,7 @@
 //! | `recent` | Copies the newest guarantees from a few peers |
 //! | `admission` | Stores the older ones that the validators' seals admit, and closes their slots |
 //! | `history` | Schedules that |
+//! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Copies those shards in bulk from the index's earlier holders |
@@ -41,6 +42,7 @@ impl Synchronizer {
         let this = Arc::new(self);
         supervisor.spawn_service("recent", this.clone().follow_recent());
         supervisor.spawn_service("history", this.clone().follow_history());
+        supervisor.spawn_service("awaited slots", this.clone().serve_awaited_slots());
         supervisor.spawn_service("repair", this.clone().repair_shards());
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());

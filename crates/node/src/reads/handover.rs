@@ -58,8 +58,10 @@ impl Reads {
         if statement.validator >= chain.parameters().validator_count {
             return Err(Reason::IndexOutOfRange.into());
         }
+        let seals = self.custody.seals.clone();
         let verify = move |catalog: &Catalog| {
-            catalog.verify_handover(chain.parameters(), statement, chain.get_expired_anchor_end())
+            let first_anchor = chain.get_expired_anchor_end();
+            catalog.verify_handover(chain.parameters(), &seals, statement, first_anchor)
         };
         let reply = match read.run_job(verify).await? {
             Ok(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),

@@ -22,7 +22,10 @@ impl Reads {
             && start.checked_add(1) == Some(end)
             && end < self.chain.parameters().get_settled_anchor_end(slot)
         {
-            self.custody.progress.request_closing(start);
+            self.custody.progress.request_outcome(start);
+        }
+        if self.custody.seals.is_suspended(&request.scope.anchor_slots) {
+            return Err(Reason::NotSynced.into());
         }
         let (read, seals) = (self.start_read(call), self.custody.seals.clone());
         let (bounds, digests) = match seals.get_cached_digests(&request.scope) {

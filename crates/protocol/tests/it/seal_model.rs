@@ -1,8 +1,10 @@
-//! Enumerates every state of one report among six validators, under the rules of [`Votes`].
+//! Enumerates every state of one report among a few validators, under the rules of [`Votes`].
 //!
 //! Liars state anything to anyone, and any validator may be silent, start to lie, lose its disk or
 //! be replaced. A successor is an empty disk for which a retired key may claim the report. Liars and
-//! validators that have not recovered are at most two at a time, but their total has no limit.
+//! validators that have not recovered are at most a third at a time, but their total has no limit.
+//! A revision is two steps, its reading and its commit, and a client reads one validator per step.
+//! The fault limit covers the whole of a revision or of a client's reading.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -12,15 +14,26 @@ use coreguard_protocol::{
     Votes,
 };
 
-const VALIDATOR_COUNT: usize = 6;
-const MAX_FAULT_COUNT: usize = 2;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Validator {
     statement: Statement,
-    /// Whether its disk was wiped, and it has not decided since.
+    /// Whether it may have signed an assurance.
+    has_shard: bool,
+    /// Whether its disk was wiped, and it has neither stored the shard nor excluded the report since.
     is_recovering: bool,
+    /// Whether it has read the seals that reverse its `statement`, and has not committed that yet.
+    is_revising: bool,
+    /// Whether it has stated an exclusion to the client.
+    is_counted: bool,
 }
+
+const NEW_VALIDATOR: Validator = Validator {
+    statement: Open,
+    has_shard: false,
+    is_recovering: false,
+    is_revising: false,
+    is_counted: false,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct State {
@@ -30,17 +43,23 @@ struct State {
     is_witnessed: bool,
     /// Whether an honest validator has sealed its slot.
     has_window_ended: bool,
-    /// Whether a quorum has held it before that.
+    /// Whether a quorum has held its shards before that.
     is_certified_in_time: bool,
-    /// Whether any quorum has held it.
+    /// Whether any quorum has held its shards.
     is_certified: bool,
     /// Whether a client has been told that it never gets a certificate.
     is_expired: bool,
 }
 
 impl State {
-    fn count_liars(&self) -> usize {
-        VALIDATOR_COUNT - self.validators.len()
+    fn count_honest(&self, is_counted: impl Fn(&Validator) -> bool) -> usize {
+        self.validators.iter().filter(|validator| is_counted(validator)).count()
+    }
+
+    fn replace_validator(&self, index: usize, validator: Option<Validator>) -> Self {
+        let mut next = self.clone();
+        next.validators.splice(index..=index, validator);
+        next
     }
 }
 
@@ -51,146 +70,275 @@ enum Violation {
     ExpiredReportCertified,
     /// With every honest validator answering, a certified report is not admitted.
     CertifiedReportNotAdmitted,
+    /// Nobody has lied and no rule applies, but the report is neither certified nor expired.
+    NoFinalAnswer,
 }
 
 #[derive(Clone, Copy)]
-struct Rules {
+struct Model {
+    validator_count: u16,
+    has_liars: bool,
     decide: fn(&Votes, &Parameters, bool) -> Decision,
     is_final: fn(&Votes, &Parameters) -> bool,
+    should_withdraw: fn(&Votes, &Parameters) -> bool,
+    withdraws_unrecoverable: bool,
+    /// Whether only holders of a shard count towards reversing an exclusion.
+    restores_by_shards: bool,
+    is_silent_in_revision: bool,
 }
 
-const RULES: Rules = Rules { decide: Votes::decide, is_final: Votes::is_excluded_by_quorum };
+const MODEL: Model = Model {
+    validator_count: 6,
+    has_liars: true,
+    decide: Votes::decide,
+    is_final: Votes::is_excluded_by_quorum,
+    should_withdraw: Votes::is_excluded_by_two_thirds,
+    withdraws_unrecoverable: true,
+    restores_by_shards: true,
+    is_silent_in_revision: true,
+};
 
-struct Model {
-    parameters: Parameters,
-    rules: Rules,
-}
+/// The fault limit of [`MODEL`].
+const MAX_FAULT_COUNT: usize = 2;
 
 impl Model {
+    fn get_parameters(&self) -> Parameters {
+        Parameters::new(self.validator_count, Duration::ZERO)
+    }
+
+    fn count_liars(&self, state: &State) -> usize {
+        usize::from(self.validator_count) - state.validators.len()
+    }
+
+    fn is_answering(&self, validator: &Validator) -> bool {
+        !(validator.is_revising && self.is_silent_in_revision)
+    }
+
     /// Returns every tally that a reader can get. Honest validators are silent only if `has_silence`.
     fn list_tallies(&self, state: &State, has_silence: bool) -> Vec<Votes> {
         let anything = vec![None, Some(Held), Some(Open), Some(Absent), Some(Excluded)];
-        let choices = state.validators.iter().map(|validator| match has_silence {
+        let answering = state.validators.iter().filter(|validator| self.is_answering(validator));
+        let choices = answering.map(|validator| match has_silence {
             false => vec![Some(validator.statement)],
-            true if validator.is_recovering => {
+            true if validator.is_recovering && self.has_liars => {
                 vec![None, Some(validator.statement), Some(Held), Some(Open)]
             }
             true => vec![None, Some(validator.statement)],
         });
         let mut tallies = vec![Votes::default()];
-        for choices in choices.chain(vec![anything.clone(); state.count_liars()]) {
+        for choices in choices.chain(vec![anything.clone(); self.count_liars(state)]) {
             let old_tallies = std::mem::take(&mut tallies);
             for (mut votes, choice) in
                 old_tallies.iter().flat_map(|&votes| choices.iter().map(move |&one| (votes, one)))
             {
                 choice.inspect(|&statement| votes.add(statement, 1));
-                tallies.extend((!tallies.contains(&votes)).then_some(votes));
+                tallies.push(votes);
             }
+            tallies.sort_by_key(|votes| [Held, Open, Absent, Excluded].map(|s| votes.get_count(s)));
+            tallies.dedup();
         }
         tallies
     }
 
-    fn list_successors(&self, state: &State) -> Vec<State> {
-        let (validators, tallies) = (&state.validators, self.list_tallies(state, true));
-        let recovering_count = validators.iter().filter(|other| other.is_recovering).count();
+    /// Returns the states after one validator starts or stops lying, or loses its disk.
+    fn list_faults(&self, state: &State) -> Vec<State> {
         // Slots never repeat, so an empty disk accepts no push for a slot that has ended.
         let statement = if state.has_window_ended { Absent } else { Open };
-        let empty_disk = Validator { statement, is_recovering: true };
-
-        let is_final = |votes| (self.rules.is_final)(votes, &self.parameters);
-        let is_expired = state.is_expired || tallies.iter().any(is_final);
-        let mut successors = vec![State { is_expired, ..state.clone() }];
-        if state.count_liars() > 0 {
-            let validators = [validators.as_slice(), &[empty_disk]].concat();
+        let empty_disk = Validator { statement, is_recovering: true, ..NEW_VALIDATOR };
+        let fault_count = self.count_liars(state) + state.count_honest(|other| other.is_recovering);
+        let mut successors = Vec::new();
+        if self.count_liars(state) > 0 {
+            let validators = [state.validators.as_slice(), &[empty_disk]].concat();
             successors.push(State { validators, ..state.clone() });
         }
-        for (index, &Validator { statement, is_recovering }) in validators.iter().enumerate() {
-            let replace = |validator: Option<Validator>| {
-                let mut next = state.clone();
-                next.validators.splice(index..=index, validator);
-                next
-            };
-            let change =
-                |statement, is_recovering| replace(Some(Validator { statement, is_recovering }));
-            if is_recovering || state.count_liars() + recovering_count < MAX_FAULT_COUNT {
-                successors.extend([replace(Some(empty_disk)), replace(None)]);
-            }
-            if statement == Open {
-                successors.push(State { is_witnessed: true, ..change(Held, false) });
-                successors.push(State { has_window_ended: true, ..change(Absent, is_recovering) });
-            }
-            for votes in tallies.iter().filter(|_| statement != Held) {
-                match (self.rules.decide)(votes, &self.parameters, statement == Excluded) {
-                    Decision::Admit | Decision::AdmitWithinQuota => {
-                        successors.push(change(Held, false))
-                    }
-                    Decision::Exclude if statement != Open => {
-                        successors.push(change(Excluded, false))
-                    }
-                    Decision::Exclude | Decision::Undecided => {}
-                }
+        for (index, validator) in state.validators.iter().enumerate() {
+            if validator.is_recovering || fault_count < usize::from(self.validator_count / 3) {
+                successors.push(state.replace_validator(index, Some(empty_disk)));
+                successors.extend(self.has_liars.then(|| state.replace_validator(index, None)));
             }
         }
         for next in &mut successors {
-            next.validators.sort();
-            let holder_count =
-                next.validators.iter().filter(|other| other.statement == Held).count();
-            if holder_count + next.count_liars() >= self.parameters.quorum() {
-                next.is_certified = true;
-                next.is_certified_in_time |= !next.has_window_ended;
+            next.validators.iter_mut().for_each(|validator| validator.is_counted = false);
+        }
+        successors
+    }
+
+    /// Returns the states after one step of a client that waits for an outcome.
+    fn list_client_steps(&self, state: &State) -> Vec<State> {
+        let (mut successors, mut votes) = (Vec::new(), Votes::default());
+        for (index, &validator) in state.validators.iter().enumerate() {
+            if validator.statement == Excluded && self.is_answering(&validator) && !state.is_expired
+            {
+                let counted = Validator { is_counted: true, ..validator };
+                successors.push(state.replace_validator(index, Some(counted)));
+            }
+        }
+        votes.add(Excluded, state.count_honest(|other| other.is_counted) + self.count_liars(state));
+        if (self.is_final)(&votes, &self.get_parameters()) {
+            let mut next = State { is_expired: true, ..state.clone() };
+            next.validators.iter_mut().for_each(|validator| validator.is_counted = false);
+            successors.push(next);
+        }
+        successors
+    }
+
+    /// Returns what `validator` can become by following the rules.
+    fn list_steps(&self, state: &State, validator: Validator, tallies: &[Votes]) -> Vec<Validator> {
+        let (parameters, Validator { statement, has_shard, .. }) =
+            (&self.get_parameters(), validator);
+        let change = |statement| Validator { statement, is_revising: false, ..validator };
+        if validator.is_revising {
+            return vec![
+                change(if statement == Held { Excluded } else { Held }),
+                change(statement),
+            ];
+        }
+        let (revision, liar_count) =
+            (Validator { is_revising: true, ..validator }, self.count_liars(state));
+        let shard_count = state.count_honest(|other| other.has_shard);
+        let is_unrecoverable = shard_count < parameters.recovery_threshold();
+        // Liars and signers can supply a shard at any time. Otherwise it takes a push or a repair.
+        let is_supplied = self.has_liars
+            || !is_unrecoverable
+            || state.count_honest(|other| other.statement == Open) > 0;
+        let claim_count = state.count_honest(|other| {
+            other.statement == Held && other.has_shard && self.is_answering(other)
+        });
+        let can_restore =
+            !self.restores_by_shards || claim_count + liar_count >= parameters.two_thirds();
+
+        let mut steps = Vec::new();
+        if statement == Open {
+            steps.extend([change(Held), change(Absent)]);
+        }
+        if statement == Held && !has_shard {
+            steps.extend(is_supplied.then_some(Validator { has_shard: true, ..validator }));
+            let is_settled =
+                state.has_window_ended && state.count_honest(|other| other.statement == Open) == 0;
+            let should_withdraw = self.withdraws_unrecoverable && is_settled && is_unrecoverable;
+            steps.extend(should_withdraw.then_some(change(Excluded)));
+        }
+        for votes in tallies {
+            if statement == Held {
+                steps.extend((self.should_withdraw)(votes, parameters).then_some(revision));
+                continue;
+            }
+            match (self.decide)(votes, parameters, statement == Excluded) {
+                Decision::Admit | Decision::AdmitWithinQuota => steps.push(change(Held)),
+                Decision::Restore if can_restore => steps.push(revision),
+                Decision::Exclude if statement != Open => steps.push(change(Excluded)),
+                Decision::Restore | Decision::Exclude | Decision::Undecided => {}
+            }
+        }
+        if state.count_honest(|other| other.is_revising) == 0
+            && (statement == Excluded || has_shard)
+        {
+            steps.push(Validator { is_recovering: false, ..validator });
+        }
+        steps.sort();
+        steps.dedup();
+        steps.retain(|step| *step != validator);
+        steps
+    }
+
+    /// Returns the states after one step of an honest validator or of the clock.
+    fn list_progress(&self, state: &State, tallies: &[Votes]) -> Vec<State> {
+        let mut successors = Vec::new();
+        if !state.has_window_ended {
+            successors.push(State { has_window_ended: true, ..state.clone() });
+        }
+        for (index, &validator) in state.validators.iter().enumerate() {
+            for step in self.list_steps(state, validator, tallies) {
+                let mut next = state.replace_validator(index, Some(step));
+                next.is_witnessed |= (validator.statement, step.statement) == (Open, Held);
+                next.has_window_ended |= step.statement == Absent;
+                successors.push(next);
             }
         }
         successors
     }
 
-    fn list_violations(&self, state: &State) -> impl Iterator<Item = Violation> {
-        let is_stated =
-            |statement| state.validators.iter().any(|other| other.statement == statement);
+    fn list_violations(&self, state: &State, can_progress: bool) -> Vec<Violation> {
+        let (parameters, tallies) = (&self.get_parameters(), self.list_tallies(state, false));
+        let is_stated = |statement| state.count_honest(|other| other.statement == statement) > 0;
         let is_admitted = |votes: &Votes| {
-            let decision = (self.rules.decide)(votes, &self.parameters, false);
+            let decision = (self.decide)(votes, parameters, false);
             matches!(decision, Decision::Admit | Decision::AdmitWithinQuota)
         };
-        let is_stuck =
-            state.is_certified_in_time && !self.list_tallies(state, false).iter().all(is_admitted);
+        let is_stuck = state.is_certified_in_time && !tallies.iter().all(is_admitted);
+        let has_answer = state.count_honest(|other| other.has_shard) >= parameters.quorum()
+            || tallies.iter().all(|votes| (self.is_final)(votes, parameters));
         [
             (is_stated(Held) && !state.is_witnessed, Violation::LateReportStored),
             (state.is_certified_in_time && is_stated(Excluded), Violation::CertifiedReportExcluded),
             (state.is_expired && state.is_certified, Violation::ExpiredReportCertified),
             (is_stuck, Violation::CertifiedReportNotAdmitted),
+            (!self.has_liars && !can_progress && !has_answer, Violation::NoFinalAnswer),
         ]
         .into_iter()
         .filter_map(|(is_violated, violation)| is_violated.then_some(violation))
+        .collect()
+    }
+
+    /// Returns the reachable states, or the first of them that has a violation of which `is_selected` holds.
+    fn explore(
+        &self,
+        is_selected: impl Fn(&Violation) -> bool,
+    ) -> Result<BTreeSet<State>, (Violation, State)> {
+        let parameters = &self.get_parameters();
+        let validators = vec![NEW_VALIDATOR; self.validator_count.into()];
+        let mut queue = vec![State { validators, ..State::default() }];
+        let mut visited = BTreeSet::from_iter(queue.clone());
+        while let Some(state) = queue.pop() {
+            let tallies = self.list_tallies(&state, true);
+            let mut successors = self.list_progress(&state, &tallies);
+            let violations = self.list_violations(&state, !successors.is_empty());
+            if let Some(violation) = violations.into_iter().find(&is_selected) {
+                return Err((violation, state));
+            }
+            successors.extend(self.list_client_steps(&state));
+            for mut next in successors.into_iter().chain(self.list_faults(&state)) {
+                next.validators.sort();
+                let holder_count = next.count_honest(|other| other.has_shard);
+                if holder_count + self.count_liars(&next) >= parameters.quorum() {
+                    next.is_certified = true;
+                    next.is_certified_in_time |= !next.has_window_ended;
+                }
+                queue.extend(visited.insert(next.clone()).then_some(next));
+            }
+        }
+        Ok(visited)
     }
 }
 
-/// Returns the violations in all reachable states, and the number of those states.
-fn check_rules(rules: Rules) -> (BTreeSet<Violation>, usize) {
-    let model =
-        Model { parameters: Parameters::new(VALIDATOR_COUNT as u16, Duration::ZERO), rules };
-    let validators = vec![Validator { statement: Open, is_recovering: false }; VALIDATOR_COUNT];
-    let mut queue = vec![State { validators, ..State::default() }];
-    let (mut visited, mut violations) = (BTreeSet::from_iter(queue.clone()), BTreeSet::new());
-    while let Some(state) = queue.pop() {
-        violations.extend(model.list_violations(&state));
-        let successors = model.list_successors(&state).into_iter();
-        queue.extend(successors.filter(|next| visited.insert(next.clone())));
-    }
-    assert!(visited.iter().any(|state| state.is_expired));
-    assert!(visited.iter().any(|state| state.is_certified && !state.is_certified_in_time));
-    (violations, visited.len())
+#[track_caller]
+fn assert_no_violation(model: Model) {
+    let states = model.explore(|_| true).unwrap();
+    assert!(states.iter().any(|state| state.is_expired));
+    assert!(states.iter().any(|state| state.is_certified && !state.is_certified_in_time));
+    assert!(states.iter().any(|state| state.count_honest(|other| other.is_revising) > 0));
+    println!("{} states", states.len());
 }
 
 #[test]
 fn no_reachable_state_violates_a_final_answer() {
-    let (violations, state_count) = check_rules(RULES);
-    assert_eq!(violations, [].into(), "in {state_count} states");
-    println!("{state_count} states");
+    assert_no_violation(MODEL);
+}
+
+#[test]
+fn no_reachable_state_of_nine_validators_violates_a_final_answer() {
+    assert_no_violation(Model { validator_count: 9, ..MODEL });
+}
+
+#[test]
+fn every_report_gets_a_final_answer_without_liars() {
+    assert_no_violation(Model { has_liars: false, ..MODEL });
 }
 
 #[track_caller]
-fn assert_violation(rules: Rules, expected: Violation) {
-    let (violations, _) = check_rules(rules);
-    assert!(violations.contains(&expected), "{violations:?}");
+fn assert_violation(model: Model, expected: Violation) {
+    let result = model.explore(|violation| *violation == expected);
+    assert_eq!(result.err().map(|(violation, _)| violation), Some(expected));
 }
 
 /// The rule of a confirmation poll.
@@ -202,7 +350,7 @@ fn model_detects_admission_by_more_than_a_third_despite_exclusions() {
         }
         votes.decide(parameters, has_excluded)
     };
-    assert_violation(Rules { decide, ..RULES }, Violation::ExpiredReportCertified);
+    assert_violation(Model { decide, ..MODEL }, Violation::ExpiredReportCertified);
 }
 
 #[test]
@@ -213,23 +361,38 @@ fn model_detects_a_wiped_validator_that_ignores_exclusions() {
         }
         votes.decide(parameters, has_excluded)
     };
-    assert_violation(Rules { decide, ..RULES }, Violation::ExpiredReportCertified);
+    assert_violation(Model { decide, ..MODEL }, Violation::ExpiredReportCertified);
 }
 
 #[test]
 fn model_detects_a_final_answer_from_two_thirds() {
-    let is_final = |votes: &Votes, _: &Parameters| votes.get_count(Excluded) >= 2 * MAX_FAULT_COUNT;
-    assert_violation(Rules { is_final, ..RULES }, Violation::ExpiredReportCertified);
+    let is_final = Votes::is_excluded_by_two_thirds;
+    assert_violation(Model { is_final, ..MODEL }, Violation::ExpiredReportCertified);
 }
 
 #[test]
 fn model_detects_silence_that_counts_as_absence() {
     let decide = |votes: &Votes, parameters: &Parameters, has_excluded| {
         let mut votes = *votes;
-        votes.add(Absent, VALIDATOR_COUNT - votes.count_all());
+        votes.add(Absent, 3 * MAX_FAULT_COUNT - votes.count_all());
         votes.decide(parameters, has_excluded)
     };
-    assert_violation(Rules { decide, ..RULES }, Violation::CertifiedReportExcluded);
+    assert_violation(Model { decide, ..MODEL }, Violation::CertifiedReportExcluded);
+}
+
+/// Six validators are too few: at most one honest one has excluded a certified report.
+#[test]
+fn model_detects_a_validator_that_joins_the_exclusions_of_more_than_a_third() {
+    let decide = |votes: &Votes, parameters: &Parameters, has_excluded| {
+        if votes.get_count(Excluded) >= parameters.confirmation_threshold() {
+            return Decision::Exclude;
+        }
+        votes.decide(parameters, has_excluded)
+    };
+    let (should_withdraw, withdraws_unrecoverable) = (|_: &_, _: &_| false, false);
+    let model =
+        Model { validator_count: 9, decide, should_withdraw, withdraws_unrecoverable, ..MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
 }
 
 #[test]
@@ -240,5 +403,38 @@ fn model_detects_admission_by_a_third() {
         }
         votes.decide(parameters, has_excluded)
     };
-    assert_violation(Rules { decide, ..RULES }, Violation::LateReportStored);
+    assert_violation(Model { decide, ..MODEL }, Violation::LateReportStored);
+}
+
+#[test]
+fn model_detects_a_withdrawal_after_fewer_than_two_thirds_of_exclusions() {
+    let should_withdraw =
+        |votes: &Votes, _: &Parameters| votes.get_count(Excluded) >= 2 * MAX_FAULT_COUNT - 1;
+    assert_violation(Model { should_withdraw, ..MODEL }, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_a_validator_that_answers_during_its_revision() {
+    let model = Model { is_silent_in_revision: false, ..MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_a_third_of_holders_that_never_withdraw() {
+    let model = Model { has_liars: false, should_withdraw: |_, _| false, ..MODEL };
+    assert_violation(model, Violation::NoFinalAnswer);
+}
+
+#[test]
+fn model_detects_an_unrecoverable_report_that_nobody_withdraws() {
+    let model = Model { has_liars: false, withdraws_unrecoverable: false, ..MODEL };
+    assert_violation(model, Violation::NoFinalAnswer);
+}
+
+#[test]
+fn model_detects_a_restoration_by_guarantees_alone() {
+    assert_violation(
+        Model { restores_by_shards: false, ..MODEL },
+        Violation::ExpiredReportCertified,
+    );
 }

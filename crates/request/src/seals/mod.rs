@@ -84,7 +84,8 @@ impl<'a> SealReader<'a> {
     ) {
         let step = self.parameters.confirmation_threshold().div_ceil(MAX_RECOUNT_COUNT);
         let mut queries =
-            Fanout::new(queries, INITIAL_QUERY_COUNT.min(2 * min_count)).widen_every(HEDGE_DELAY);
+            Fanout::new(queries, INITIAL_QUERY_COUNT.min(min_count.saturating_mul(2)))
+                .widen_every(HEDGE_DELAY);
         while queries.next().await.is_some() {
             let tally = &self.state.borrow().tally;
             if tally.count_indices() >= min_count {

@@ -188,8 +188,8 @@ fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
         cluster.wait_slots(30).await;
         let (network, retention_slots) =
             (cluster.schedule.network().id(), cluster.parameters().retention_slots);
-        let closure =
-            codec::encode(&(packages[0].signed.anchor_slot + 1, Vec::<ListPosition>::new()));
+        let [unsure, withdrawn] = [const { Vec::<ListPosition>::new() }; 2];
+        let closure = codec::encode(&(packages[0].signed.anchor_slot + 1, unsure, withdrawn));
         for host in 0..3 {
             cluster.wipe_disk(host);
             let machine = cluster.get_host(host);

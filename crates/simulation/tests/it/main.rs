@@ -42,3 +42,4 @@ mod support;
 mod sync;
 mod threads;
 mod tickets;
+mod withdrawal;

@@ -179,3 +179,40 @@ fn successor_of_a_silent_holder_does_not_help_to_close_a_slot() {
         wait_for_shards(cluster, 5, &[cluster.observer.register(package.signed.clone())], 60).await;
     });
 }
+
+#[test]
+fn earlier_pass_does_not_release_a_validator_whose_successor_is_down() {
+    run_replacement(async |cluster, _, successor| {
+        let client = cluster.create_client();
+        let may_stop =
+            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+        cluster.restart([5, successor]).await;
+        cluster.wait_slots(4).await;
+        assert!(may_stop().await);
+
+        cluster.kill([successor]);
+        cluster.wipe_disk(successor);
+        assert!(!may_stop().await);
+        cluster.restart([successor]).await;
+    });
+}
+
+#[test]
+fn clock_that_is_ahead_does_not_release_a_validator_that_can_still_gain_shards() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successor = cluster.replace_validator(PREDECESSOR, 100);
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
+        cluster.restart([successor]).await;
+        cluster.wait_slots(1).await;
+        let client = cluster.create_client();
+        let may_stop =
+            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+        assert!(!may_stop().await);
+
+        let epoch_duration =
+            cluster.parameters().slot_duration() * cluster.parameters().epoch_slots;
+        cluster.get_host(PREDECESSOR).set_clock_offset(epoch_duration.as_millis() as i64);
+        assert!(!may_stop().await);
+    });
+}

@@ -1,0 +1,188 @@
+//! Changes what this validator has decided about a report, so that each one gets a final answer.
+//!
+//! | Change | Evidence |
+//! |---|---|
+//! | A holder *withdraws* the report, and states an exclusion | Two thirds have excluded it |
+//! | So does a holder without the shard | Fewer than R validators hold a shard |
+//! | An exclusion is reversed | Two thirds hold the report and their shards |
+//!
+//! The first and the last must never both happen. So each rests on a second reading of the seals,
+//! during which this validator answers no request for its own. See `journal/withdrawal.md`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use coreguard_protocol::{
+    ChainView, Decision, Parameters, Slot,
+    messages::{ListPosition, MAX_REQUESTED_POSITIONS},
+};
+use coreguard_request::{Fanout, seals::SealTally};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::StreamExt;
+use tokio::time::sleep;
+
+use super::{
+    Origin, Synchronizer, admission::OwnSeal, history::SWEEP_SAMPLE_SIZE, recoverability::Verdict,
+    transfers::Lookup,
+};
+use crate::request::RequestError;
+
+/// Anyone can ask for an outcome, so one step covers no more anchor slots than this.
+const MAX_AWAITED_STEP_SLOTS: Slot = 64;
+const CONCURRENT_QUERY_COUNT: usize = 32;
+
+/// The changes that one reading of the seals justifies, each in ascending order.
+struct Revision {
+    withdrawn: Vec<ListPosition>,
+    restored: Vec<ListPosition>,
+}
+
+impl Revision {
+    /// Does not check the shards of `restored`.
+    fn new(parameters: &Parameters, own: &OwnSeal, tally: &SealTally) -> Self {
+        let (mut withdrawn, mut restored) = (Vec::new(), Vec::new());
+        for slot in tally.anchor_slots() {
+            let votes = tally.count_votes(slot);
+            for (position, votes) in own.list_held(slot, &votes) {
+                withdrawn.extend(votes.is_excluded_by_two_thirds(parameters).then_some(position));
+            }
+            for (position, votes, has_excluded) in own.list_absent(slot, votes) {
+                let decision = votes.decide(parameters, has_excluded);
+                restored.extend((decision == Decision::Restore).then_some(position));
+            }
+        }
+        Self { withdrawn, restored }
+    }
+
+    fn get_anchors(&self) -> Option<Range<Slot>> {
+        let slots = self.withdrawn.iter().chain(&self.restored).map(|each| each.anchor_slot);
+        Some(slots.clone().min()?..slots.max()? + 1)
+    }
+}
+
+impl Synchronizer {
+    /// Looks again at the closed slots in which a builder waits for an outcome.
+    pub(super) async fn serve_awaited_slots(self: Arc<Self>) {
+        let mut rng = self.chain.create_rng("awaited slots");
+        loop {
+            let anchors =
+                self.custody.progress.take_awaited_slots(MAX_AWAITED_STEP_SLOTS, &mut rng).await;
+            // After an error, the builder asks again.
+            if let Err(error) = self.revisit_slots(anchors).await {
+                tracing::debug!(%error, "cannot revisit the slots that builders wait for");
+            }
+            sleep(self.get_min_round_interval().max(self.chain.parameters().slot_duration())).await;
+        }
+    }
+
+    async fn revisit_slots(&self, anchors: Range<Slot>) -> Result<(), RequestError> {
+        self.withdraw_unrecoverable(anchors.clone()).await?;
+        if self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
+            self.run_round(anchors).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the changes that `first_tally` suggests, if a second reading confirms them. The caller
+    /// holds the round lock.
+    pub(super) async fn revise(
+        &self,
+        own: OwnSeal,
+        first_tally: SealTally,
+    ) -> Result<(), RequestError> {
+        let Some(anchors) = self.plan_revision(&own, &first_tally).await.get_anchors() else {
+            return Ok(());
+        };
+        drop((own, first_tally));
+        let seals = self.custody.seals.clone();
+        let _suspension = self.custody.seals.suspend_answers(anchors.clone());
+        let (own, tally) = self.read_seals(anchors, usize::MAX, usize::MAX, |_, _| false).await?;
+        let Revision { withdrawn, restored } = self.plan_revision(&own, &tally).await;
+        let result = self.copy_admitted(&tally, &restored).await;
+        // After an error, commits may still be queued, and they must precede the next answer.
+        self.store_guarantees(Origin::Admitted, Vec::new()).await?;
+        let restored = result?;
+        let changed = [withdrawn.as_slice(), &restored].concat();
+        run_blocking(Pool::Short, move || seals.update_withdrawn(withdrawn, &restored)).await?;
+        self.inventory.recount(&changed);
+        self.refresh_inventory().await
+    }
+
+    async fn plan_revision(&self, own: &OwnSeal, tally: &SealTally) -> Revision {
+        let mut revision = Revision::new(self.chain.parameters(), own, tally);
+        let room = self.custody.seals.get_closure().count_withdrawal_room();
+        revision.withdrawn.truncate(room);
+        for page in std::mem::take(&mut revision.restored).chunks(MAX_REQUESTED_POSITIONS) {
+            revision.restored.extend(self.select_widely_stored(tally, page).await);
+        }
+        revision
+    }
+
+    /// Keeps the reports that two thirds of the current validators list in `tally` and store a
+    /// shard of.
+    async fn select_widely_stored(
+        &self,
+        tally: &SealTally,
+        positions: &[ListPosition],
+    ) -> Vec<ListPosition> {
+        let mut listed_positions = BTreeMap::<_, BTreeSet<_>>::new();
+        for &position in positions {
+            for peer in tally.list_holders(position) {
+                listed_positions.entry(peer.id.0).or_default().insert(position);
+            }
+        }
+        let (chain, parameters) = (&self.chain, self.chain.parameters());
+        let epoch = chain.get_latest_epoch(parameters.get_epoch_index(chain.get_current_slot()));
+        let mut queries = Vec::new();
+        for validator in epoch.roster().validators.iter() {
+            let Some(listed) = listed_positions.remove(&validator.ed25519) else { continue };
+            let (peer, listed) = (validator.to_peer(), Vec::from_iter(listed));
+            queries.push(async move {
+                let is_stored = self.check_shards(&peer, &listed).await.unwrap_or_default();
+                listed.into_iter().zip(is_stored)
+            });
+        }
+        let mut replies = Fanout::new(queries, CONCURRENT_QUERY_COUNT);
+        let mut counts = BTreeMap::<ListPosition, usize>::new();
+        while let Some(reply) = replies.next().await {
+            for (position, is_stored) in reply {
+                *counts.entry(position).or_default() += usize::from(is_stored);
+            }
+        }
+        counts.retain(|_, count| *count >= parameters.two_thirds());
+        counts.into_keys().collect()
+    }
+
+    /// Withdraws the reports of the closed slots `anchors` whose shard nobody can supply.
+    ///
+    /// It runs only for a builder that waits. Otherwise an outage of more than a third of the disks
+    /// would stop the repair of certified packages, also after those disks return.
+    async fn withdraw_unrecoverable(&self, anchors: Range<Slot>) -> Result<(), RequestError> {
+        let positions =
+            self.inventory.verdicts.lock().list_matching(anchors, Verdict::TooFewHolders);
+        let mut guarantees = Vec::new();
+        for lookup in self.look_up(positions).await? {
+            if let Lookup::ShardMissing(guarantee) = lookup {
+                guarantees.push(guarantee);
+            }
+        }
+        let mut withdrawn = Vec::new();
+        for guarantee in self.select_unrecoverable(guarantees).await {
+            // A signer that still has the package in memory can supply every shard.
+            let position = ListPosition::from(&guarantee);
+            let verdict = self.repair(position, Lookup::ShardMissing(guarantee)).await;
+            withdrawn.extend(verdict.map(|_| position));
+        }
+        if withdrawn.is_empty() {
+            return Ok(());
+        }
+        let (seals, _round) = (self.custody.seals.clone(), self.transfers.round_lock.lock().await);
+        let positions = withdrawn.clone();
+        run_blocking(Pool::Short, move || seals.withdraw_without_shard(positions)).await?;
+        self.inventory.recount(&withdrawn);
+        self.refresh_inventory().await
+    }
+}
