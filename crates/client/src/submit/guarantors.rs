@@ -10,6 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::observer::Observer;
 use super::{ClockOffset, failover::SILENCE_TIMEOUT};
 use crate::{Client, Error, RequestError, ValidatorStatus};
 
@@ -163,12 +164,14 @@ impl Client {
         &self,
         core: CoreIndex,
         slot: Slot,
+        observer: &Observer<'_>,
     ) -> Result<Vec<Guarantor>, Error> {
         let guarantors = self.fetch_guarantors(core, slot).await?;
         if guarantors.iter().any(|guarantor| self.get_round_trip_time(guarantor).is_some()) {
             return Ok(guarantors);
         }
         let connect = |guarantor: Guarantor| async move {
+            observer.record_dial(guarantor.index);
             self.endpoint.connect(&guarantor.validator.to_peer()).await.ok()
         };
         let handshakes = Fanout::all(guarantors.into_iter().map(connect));

@@ -126,6 +126,11 @@ impl<'a> Observer<'a> {
         self.active_core.subscribe()
     }
 
+    /// Lets a timeout name `validator` although no attempt has reached it.
+    pub fn record_dial(&self, validator: ValIndex) {
+        self.state.lock().last_events.entry(validator).or_insert(EventKind::Started);
+    }
+
     pub fn report_event(&self, package: &SignedPackage, validator: ValIndex, kind: EventKind) {
         match &kind {
             EventKind::Guaranteed(guarantee) => self.record_guarantee(guarantee.clone()),

@@ -105,7 +105,8 @@ impl<'a> Submission<'a> {
         if slot >= window.end {
             return Ok(Ending::WindowClosed);
         }
-        let (group, start_time) = (client.fetch_leads(core, slot).await?, Instant::now());
+        let (group, start_time) =
+            (client.fetch_leads(core, slot, self.observer).await?, Instant::now());
         let mut nearest_round_trip =
             client.measure_nearest_round_trip(group[1..].into()).boxed().fuse();
         let mut active_core = self.observer.watch_active_core();

@@ -1,6 +1,6 @@
 //! Failover, rotation, re-anchoring and fallback cores, against real nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use coreguard_client::{
     AttemptError, Error, EventKind, PackageBuilder, ReportCheck, SubmitError, SubmitOptions,
@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tokio::sync::mpsc;
 
 use crate::cluster::{
-    AlteredRefiner, Cluster, Genesis, generate_file, get_builder_key, get_group, get_parameters,
+    AlteredRefiner, Cluster, generate_file, get_builder_key, get_group, get_parameters,
     record_events, wait_until,
 };
 
@@ -172,16 +172,4 @@ async fn invalid_packages_fail_with_their_reasons() {
         result,
         Err(SubmitError::Client(Error::UnknownCore { core: 2, core_count: 2 }))
     ));
-}
-
-#[tokio::test]
-async fn timeout_names_the_guarantors_that_were_tried() {
-    let genesis = Genesis::new(get_parameters(6));
-    let (client, work) = (genesis.create_client(0), PackageBuilder::compute(0).build().unwrap());
-    let options = SubmitOptions { timeout: Duration::from_secs(1), ..Default::default() };
-    let error = client.submit_work(&work, &get_builder_key(), 0, &[], options).await.unwrap_err();
-    let SubmitError::Timeout { guarantee: None, last_events, .. } = &error else {
-        panic!("{error}")
-    };
-    assert!(get_group(&client, 0).contains(&last_events[0].0));
 }

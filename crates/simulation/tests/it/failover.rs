@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use coreguard_client::{Client, PackageBuilder, SubmitEvent, SubmitOptions};
+use coreguard_client::{Client, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions};
 use coreguard_network::{TrafficClass, simulation::Link};
 use coreguard_protocol::{CoreIndex, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_builder_key, get_peer};
@@ -97,5 +97,20 @@ fn rotation_starts_no_second_job_beside_a_fallback_that_advances() {
             let timelines = cluster.get_host(host).node.as_ref().unwrap().list_timelines();
             assert!(timelines.iter().all(|timeline| timeline.package_hash != packages[0].hash()));
         }
+    });
+}
+
+#[test]
+fn timeout_names_the_guarantors_that_were_tried() {
+    run(async |cluster| {
+        cluster.kill(cluster.list_hosts());
+        let (client, work) = (cluster.create_client(), PackageBuilder::compute(0).build().unwrap());
+        let options = SubmitOptions { timeout: Duration::from_millis(100), ..Default::default() };
+        let result = client.submit_work(&work, &get_builder_key(), 0, &[], options).await;
+        let error = result.unwrap_err();
+        let SubmitError::Timeout { guarantee: None, last_events, .. } = &error else {
+            panic!("{error}")
+        };
+        assert!(cluster.get_guarantors(0).contains(&last_events[0].0));
     });
 }
