@@ -119,3 +119,18 @@ The client moves to another guarantor when one refuses, is lost, sends an invali
 ### Dashboard surveys
 
 Only guarantors receive assurances, so a validator *surveys* its peers for their disks' state and for their shards of unconfirmed packages. The answers are the peers' word, not a certificate. While the page is open, a survey runs about once a second, or every 6 s at 1,023 validators. Otherwise it runs every V/2 seconds. One survey covers 65,536 / V packages and at most 512, the selected cell first, so most cells of a large network stay *Guaranteed, quorum unknown*. Only a guarantor knows when the quorum came: on other validators, *Certified* can hide a quorum that was late between two surveys.
+
+### Other limits
+
+- A validator stores at most 6 reports of one group per slot of the rotation, plus 24.
+- A validator closes slots every max(4, V/8) slots, and sooner while a builder waits for an outcome.
+- A validator creates all its threads when it starts, 26 at most by default, and codes one package on at most five CPUs.
+- Peers that are not validators get 1,024 connections and 128 MiB of buffers in all. Past those limits, the least recently used connection, or the one with the most old bytes, is closed. Each has 64 concurrent streams, and a validator 256. A connection buffers 48 MiB, and a stream 16 MiB. A stream is reset after 30 s without its kind byte.
+- An acceptor of CE 241 waits for the guarantee for one slot or 6 s, whichever is longer. If that stream fails, the guarantor sends CE 204.
+- The authority signs nothing without a quorum, or if its clock differs from theirs by more than an epoch (or 10 s, if epochs are shorter). It logs an invalid edit and keeps the last valid state.
+- A package that was never certified can keep a successor incomplete until it expires, if its predecessor has stopped. `--ignore-incomplete-successors` disables the check, for that case or to remove a stolen key; keep the replaced validators running then.
+- An install from packages also needs `CARGO_PROFILE_RELEASE_LTO=thin`.
+- Key, network and TOML files are at most 16 MiB of UTF-8, with or without a byte order mark and CRLF line ends.
+- Once two thirds have answered, `status` waits twice as long again plus 500 ms, and lists the rest as unreachable. The outage runbook explains the fields that show a fault. These are the others:
+- A sample supports one epoch, and only faults that kill, pause, partition, mute, delay or throttle. It supports no relays, `on = "signed"`, `fallback_cores`, `resend` or `zipf`.
+- A builder takes another host's package to be available an eighth of a slot after a validator lists it.
