@@ -56,5 +56,6 @@ poll for expiry.
 - Floors that are not running do not advance. If more than two thirds are down or have lost their disks while
   the rest sign, and the wall clocks go back meanwhile or are already behind the floors, the returning majority can repeat those slots. A second signature
   then needs the signer's disk to be lost too.
-- A data directory that release 0.1.0 pruned into the future starts with its mark as its floor. If more than a third
-  of the validators start so, the count continues from there.
+- A data directory that release 0.1.0 pruned into the future assumes its mark as its time. If two thirds of the
+  validators start so, the count continues from there. The mark was first announced as a floor, so one such directory
+  and a faulty third moved the network's time.

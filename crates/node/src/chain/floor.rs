@@ -47,6 +47,9 @@ pub struct SavedFloor {
     floor: Duration,
     /// How far the network's time was ahead of the wall clock.
     offset: Duration,
+    /// The time up to which the signing log is pruned. Release 0.1.0 pruned it by a clock that may
+    /// have been ahead, so this time is only assumed, and peers are not told it as a floor.
+    pruned_time: Duration,
 }
 
 impl SavedFloor {
@@ -56,10 +59,9 @@ impl SavedFloor {
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored time floor"));
         let saved = saved.ok().flatten().and_then(|bytes| codec::decode::<[u64; 2]>(&bytes).ok());
         let [floor, offset] = saved.unwrap_or_default().map(Duration::from_millis);
-        // Release 0.1.0 kept no floor, and pruned the signing log by a clock that may have been ahead.
         let last_pruned_slot = log.get_pruned_slot_end().checked_sub(1);
         let pruned_time = last_pruned_slot.map(|slot| parameters.get_slot_start(slot));
-        Self { floor: floor.max(pruned_time.unwrap_or_default()), offset }
+        Self { floor, offset, pruned_time: pruned_time.unwrap_or_default() }
     }
 }
 
@@ -123,7 +125,9 @@ impl FloorKeeper {
         let (chain, proven_floor) = (peers.chain.clone(), Mutex::new(TokioClock::new(saved.floor)));
         // A wall clock that has passed the floor may have been corrected, and needs no offset.
         let assumed_floor = (chain.now() < saved.floor).then(|| chain.now() + saved.offset);
-        chain.clock.set_floor(saved.floor.max(assumed_floor.unwrap_or_default()));
+        chain
+            .clock
+            .set_floor(saved.floor.max(saved.pruned_time).max(assumed_floor.unwrap_or_default()));
         let this = Arc::new(Self { chain, peers, files, proven_floor });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
         supervisor.spawn_service("time floor storage", this.clone().save_periodically());

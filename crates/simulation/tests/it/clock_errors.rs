@@ -273,19 +273,42 @@ fn floors_that_differ_by_more_than_the_skew_are_aligned() {
     });
 }
 
+const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+
+/// Makes hosts 0 to 2 state a time and a floor that are a year ahead.
+fn falsify_floors(cluster: &Cluster) {
+    for host in 0..3 {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            if (context.kind, context.is_initiator) != (kind::GET_NETWORK_TIME, false) {
+                return Some(message);
+            }
+            let time_ms = codec::decode::<NetworkTime>(&message).unwrap().time_ms + YEAR_MS;
+            Some(codec::encode(&NetworkTime { time_ms, floor_ms: time_ms }))
+        }));
+    }
+}
+
+#[test]
+fn faulty_third_and_a_log_that_was_pruned_into_the_future_do_not_advance_the_slot() {
+    run(async |cluster| {
+        falsify_floors(cluster);
+        cluster.kill([3]);
+        cluster.wait_slots(1).await;
+        let store = cluster.open_store(3);
+        store.signing_log().record([1; 32], [2; 32], 100 * ERROR_SLOTS, 0).unwrap();
+        store.signing_log().prune(0).unwrap();
+        drop(store);
+        cluster.restart(3..9).await;
+        assert!(!cluster.create_client().sync_clock().await);
+        cluster.wait_slots(2).await;
+        assert_network_slot(cluster, 3..9);
+    });
+}
+
 #[test]
 fn faulty_third_and_a_wrong_clock_together_do_not_advance_the_slot() {
-    const YEAR_MS: u64 = 365 * 24 * 3_600_000;
     run(async |cluster| {
-        for host in 0..3 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                if (context.kind, context.is_initiator) != (kind::GET_NETWORK_TIME, false) {
-                    return Some(message);
-                }
-                let time_ms = codec::decode::<NetworkTime>(&message).unwrap().time_ms + YEAR_MS;
-                Some(codec::encode(&NetworkTime { time_ms, floor_ms: time_ms }))
-            }));
-        }
+        falsify_floors(cluster);
         cluster.get_host(3).set_clock_offset(YEAR_MS as i64);
         for _ in 0..3 {
             cluster.wipe_disk(4);
