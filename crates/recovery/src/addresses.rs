@@ -9,7 +9,7 @@ use std::{
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     AddressAnnouncement, ChainView, Hash, HostPort, PeerDetails, PeerId, Public, Schedule,
-    codec::Encode, verify_signatures,
+    codec::Encode, list_tenures, verify_signatures,
 };
 use coreguard_request::{call, methods::ExchangeAddresses};
 use coreguard_runtime::{Clock, Pool, run_blocking};
@@ -122,15 +122,20 @@ impl AddressBook {
             .await;
     }
 
-    /// Returns the keys of the previous, current and next epochs, and of the newest record.
+    /// Returns the keys of the previous, current and next epochs and of the newest record, and the
+    /// replaced ones that may still hold shards.
     fn list_scheduled_keys(&self) -> BTreeSet<Public> {
         let parameters = self.schedule.parameters();
-        let current = parameters.get_epoch_index(parameters.get_slot(self.clock.now()));
+        let slot = parameters.get_slot(self.clock.now());
+        let current = parameters.get_epoch_index(slot);
         let rosters = (current.saturating_sub(1)..=current.saturating_add(1))
             .map(|index| self.schedule.get_latest_epoch(index).roster().clone())
             .chain([self.schedule.get_last_record().roster]);
+        let tenures = (0..parameters.validator_count)
+            .flat_map(|index| list_tenures(&*self.schedule, index, slot));
         rosters
             .flat_map(|roster| Vec::from_iter(roster.validators.iter().map(|each| each.ed25519)))
+            .chain(tenures.map(|tenure| tenure.holder.ed25519))
             .collect()
     }
 }

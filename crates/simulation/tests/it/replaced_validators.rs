@@ -6,7 +6,7 @@ use std::slice::from_ref;
 
 use coreguard_client::Source;
 use coreguard_protocol::{
-    Signature, Slot, codec,
+    AddressAnnouncement, ChainView, Signature, Slot, codec,
     messages::{HandoverReply, kind},
 };
 use coreguard_simulation::{
@@ -214,5 +214,24 @@ fn clock_that_is_ahead_does_not_release_a_validator_that_can_still_gain_shards()
             cluster.parameters().slot_duration() * cluster.parameters().epoch_slots;
         cluster.get_host(PREDECESSOR).set_clock_offset(epoch_duration.as_millis() as i64);
         assert!(!may_stop().await);
+    });
+}
+
+#[test]
+fn address_of_a_replaced_validator_spreads_while_it_may_hold_shards() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successor = cluster.replace_validator(PREDECESSOR, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
+        let (network_id, key) =
+            (cluster.schedule.network().id(), cluster.get_host(PREDECESSOR).get_key());
+        let announcement = AddressAnnouncement::sign(&network_id, &key, 1, None);
+        let request = codec::encode(&(Some(announcement), Some([0_u8; 32])));
+        let client = cluster.create_client();
+        let reply =
+            exchange(client.endpoint(), successor, kind::EXCHANGE_ADDRESSES, &[&request]).await;
+        let known: Vec<AddressAnnouncement> = codec::decode(&reply.unwrap().concat()).unwrap();
+        assert_eq!(Vec::from_iter(known.iter().map(|each| each.key)), [key.public()]);
     });
 }
