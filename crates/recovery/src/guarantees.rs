@@ -78,7 +78,7 @@ impl Recovery {
     }
 
     /// Returns the guarantee of each of `report_hashes` that some peer supplies.
-    pub(crate) async fn find_known_reports(
+    pub async fn find_known_reports(
         &self,
         report_hashes: &[WorkReportHash],
         class: TrafficClass,

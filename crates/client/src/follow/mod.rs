@@ -9,9 +9,11 @@ mod order;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Parameters, Slot, VerifiedGuarantee,
     messages::{ListPosition, SealScope},
@@ -43,6 +45,8 @@ pub struct Follower {
     listed_end: Slot,
     /// Sampled polls leave the anchor slots before this one, which gain no pushes, to complete polls.
     settled_end: Slot,
+    /// Where the next reading of the seals of undecided reports starts.
+    next_revisited_slot: Slot,
     /// How far the client's clock was ahead of the validators' in the last complete poll.
     clock_lead_slots: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
@@ -65,6 +69,7 @@ impl Client {
             client: self.clone(),
             listed_end: cursor.boundary.anchor_slot,
             settled_end: 0,
+            next_revisited_slot: 0,
             clock_lead_slots: 0,
             cursor,
             candidates: BTreeMap::new(),
@@ -156,9 +161,7 @@ impl Follower {
         let start = first_slot.max(parameters.get_oldest_retained_anchor(expected_slot));
         // A guarantor's clock may already be in the next slot.
         let live_end = local_slot.saturating_add(2);
-        let cores = self.cursor.filter().cores.clone();
-        let max_end = start.saturating_add(MAX_CORE_SLOTS_PER_POLL / cores.len().max(1) as Slot);
-        let scope = SealScope::new(parameters, start..live_end.clamp(start, max_end), cores);
+        let scope = self.create_scope(start..live_end);
         let tally =
             client.fetch_seals(scope, quorum, |tally| is_sufficient(parameters, tally)).await?;
         let actual = tally.count_indices();
@@ -184,18 +187,11 @@ impl Follower {
         let (mut closed_end, mut attested, mut doubtful) =
             (start, BTreeSet::new(), BTreeSet::new());
         for anchor_slot in tally.anchor_slots() {
-            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
+            let votes = tally.count_votes(anchor_slot);
+            self.remove_excluded(anchor_slot, &votes);
+            let SlotVotes { unlisted, listed, .. } = votes;
             let is_closed = unlisted.is_excluded_by_quorum(parameters) || anchor_slot < expired_end;
             closed_end += Slot::from(closed_end == anchor_slot && is_closed);
-            let is_excluded = |position: &ListPosition, _: &mut _| {
-                listed
-                    .get(&position.report_hash)
-                    .unwrap_or(&unlisted)
-                    .is_excluded_by_quorum(parameters)
-            };
-            let positions =
-                ListPosition::from_slot(anchor_slot)..ListPosition::from_slot(anchor_slot + 1);
-            self.candidates.extract_if(positions, is_excluded).for_each(drop);
             for (report_hash, votes) in listed {
                 let position = ListPosition { anchor_slot, report_hash };
                 if !self.is_known(&position) && !votes.is_excluded_by_quorum(parameters) {
@@ -205,6 +201,7 @@ impl Follower {
             }
         }
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
+        self.drop_excluded().await?;
         self.restore_undecided(oldest_retained).await;
         self.check_candidates().await?;
 
@@ -234,8 +231,48 @@ impl Follower {
         self.cursor.undecided.retain(|position| position.anchor_slot >= oldest_retained);
         let mut positions = self.cursor.undecided.clone();
         positions.retain(|position| !self.is_known(position));
-        let guarantees = self.client.find_listed(positions).await;
-        self.add_candidates(guarantees.unwrap_or_default());
+        // An invented report, about which validators are unsure, must not hide the others.
+        let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
+        let found = self.client.recovery.find_known_reports(&hashes, TrafficClass::Reads).await;
+        let is_expected = |guarantee: &VerifiedGuarantee| positions.contains(&guarantee.into());
+        self.add_candidates(found.into_iter().flatten().filter(is_expected).collect());
+    }
+
+    /// Drops the undecided reports of one scope that a quorum has excluded since. The scopes take turns.
+    async fn drop_excluded(&mut self) -> Result<(), Error> {
+        let (parameters, undecided) = (self.client.parameters(), &self.cursor.undecided);
+        let next = undecided.range(ListPosition::from_slot(self.next_revisited_slot)..).next();
+        let Some((first, last)) = next.or(undecided.first()).zip(undecided.last()) else {
+            return Ok(());
+        };
+        // A request for a single slot would ask the validators for an outcome.
+        let scope = self.create_scope(first.anchor_slot..last.anchor_slot.saturating_add(2));
+        let is_sufficient = |tally: &SealTally| is_sufficient(parameters, tally);
+        let tally = self.client.fetch_seals(scope, parameters.quorum(), is_sufficient).await?;
+        for anchor_slot in tally.anchor_slots() {
+            self.remove_excluded(anchor_slot, &tally.count_votes(anchor_slot));
+        }
+        self.next_revisited_slot = tally.anchor_slots().end;
+        Ok(())
+    }
+
+    fn remove_excluded(&mut self, anchor_slot: Slot, votes: &SlotVotes) {
+        let is_excluded = |position: &ListPosition| {
+            let votes = votes.listed.get(&position.report_hash).unwrap_or(&votes.unlisted);
+            votes.is_excluded_by_quorum(self.client.parameters())
+        };
+        let positions =
+            ListPosition::from_slot(anchor_slot)..ListPosition::from_slot(anchor_slot + 1);
+        let candidates = self.candidates.extract_if(positions.clone(), |each, _| is_excluded(each));
+        candidates.for_each(drop);
+        self.cursor.undecided.extract_if(positions, is_excluded).for_each(drop);
+    }
+
+    /// Returns the longest scope of one poll at the start of `anchor_slots`.
+    fn create_scope(&self, Range { start, end }: Range<Slot>) -> SealScope {
+        let cores = self.cursor.filter().cores.clone();
+        let max_end = start.saturating_add(MAX_CORE_SLOTS_PER_POLL / cores.len().max(1) as Slot);
+        SealScope::new(self.client.parameters(), start..end.clamp(start, max_end), cores)
     }
 
     fn is_known(&self, position: &ListPosition) -> bool {

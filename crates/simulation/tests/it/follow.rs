@@ -10,7 +10,7 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, RepeatedKey, Route, TestPackage, get_builder_key,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -164,5 +164,26 @@ fn packages_of_one_slot_follow_those_that_they_import_from() {
         for package in packages {
             assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
         }
+    });
+}
+
+#[test]
+fn cursor_drops_the_reports_of_liars_once_a_quorum_has_excluded_them() {
+    run(async |cluster| {
+        let (template, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let (slot, mut follower) =
+            (cluster.get_slot(), resume_from(cluster, &create_cursor(cluster, None)));
+        let initial_len = follower.cursor().to_string().len();
+        let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot);
+        cluster.wait_slots(30).await;
+        cluster.kill([1, 2]);
+        let peer = FaultyPeer::start(cluster, 0);
+        peer.distribute(Route::Listing, &[forgery]).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 8).await, []);
+        assert!(follower.cursor().to_string().len() > initial_len);
+
+        cluster.restart([1, 2]).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 12).await, []);
+        assert_eq!(follower.cursor().to_string().len(), initial_len);
     });
 }
