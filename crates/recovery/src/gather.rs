@@ -34,6 +34,8 @@ pub(crate) enum Failure {
     Unanswered { retry_delay: Duration },
     /// The peer refused because it is overloaded.
     Busy { retry_delay: Duration },
+    /// The peer could not be reached, and the caller can do without it.
+    Skipped,
     /// The peer says that it lacks the data.
     Denied,
     /// The peer sent something that no honest validator sends.
@@ -267,7 +269,7 @@ impl Run<'_> {
         match failure {
             Failure::Invalid => self.recovery.record_bad_reply(peer),
             Failure::Busy { .. } => self.recovery.inner.state.lock().history.record_busy(now, peer),
-            Failure::Unanswered { .. } | Failure::Denied => {}
+            Failure::Unanswered { .. } | Failure::Skipped | Failure::Denied => {}
         }
         self.hedge.record_failure(now, candidate, failure);
     }

@@ -229,7 +229,7 @@ impl Hedge {
         let min_delay = match failure {
             Failure::Unanswered { retry_delay } | Failure::Busy { retry_delay } => retry_delay,
             Failure::Denied if *denial_count < MAX_DENIAL_COUNT => Duration::ZERO,
-            Failure::Denied | Failure::Invalid => return,
+            Failure::Skipped | Failure::Denied | Failure::Invalid => return,
         };
         if self.plan.is_retried {
             self.schedule_retry(now, candidate, min_delay.min(HARD_TIMEOUT));

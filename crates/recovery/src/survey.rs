@@ -7,6 +7,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
 
@@ -97,7 +98,15 @@ impl<'a> Survey<'a> {
                 _ => Some(Duration::ZERO),
             }
         };
-        let request_page = |holder| self.request_page(holder, request);
+        let page_count = &AtomicUsize::new(0);
+        let request_page = |holder: Holder| async move {
+            let page = self.request_page(holder, request).await;
+            // A peer that is busy or slow is awaited, but one that is down only until R have answered.
+            let is_needed = page_count.fetch_add(page.is_ok().into(), Ordering::Relaxed)
+                < parameters.recovery_threshold();
+            let is_down = recovery.inner.endpoint.get_peer_state(&holder.id).is_unreachable;
+            page.map_err(|failure| if is_down && !is_needed { Failure::Skipped } else { failure })
+        };
         let pages =
             recovery.take_census(holders, true, self.fetch.deadline, get_wait, request_page).await;
         if pages.len() < parameters.recovery_threshold() {

@@ -158,3 +158,15 @@ fn holders_are_counted_within_a_second_beside_a_silent_third() {
         assert_eq!(Vec::from_iter(samples.iter().map(|(_, count)| *count)), [8]);
     });
 }
+
+#[test]
+fn lookup_by_package_hash_does_not_wait_for_validators_that_are_down() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        cluster.kill(cluster.parameters().recovery_threshold() as HostIndex..6);
+        let (reader, start) = (cluster.create_client(), Instant::now());
+        reader.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        assert!(start.elapsed() < Duration::from_millis(4_100), "{:?}", start.elapsed());
+    });
+}
