@@ -173,6 +173,7 @@ impl<'a> SealReader<'a> {
         self.state.send_modify(|State { tally, claims }| {
             claimed.values().for_each(|digest| _ = claims.remove(digest));
             lists.into_iter().flatten().take(claimed.len()).for_each(|list| tally.add_list(list));
+            tally.evict_lists(self.own_seal.map(|own| own.digest));
         });
     }
 

@@ -12,6 +12,10 @@ use coreguard_protocol::{
     messages::{ListPosition, SealBounds, SlotDigests, SlotList, compute_digest},
 };
 
+/// The report hashes in all lists of one reading, 64 MiB. A reply can have 65,536, so a faulty third of
+/// 1,023 validators could otherwise add 22 million.
+const MAX_HASH_COUNT: usize = 1 << 21;
+
 /// One key's seal. `digest` is that of its [`SlotDigests`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct KeySeal {
@@ -48,6 +52,8 @@ pub struct SealTally {
     digests: BTreeMap<Hash, (SlotDigests, Vec<PeerDetails>)>,
     /// By their digest.
     lists: BTreeMap<Hash, SlotList>,
+    /// The report hashes that were added to `lists` since the last eviction, or were evictable then.
+    evictable_hash_count: usize,
 }
 
 /// The statements about one anchor slot.
@@ -64,7 +70,7 @@ pub struct SlotVotes {
 impl SealTally {
     pub(super) fn new(parameters: Parameters, anchor_slots: Range<Slot>) -> Self {
         let (index_counts, digests, lists) = Default::default();
-        Self { parameters, anchor_slots, index_counts, digests, lists }
+        Self { parameters, anchor_slots, index_counts, digests, lists, evictable_hash_count: 0 }
     }
 
     /// Returns the anchor slots of the scope.
@@ -170,7 +176,49 @@ impl SealTally {
     }
 
     pub(super) fn add_list(&mut self, list: SlotList) {
-        self.lists.insert(compute_digest(&list), list);
+        let hash_count = count_hashes(&list);
+        if self.lists.insert(compute_digest(&list), list).is_none() {
+            self.evictable_hash_count += hash_count;
+        }
+    }
+
+    /// Bounds the lists that only a third or fewer have sent, except those of `own_digest`. It drops
+    /// the long lists of late slots with few senders first, so that the first slots can still close.
+    /// An index whose list is dropped has said nothing.
+    pub(super) fn evict_lists(&mut self, own_digest: Option<Hash>) {
+        if self.evictable_hash_count <= MAX_HASH_COUNT {
+            return;
+        }
+        let threshold = self.parameters.confirmation_threshold();
+        // The number of senders of each list, and the lowest index of its slot in the scope.
+        let mut uses = BTreeMap::<&Hash, (usize, usize)>::new();
+        for (seal_digest, (digests, peers)) in &self.digests {
+            let sender_count =
+                if own_digest == Some(*seal_digest) { threshold } else { peers.len() };
+            for (slot, digest) in digests.range(self.anchor_slots.clone()) {
+                let (count, index) = uses.entry(digest).or_insert((0, usize::MAX));
+                *count += sender_count;
+                *index = (*index).min((slot - self.anchor_slots.start) as usize);
+            }
+        }
+        let mut costs = Vec::from_iter(self.lists.iter().filter_map(|(digest, list)| {
+            let (cost, hash_count) = match uses.get(digest) {
+                Some(&(sender_count, _)) if sender_count >= threshold => return None,
+                Some(&(sender_count, index)) => {
+                    (count_hashes(list) * (index + 1) / sender_count.max(1), count_hashes(list))
+                }
+                None => (usize::MAX, count_hashes(list)),
+            };
+            Some((cost, hash_count, *digest))
+        }));
+        costs.sort_unstable();
+        self.evictable_hash_count = costs.iter().map(|&(_, hash_count, _)| hash_count).sum();
+        while self.evictable_hash_count > MAX_HASH_COUNT / 4 * 3
+            && let Some((_, hash_count, digest)) = costs.pop()
+        {
+            self.lists.remove(&digest);
+            self.evictable_hash_count -= hash_count;
+        }
     }
 
     /// Returns the digest of `digests`.
@@ -201,5 +249,52 @@ impl SealTally {
             *end = (*end).max(self.anchor_slots.start).min(self.anchor_slots.end);
         }
         *self.index_counts.entry(seal).or_default() += 1;
+    }
+}
+
+fn count_hashes(list: &SlotList) -> usize {
+    list.held.len() + list.unsure.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::SocketAddr, time::Duration};
+
+    use coreguard_protocol::{PeerId, SigningKey};
+
+    use super::*;
+
+    /// Adds an index that lists `hash_count` reports of slot 0, which no other `seed` has.
+    fn add_lister(tally: &mut SealTally, seed: u32, hash_count: u32) {
+        let held = (0..hash_count).map(|index| compute_test_hash(seed, index).into()).collect();
+        let list = SlotList { held, unsure: BTreeSet::new() };
+        let digest = tally.add_digests([(0, compute_digest(&list))].into());
+        let id = PeerId(SigningKey::new([1; 32]).public());
+        tally.add_sender(
+            digest,
+            PeerDetails { id, addr: SocketAddr::from(([127, 0, 0, 1], 1)).into() },
+        );
+        tally.add_list(list);
+        tally.evict_lists(None);
+        let bounds = SealBounds { current_slot: 1, sealed_end: 1, closed_end: 0 };
+        tally
+            .add_index(IndexSeal { current: KeySeal { bounds, digest }, predecessors: Vec::new() });
+    }
+
+    fn compute_test_hash(seed: u32, index: u32) -> Hash {
+        let mut hash = [0; 32];
+        hash[..8].copy_from_slice(&(u64::from(seed) << 32 | u64::from(index)).to_be_bytes());
+        hash
+    }
+
+    #[test]
+    fn long_lists_of_liars_are_bounded_and_displace_no_honest_list() {
+        let parameters = Parameters::new(1_023, Duration::ZERO);
+        let mut tally = SealTally::new(parameters.clone(), 0..1);
+        (0..parameters.two_thirds() as u32).for_each(|seed| add_lister(&mut tally, seed, 340));
+        (1_000..1_040).for_each(|seed| add_lister(&mut tally, seed, 65_000));
+        assert!(tally.lists.values().map(count_hashes).sum::<usize>() <= MAX_HASH_COUNT);
+        let honest_lists = tally.lists.values().filter(|list| count_hashes(list) == 340);
+        assert_eq!(honest_lists.count(), parameters.two_thirds());
     }
 }
