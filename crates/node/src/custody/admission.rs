@@ -204,7 +204,7 @@ impl Synchronizer {
         for batch in
             self.custody.seals.list_unidentified(tally.anchor_slots()).chunks(COPY_BATCH_SIZE)
         {
-            // Until a later round succeeds, this validator calls no key unknown.
+            // Until a later round succeeds, this validator calls no package or root unknown.
             let Ok(guarantees) = self.copy_from_holders(&tally, batch.to_vec()).await else {
                 break;
             };

@@ -4,7 +4,13 @@
 //! empty disk, those rounds are the backfill. A second looks again at unsure reports, if there are
 //! any. Then the *sweep* takes one step through the closed slots, and finds what a disk has lost.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 
 use coreguard_protocol::{Reason, Slot, codec, messages::SealScope};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -28,14 +34,17 @@ impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
         let (interval, progress) = (self.get_round_interval(), &self.custody.progress);
         let mut rng = self.chain.create_rng("history");
-        let (mut unsure_cursor, mut sweep_cursor) = (0, progress.saved_sweep_cursor);
+        let (unsure_cursor, mut sweep_cursor) = (&AtomicU32::new(0), progress.saved_sweep_cursor);
         // Validators that start together must not run their rounds together.
         let mut due_time = Instant::now() + interval.mul_f64(rng.random());
         loop {
-            let _ = timeout_at(due_time, progress.wait_for_demand()).await;
-            while !self.retry(|| self.close_slots()).await {}
+            // An unsure report whose keys are not known keeps every package from being unknown.
+            if !self.custody.seals.has_unidentified() {
+                let _ = timeout_at(due_time, progress.wait_for_demand()).await;
+            }
+            while !self.retry(|| self.close_slots(unsure_cursor)).await {}
             // After an error, these two continue at the next interval.
-            unsure_cursor = self.revisit_unsure(unsure_cursor).await.unwrap_or(unsure_cursor);
+            let _ = self.revisit_unsure(unsure_cursor).await;
             sweep_cursor = self.sweep(sweep_cursor).await.unwrap_or(sweep_cursor);
             due_time = Instant::now() + interval.mul_f64(rng.random_range(0.5..1.5));
             sleep(self.get_min_round_interval()).await;
@@ -53,7 +62,7 @@ impl Synchronizer {
     }
 
     /// Closes one or more of the settled slots, and returns whether that was all of them.
-    async fn close_slots(&self) -> Result<bool, RequestError> {
+    async fn close_slots(&self, unsure_cursor: &AtomicU32) -> Result<bool, RequestError> {
         let end = self.get_settled_limit(self.wait_for_agreed_slot().await);
         if self.custody.seals.is_ahead_of_network() {
             let (seals, _round) =
@@ -68,7 +77,12 @@ impl Synchronizer {
         }
         self.run_round(start..end).await?;
         let closed_end = self.get_first_open_anchor();
-        if closed_end > start { Ok(closed_end >= end) } else { Err(Reason::NotSynced.into()) }
+        if closed_end > start {
+            return Ok(closed_end >= end);
+        }
+        // The slot may be waiting for room among the unsure reports.
+        self.revisit_unsure(unsure_cursor).await?;
+        Err(Reason::NotSynced.into())
     }
 
     pub(super) fn get_first_open_anchor(&self) -> Slot {
@@ -82,12 +96,14 @@ impl Synchronizer {
         self.custody.progress.set_settled_end(closed_end);
     }
 
-    /// Runs a round from the first unsure report at or after `cursor`, cyclically. Returns its end.
-    async fn revisit_unsure(&self, cursor: Slot) -> Result<Slot, RequestError> {
-        let closure = self.custody.seals.get_closure();
-        let first = closure.list_unsure(cursor..Slot::MAX).next().or(closure.unsure.first());
-        let Some((first, last)) = first.zip(closure.unsure.last()) else { return Ok(0) };
-        self.run_round(first.anchor_slot..last.anchor_slot + 1).await
+    /// Runs a round from the first unsure report at or after `cursor`, cyclically, and advances it.
+    async fn revisit_unsure(&self, cursor: &AtomicU32) -> Result<(), RequestError> {
+        let (closure, start) = (self.custody.seals.get_closure(), cursor.load(Ordering::Relaxed));
+        let first = closure.list_unsure(start..Slot::MAX).next().or(closure.unsure.first());
+        let Some((first, last)) = first.zip(closure.unsure.last()) else { return Ok(()) };
+        let end = self.run_round(first.anchor_slot..last.anchor_slot + 1).await?;
+        cursor.store(end, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Sweeps closed slots from `cursor` on, and returns the next cursor, which survives a restart.

@@ -76,11 +76,12 @@ pub struct Seals {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     closure: Arc<Closure>,
     /// The keys of the unsure reports whose guarantee a round has seen since the start.
-    unsure_keys: BTreeMap<ListPosition, [GuaranteeKey; 3]>,
-    /// All of `unsure_keys`.
+    unsure_keys: BTreeMap<ListPosition, [GuaranteeKey; 2]>,
+    /// All of `unsure_keys`, and the hash of each unsure report.
     doubtful_keys: BTreeSet<GuaranteeKey>,
     /// The digests of sealed slots for all cores. An empty list has none.
     digests: BTreeMap<Slot, Option<Hash>>,
@@ -100,6 +101,17 @@ impl Drop for Suspension<'_> {
 }
 
 impl State {
+    fn has_unidentified(&self) -> bool {
+        self.unsure_keys.len() < self.closure.unsure.len()
+    }
+
+    fn set_closure(&mut self, closure: Closure) {
+        self.unsure_keys.retain(|position, _| closure.unsure.contains(position));
+        let reports = closure.unsure.iter().map(|each| GuaranteeKey::Report(each.report_hash));
+        self.doubtful_keys = self.unsure_keys.values().flatten().copied().chain(reports).collect();
+        self.closure = Arc::new(closure);
+    }
+
     /// Returns the cached digests of `slots`, and the shortest range that has all the other slots.
     fn collect_digests(&self, slots: Range<Slot>) -> (SlotDigests, Option<Range<Slot>>) {
         let (mut digests, mut uncached) = (SlotDigests::new(), None::<Range<Slot>>);
@@ -122,20 +134,9 @@ impl State {
 
 impl Seals {
     pub(super) fn new(chain: Arc<Chain>, catalog: Catalog, closure: Closure) -> Self {
-        Self {
-            chain,
-            catalog,
-            sealed_end: closure.closed_end.into(),
-            commit_lock: Mutex::default(),
-            state: Mutex::new(State {
-                closure: Arc::new(closure),
-                unsure_keys: BTreeMap::new(),
-                doubtful_keys: BTreeSet::new(),
-                digests: BTreeMap::new(),
-                generation: 0,
-                suspended_slots: 0..0,
-            }),
-        }
+        let (sealed_end, mut state) = (closure.closed_end.into(), State::default());
+        state.set_closure(closure);
+        Self { chain, catalog, sealed_end, commit_lock: Mutex::default(), state: Mutex::new(state) }
     }
 
     pub(super) fn get_closure(&self) -> Arc<Closure> {
@@ -160,7 +161,13 @@ impl Seals {
     /// Returns whether an unsure report may have `key`, which then must not be called unknown.
     pub fn is_unsure_of(&self, key: GuaranteeKey) -> bool {
         let state = self.state.lock();
-        state.unsure_keys.len() < state.closure.unsure.len() || state.doubtful_keys.contains(&key)
+        // An unsure report's own hash is known without its guarantee.
+        state.doubtful_keys.contains(&key)
+            || !matches!(key, GuaranteeKey::Report(_)) && state.has_unidentified()
+    }
+
+    pub(super) fn has_unidentified(&self) -> bool {
+        self.state.lock().has_unidentified()
     }
 
     /// Returns the unsure reports of `anchors` whose keys are not known.
@@ -175,7 +182,6 @@ impl Seals {
         let mut state = self.state.lock();
         for guarantee in guarantees {
             let keys = [
-                GuaranteeKey::Report(guarantee.report_hash()),
                 GuaranteeKey::Package(guarantee.package_hash()),
                 GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
             ];
@@ -323,9 +329,7 @@ impl Seals {
                 .chain(closure.withdrawn.symmetric_difference(&old_closure.withdrawn));
             let mut state = self.state.lock();
             state.invalidate(changes.map(|position| position.anchor_slot));
-            state.unsure_keys.retain(|position, _| closure.unsure.contains(position));
-            state.doubtful_keys = state.unsure_keys.values().flatten().copied().collect();
-            state.closure = Arc::new(closure);
+            state.set_closure(closure);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use std::{
+    collections::BTreeSet,
     slice::from_ref,
     sync::{
         Arc,
@@ -12,12 +13,15 @@ use std::{
 
 use coreguard_client::Source;
 use coreguard_protocol::{
-    ChainView, codec,
-    messages::{GuaranteeLookup, ListPosition, kind},
+    ChainView, Slot, codec,
+    messages::{GuaranteeKey, GuaranteeLookup, ListPosition, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
+};
 use coreguard_store::{Identity, Store, StoreConfig};
 use futures::future::join_all;
+use rand::Rng;
 
 use crate::{faulty_third::push_shard, support::*, sync::look_up};
 
@@ -180,26 +184,82 @@ fn validators_that_restart_together_ask_only_a_sample_if_they_missed_nothing() {
     });
 }
 
+/// Makes the disk of `host`, which has no process, say that it has closed the slots before `closed_end`.
+fn write_closure(cluster: &Cluster, host: HostIndex, closed_end: Slot, unsure: &[ListPosition]) {
+    let (machine, network_id) = (cluster.get_host(host), cluster.schedule.network().id());
+    let identity = Identity { network_id, validator_key: machine.get_key().public().to_bytes() };
+    let retention_slots = cluster.parameters().retention_slots;
+    let config = StoreConfig { directory: "/data".into(), identity, retention_slots };
+    let store = Store::open(Arc::new(machine.disk.clone()), config).unwrap();
+    let closure = codec::encode(&(closed_end, unsure, Vec::<ListPosition>::new()));
+    store.files().write_state("closed-slots", &closure).unwrap();
+}
+
+/// Has hosts 4 and 5 list a report of core 0 that nobody else holds, and stops host 3. The others can
+/// then decide nothing about that report.
+async fn list_undecidable_report(cluster: &mut Cluster) -> (Forgery, [FaultyPeer; 2]) {
+    let (template, slot) = (prepare_small(cluster, 0), cluster.get_slot());
+    let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, cluster.get_pair(0), slot);
+    cluster.kill(0..4);
+    cluster.wait_for_slot(cluster.parameters().get_settled_slot(slot) + 1).await;
+    let peers = [4, 5].map(|host| FaultyPeer::start(cluster, host));
+    for peer in &peers {
+        peer.distribute(Route::Listing, from_ref(&forgery)).await;
+    }
+    (forgery, peers)
+}
+
+#[test]
+fn full_set_of_unsure_reports_does_not_keep_a_slot_open() {
+    /// `MAX_UNSURE_COUNT`.
+    const UNSURE_COUNT: u32 = 65_536;
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (forgery, _peers) = list_undecidable_report(cluster).await;
+        let anchor_slot = forgery.guarantee.anchor_slot();
+        let unsure = BTreeSet::from_iter((0..UNSURE_COUNT).map(|_| ListPosition {
+            anchor_slot: anchor_slot - 1,
+            report_hash: cluster.rng.random::<[u8; 32]>().into(),
+        }));
+        write_closure(cluster, 0, anchor_slot, &Vec::from_iter(unsure));
+        cluster.restart(0..3).await;
+        let is_synced = |cluster: &Cluster| {
+            cluster.get_host(0).get_status().unwrap().sync.first_synced_anchor == 0
+        };
+        assert!(cluster.wait_until(12, is_synced).await);
+    });
+}
+
+#[test]
+fn unsure_report_that_nobody_supplies_leaves_other_report_hashes_unknown() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (forgery, _peers) = list_undecidable_report(cluster).await;
+        cluster.restart(0..3).await;
+        cluster.wait_slots(8).await;
+        // After a restart, the guarantee must be fetched again.
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            (context.kind != kind::FIND_GUARANTEES || !context.is_initiator).then_some(message)
+        }));
+        cluster.restart([0]).await;
+        cluster.wait_slots(4).await;
+        for (report_hash, expected) in [
+            (forgery.guarantee.report_hash(), GuaranteeLookup::NotSynced),
+            ([1; 32].into(), GuaranteeLookup::Unknown),
+        ] {
+            let key = codec::encode(&GuaranteeKey::Report(report_hash));
+            assert_eq!(look_up(cluster, 0, &key).await, expected);
+        }
+    });
+}
+
 /// They agree with each other, and so answer each other sooner than the holders do.
 #[test]
 fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
     run(async |cluster| {
         let packages = [certify_small(cluster, 0).await];
         cluster.wait_slots(30).await;
-        let (network, retention_slots) =
-            (cluster.schedule.network().id(), cluster.parameters().retention_slots);
-        let [unsure, withdrawn] = [const { Vec::<ListPosition>::new() }; 2];
-        let closure = codec::encode(&(packages[0].signed.anchor_slot + 1, unsure, withdrawn));
         for host in 0..3 {
             cluster.wipe_disk(host);
-            let machine = cluster.get_host(host);
-            let identity = Identity {
-                network_id: network,
-                validator_key: machine.get_key().public().to_bytes(),
-            };
-            let config = StoreConfig { directory: "/data".into(), identity, retention_slots };
-            let store = Store::open(Arc::new(machine.disk.clone()), config).unwrap();
-            store.files().write_state("closed-slots", &closure).unwrap();
+            write_closure(cluster, host, packages[0].signed.anchor_slot + 1, &[]);
         }
         cluster.restart(0..3).await;
         for host in 0..3 {
