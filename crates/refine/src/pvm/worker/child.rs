@@ -71,6 +71,7 @@ fn serve_request(request: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
     };
 
     let (exports, bundle) = memory.split_at_mut(get_max_exports_len());
+    let bundle = &bundle[..request.bundle_len as usize];
     let package = Package::decode_from_bundle(bundle)?;
     // The parent pauses and ends this process with signals.
     let control = RefineControl::default();

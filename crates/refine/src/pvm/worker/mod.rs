@@ -8,16 +8,13 @@
 
 mod child;
 mod confinement;
+mod memory;
 mod signals;
 
 use std::{
-    fs::File,
     io::{self, Read},
     mem,
-    os::unix::{
-        fs::FileExt,
-        process::{CommandExt, ExitStatusExt},
-    },
+    os::unix::process::{CommandExt, ExitStatusExt},
     process::{Child, Command, ExitStatus, Stdio},
     time::Duration,
 };
@@ -28,14 +25,12 @@ use coreguard_protocol::{
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
-    fs::{MemfdFlags, memfd_create},
     io::Errno,
     process::Pid,
 };
 
-use super::{
-    PvmConfig, PvmMode, PvmRun, deadline::Deadline, get_max_exports_len, warn_interpreting,
-};
+use self::memory::SharedMemory;
+use super::{PvmConfig, PvmMode, PvmRun, deadline::Deadline, warn_interpreting};
 use crate::{RefineControl, RefineFailure};
 
 /// The worker's name in process lists.
@@ -48,6 +43,8 @@ const MAX_MESSAGE_LEN: usize = 2 << 20;
 #[derive(Encode, Decode)]
 struct Request {
     item_index: u32,
+    /// The memory file may be longer, from an earlier package.
+    bundle_len: u32,
     prefers_recompiler: bool,
     max_memory_len: u64,
 }
@@ -86,7 +83,7 @@ impl From<RefineFailure> for WorkerError {
 /// Starts the workers of one package, which share one copy of its bundle.
 #[derive(Default)]
 pub struct Workers {
-    memory: Option<File>,
+    memory: Option<SharedMemory>,
 }
 
 impl Workers {
@@ -100,10 +97,13 @@ impl Workers {
     ) -> Result<(PvmRun, Vec<u8>), WorkerError> {
         let memory = match &mut self.memory {
             Some(memory) => memory,
-            empty => empty.insert(share_bundle(bundle).map_err(WorkerError::from_start_error)?),
+            empty => empty.insert(
+                SharedMemory::new(bundle.encoded()).map_err(WorkerError::from_start_error)?,
+            ),
         };
         let request = Request {
             item_index: item_index as u32,
+            bundle_len: bundle.encoded().len() as u32,
             prefers_recompiler: config.mode == PvmMode::Recompiler,
             max_memory_len: config.max_memory_len,
         };
@@ -139,27 +139,14 @@ impl Workers {
             });
         };
         let run = reply.map_err(RefineFailure)?;
-        let exports = read_exports(memory, &run).map_err(|error| {
+        let exports = memory.read_exports(&run).map_err(|error| {
             RefineFailure(format!("cannot read the PVM worker's exports: {error}"))
         })?;
         Ok((run, exports))
     }
 }
 
-/// The exports take memory only once they are written.
-fn share_bundle(bundle: &VerifiedBundle) -> io::Result<File> {
-    let memory = File::from(memfd_create(PROCESS_NAME, MemfdFlags::CLOEXEC)?);
-    memory.write_all_at(bundle.encoded(), get_max_exports_len() as u64)?;
-    Ok(memory)
-}
-
-fn read_exports(memory: &File, run: &PvmRun) -> io::Result<Vec<u8>> {
-    let mut exports = vec![0; run.get_exports_len().min(get_max_exports_len())];
-    memory.read_exact_at(&mut exports, 0)?;
-    Ok(exports)
-}
-
-fn spawn_worker(memory: &File, request: &Request) -> io::Result<Child> {
+fn spawn_worker(memory: &SharedMemory, request: &Request) -> io::Result<Child> {
     if !child::is_in_executable() {
         return Err(io::Error::other("coreguard is loaded as a shared library"));
     }
@@ -168,7 +155,7 @@ fn spawn_worker(memory: &File, request: &Request) -> io::Result<Child> {
     command.arg0(&*PROCESS_NAME.to_string_lossy()).env_clear();
     command.env(REQUEST_VARIABLE, hex::encode(request.encode()));
     command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
-    command.stdin(memory.try_clone()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
+    command.stdin(memory.clone_file()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
 }
 
 /// Returns `None` if the worker has ended.
