@@ -28,6 +28,7 @@ use super::{
 use crate::{
     scenario::ImportPick,
     timebase::{Timestamp, get_time_until},
+    workload::GIVE_UP_SLOTS,
 };
 
 /// The share of all assurers that a fetch from shards asks. The first wave is 549 of 1,023, and a
@@ -35,6 +36,8 @@ use crate::{
 const ASKED_ASSURER_SHARE: f64 = 0.5;
 /// A real package that was due less than this many slots ago may still be scattering.
 const MIN_REPLAY_AGE_SLOTS: f64 = 0.75;
+/// The share of overloaded packages that finish is measured over this many slots.
+const SHARE_WINDOW_SLOTS: f64 = 10.0;
 /// Longer than the node's, so that a slow assurer is measured and keeps its load.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -87,7 +90,8 @@ impl StandIns {
 
         let due_limit = self.layout.timebase.get_time(start_slot - MIN_REPLAY_AGE_SLOTS);
         let mut pushes = Vec::new();
-        for &assurer in self.real_validators.keys() {
+        let is_computed = self.is_computed(package);
+        for &assurer in self.real_validators.keys().filter(|_| is_computed) {
             let arrivals = (self.measurements.draw_arrivals(package.class, due_limit, &mut rng))
                 .unwrap_or_else(|| vec![self.estimate_arrival(package, &mut rng)]);
             // An assurer stays in one guarantor's third, and a duplicate comes from the next.
@@ -112,6 +116,29 @@ impl StandIns {
         };
         tokio::join!(Box::pin(fetch), join_all(pushes));
         Ok(())
+    }
+
+    /// Of the packages that are marked `overloaded`, stand-ins finish the share that the real groups
+    /// recently did. Otherwise real assurers would get more shards than any network can produce.
+    fn is_computed(&self, package: &SamplePackage) -> bool {
+        let is_overloaded = |SamplePackage { class, planned, .. }: &SamplePackage| {
+            self.scenario.rollups[*class].get_load(planned.slot.into()).is_overloaded
+        };
+        if !is_overloaded(package) {
+            return true;
+        }
+        let end_slot = package.planned.due_slot - GIVE_UP_SLOTS;
+        let is_comparable = |other: &&SamplePackage| {
+            matches!(other.origin, Origin::Builder)
+                && is_overloaded(other)
+                && (end_slot - SHARE_WINDOW_SLOTS..end_slot).contains(&other.planned.due_slot)
+        };
+        let to_key = |SamplePackage { class, planned, .. }: &SamplePackage| {
+            (*class, self.layout.timebase.get_time(planned.due_slot), planned.id)
+        };
+        let keys = Vec::from_iter(self.plan.packages.iter().filter(is_comparable).map(to_key));
+        let share = self.measurements.get_scattered_share(&keys);
+        self.scenario.derive_rng(("computed", package.planned.id)).random_bool(share)
     }
 
     fn sign_guarantee(

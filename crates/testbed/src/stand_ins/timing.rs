@@ -33,7 +33,7 @@ pub(super) struct Arrival {
 type Arrivals = BTreeMap<ValIndex, Vec<Arrival>>;
 
 /// The class, due time and ID of a real package.
-type PackageKey = (usize, Timestamp, u32);
+pub(super) type PackageKey = (usize, Timestamp, u32);
 
 #[derive(Default)]
 pub(super) struct Measurements {
@@ -61,6 +61,13 @@ impl Measurements {
         let recent = arrivals.range((class, 0, 0)..(class, due_limit, 0)).rev();
         let (_, package) = recent.take(REPLAYED_PACKAGE_COUNT).choose(rng)?;
         package.values().choose(rng).cloned()
+    }
+
+    /// Returns the share of the real `packages` that were scattered, or 1 if there are none.
+    pub fn get_scattered_share(&self, packages: &[PackageKey]) -> f64 {
+        let arrivals = self.arrivals.lock();
+        let lost_count = packages.iter().filter(|key| !arrivals.contains_key(key)).count();
+        1.0 - lost_count as f64 / packages.len().max(1) as f64
     }
 
     /// Registers a push to a real validator that starts now. Its reply time goes to the result.
@@ -101,6 +108,15 @@ mod tests {
         }
         assert_eq!(measurements.draw_arrivals(1, 20, rng), Some([2, 3].map(to_arrival).into()));
         assert_eq!(measurements.draw_arrivals(1, 10, rng), None);
+    }
+
+    #[test]
+    fn package_without_an_arrival_is_not_scattered() {
+        let measurements = Measurements::default();
+        let packages = [0, 1, 2, 3].map(|id| (0, 10, id));
+        measurements.record_arrival(packages[0], 7, Arrival { early_us: None, end_us: 0 });
+        assert_eq!(measurements.get_scattered_share(&packages), 0.25);
+        assert_eq!(measurements.get_scattered_share(&[]), 1.0);
     }
 
     #[tokio::test(start_paused = true)]
