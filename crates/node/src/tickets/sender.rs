@@ -143,7 +143,14 @@ impl Session {
         let mut is_submission = self.now() < timing.on_time_end();
         let mut requests = FuturesUnordered::new();
         let mut probe_timer = pin!(self.sleep_until(timing.reachable_from()).fuse());
+        let (mut is_probe_due, quorum) = (false, self.lottery.parameters().quorum());
         loop {
+            // Without a quorum the ticket fails whoever answers. If overload is the cause, every sender
+            // would probe every validator at once.
+            if is_probe_due && usize::from(sender.get_acknowledged_count()) >= quorum {
+                is_probe_due = false;
+                self.spawn_probes(sender.missing().clone());
+            }
             let now = self.now();
             if now >= timing.decision_time() {
                 let is_responsive =
@@ -167,24 +174,32 @@ impl Session {
                 ));
             }
             tokio::select! {
-                            biased;
-                            Some((proxy, report)) = requests.next() => {
-                                let acknowledged: Option<Vec<_>> = report.map(|report| {
-                                    sender.add_responsive(report.responsive);
-            sender.set_pending_count(proxy, report.pending_count);
-                                    report.acknowledgements.iter().map(|entry| entry.validator).collect()
-                                });
-                                sender.handle_response(proxy, acknowledged.as_deref(), self.now());
-                                own_ticket.acknowledged_count = sender.get_acknowledged_count();
-                                self.own_tickets.lock().insert(body.id, own_ticket.clone());
-                            }
-                            () = &mut probe_timer => {
-                                let probes = self.clone().probe_recipients(sender.missing().clone());
-                                self.handles.supervisor.spawn("ticket probes", probes);
-                            }
-                            () = self.sleep_until(sender.get_next_time(now)) => {}
-                        }
+                biased;
+                Some((proxy, report)) = requests.next() => {
+                    let acknowledged: Option<Vec<_>> = report.map(|report| {
+                        sender.add_responsive(report.responsive);
+                        sender.set_pending_count(proxy, report.pending_count);
+                        report.acknowledgements.iter().map(|entry| entry.validator).collect()
+                    });
+                    sender.handle_response(proxy, acknowledged.as_deref(), self.now());
+                    own_ticket.acknowledged_count = sender.get_acknowledged_count();
+                    self.own_tickets.lock().insert(body.id, own_ticket.clone());
+                }
+                () = &mut probe_timer => {
+                    is_probe_due = true;
+                    // These could be listed as missing, however late a quorum comes.
+                    if usize::from(sender.get_acknowledged_count()) < quorum {
+                        let missing = sender.missing().iter().copied();
+                        self.spawn_probes(missing.filter(|&index| self.is_unreachable(index)).collect());
+                    }
+                }
+                () = self.sleep_until(sender.get_next_time(now)) => {}
+            }
         }
+    }
+
+    fn spawn_probes(self: &Arc<Self>, recipients: BTreeSet<ValIndex>) {
+        self.handles.supervisor.spawn("ticket probes", self.clone().probe_recipients(recipients));
     }
 
     /// Makes the transport find out which of `recipients` answer. An idle connection shows neither.

@@ -358,3 +358,31 @@ async fn tickets_that_are_proved_too_late_are_announced_as_dropped() {
         .collect();
     assert_eq!(dropped_counts, [2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sender_without_a_quorum_does_not_probe_its_overloaded_recipients() {
+    let cluster = Cluster::start().await;
+    let Submitted { bystander, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(10).await;
+    enable_inline_execution_with_latency(|pool| {
+        Duration::from_secs(3_600) * u32::from(pool != Pool::Short)
+    });
+    cluster.advance_to(89).await;
+    let callers = Arc::new(Mutex::new(Vec::new()));
+    let recorder = callers.clone();
+    cluster.set_rule(move |_, context, message| {
+        if context.kind == kind::GET_NODE_STATUS {
+            recorder.lock().push(context.peer);
+        }
+        Some(message)
+    });
+    cluster.advance_to(99).await;
+    // Every validator also reads its peers' clocks with that request.
+    let [sender_count, bystander_count] = [SENDER, bystander].map(|index| {
+        let id = cluster.lottery.members().get_validator(index).to_peer().id;
+        callers.lock().iter().filter(|&&caller| caller == id).count()
+    });
+    assert_eq!(sender_count, bystander_count);
+    let expected = TicketOutcome::Failed(TicketFailure::NoQuorum);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
+}
