@@ -15,7 +15,8 @@ use std::{
 use coreguard_client::{Client, EventKind, SubmitOptions};
 use coreguard_network::{get_transfer_time, simulation::Link};
 use coreguard_protocol::{
-    ChainView, CoreIndex, Quota, Reason, SigningKey, development, messages::CoreQueue,
+    ChainView, CoreIndex, Quota, Reason, SegmentTreeRoot, SigningKey, development,
+    messages::CoreQueue,
 };
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_simulation::{
@@ -64,17 +65,11 @@ impl Builder {
 
     /// Submits one package in the background.
     fn offer(&self, cluster: &mut Cluster, refine_time: Duration) -> JoinHandle<Option<Duration>> {
-        self.offer_large(cluster, 1_000, refine_time)
+        self.submit_in_background(self.prepare(cluster, 1_000, refine_time))
     }
 
-    fn offer_large(
-        &self,
-        cluster: &mut Cluster,
-        len: usize,
-        refine_time: Duration,
-    ) -> JoinHandle<Option<Duration>> {
-        let (client, package) = (self.client.clone(), self.prepare(cluster, len, refine_time));
-        let attempt_count = self.attempt_count.clone();
+    fn submit_in_background(&self, package: Arc<TestPackage>) -> JoinHandle<Option<Duration>> {
+        let (client, attempt_count) = (self.client.clone(), self.attempt_count.clone());
         let options = SubmitOptions {
             timeout: 5 * SLOT,
             on_event: Some(Arc::new(move |event| {
@@ -197,6 +192,35 @@ fn group_with_a_starved_and_a_slow_member_skips_no_package() {
     }
 }
 
+/// As `scenarios/rotation.toml`: large packages that are due just before a rotation.
+#[test]
+fn throttled_guarantors_delay_no_package_beyond_its_slot_across_rotations() {
+    let mut config = ClusterConfig::new(1, 12);
+    (config.parameters.rotation_slots, config.parameters.epoch_slots) = (2, 60);
+    run_with(config, async |cluster| {
+        let builders = [0, 1, 2, 3].map(|core| Builder::new(cluster, get_builder_key(), core));
+        for core in 0..3 {
+            let link = Link { mbit: 10, ..cluster.link };
+            cluster.network.set_link(cluster.get_guarantors(core)[0], link);
+        }
+        let (mut offers, mut roots) = (Offers::new(), Vec::new());
+        for _ in 0..6 {
+            sleep(SLOT * 11 / 12).await;
+            let source_roots = std::mem::take(&mut roots);
+            for builder in &builders {
+                let imports = source_roots.iter().flat_map(|&root| (0..32).zip([root; 32]));
+                let work = build_work(cluster, 6_000_000).export_count(32);
+                let work = imports.fold(work, |work, (index, root)| work.import(root, index));
+                let package = cluster.prepare(builder.core, work);
+                roots.push(SegmentTreeRoot::from(package.exports.root()));
+                offers.push(builder.submit_in_background(package));
+            }
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        }
+        assert_all_within(offers, SLOT).await;
+    });
+}
+
 #[test]
 fn packages_without_a_cosigner_leave_memory_for_later_ones() {
     let mut config = build_config();
@@ -206,7 +230,7 @@ fn packages_without_a_cosigner_leave_memory_for_later_ones() {
         slow_down_group(cluster, [0, 10_000, 10_000]);
         let builder = Builder::new(cluster, get_builder_key(), 0);
         for _ in 0..12 {
-            drop(builder.offer_large(cluster, 500_000, LIGHT_REFINE_TIME));
+            drop(builder.submit_in_background(builder.prepare(cluster, 500_000, Duration::ZERO)));
             cluster.wait_slots(1).await;
         }
         let lead = cluster.get_guarantors(0)[0];
