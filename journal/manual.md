@@ -130,7 +130,6 @@ Only guarantors receive assurances, so a validator *surveys* its peers for their
 - The authority signs nothing without a quorum, or if its clock differs from theirs by more than an epoch (or 10 s, if epochs are shorter). It logs an invalid edit and keeps the last valid state.
 - A package that was never certified can keep a successor incomplete until it expires, if its predecessor has stopped. `--ignore-incomplete-successors` disables the check, for that case or to remove a stolen key; keep the replaced validators running then.
 - An install from packages also needs `CARGO_PROFILE_RELEASE_LTO=thin`.
-- Key, network and TOML files are at most 16 MiB of UTF-8, with or without a byte order mark and CRLF line ends.
-- Once two thirds have answered, `status` waits twice as long again plus 500 ms, and lists the rest as unreachable. The outage runbook explains the fields that show a fault. These are the others:
+- Once two thirds have answered, `status` waits twice as long again plus 500 ms, and lists the rest as unreachable.
 - A sample supports one epoch, and only faults that kill, pause, partition, mute, delay or throttle. It supports no relays, `on = "signed"`, `fallback_cores`, `resend` or `zipf`.
 - A builder takes another host's package to be available an eighth of a slot after a validator lists it.
