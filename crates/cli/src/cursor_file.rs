@@ -35,7 +35,7 @@ impl CursorFile {
         }
         let contents = match File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            file => read_limited(file?, MAX_FILE_LEN)?,
+            file => read_limited(file?, 0, MAX_FILE_LEN)?,
         };
         let cursor =
             String::from_utf8_lossy(&contents).lines().rev().find_map(|line| line.parse().ok());

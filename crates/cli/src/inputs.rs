@@ -224,7 +224,8 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Reads a file of at most `max_len` bytes, without reading the rest of a longer one.
 pub fn read_bytes(path: &Path, max_len: usize) -> Result<Bytes> {
-    read_input(path, |reader| read_limited(reader, max_len).map(Bytes::from))
+    let file_len = path.metadata().map_or(0, |metadata| metadata.len() as usize);
+    read_input(path, |reader| read_limited(reader, file_len, max_len).map(Bytes::from))
 }
 
 /// Passes the file at `path` to `read`, or standard input if `path` is `-`.

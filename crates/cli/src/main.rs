@@ -15,11 +15,11 @@ mod logger;
 mod output;
 mod process;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, thread};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use coreguard_coding::{Allocator, configure_allocator, configure_short_lived_allocator};
+use coreguard_coding::{Allocator, Code, configure_allocator, configure_short_lived_allocator};
 
 use crate::{
     commands::{
@@ -90,7 +90,9 @@ fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Run(_) | Command::Submit(_) | Command::Fetch(_) => {
-            configure_short_lived_allocator()
+            configure_short_lived_allocator();
+            // The main thread meanwhile reads its files and connects.
+            let _ = thread::Builder::new().spawn(Code::initialize_tables);
         }
         _ => configure_allocator(),
     }

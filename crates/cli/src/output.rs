@@ -96,7 +96,8 @@ pub fn write_stdout(text: &str) -> Result<bool> {
 
 /// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that is closed.
 pub fn print_progress(line: impl Display) {
-    let _ = writeln!(io::stderr(), "{line}");
+    // One write, so that the lines of concurrent commands do not interleave.
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
 }
 
 /// Formats `error` and its causes, except a cause that the text before it already quotes.

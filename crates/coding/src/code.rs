@@ -28,6 +28,12 @@ impl Code {
         Ok(Self { shard_count, recovery_threshold })
     }
 
+    /// Builds the tables that all codes share. Otherwise the first encoding or decoding does, which
+    /// takes it a few milliseconds longer.
+    pub fn initialize_tables() {
+        reed_solomon::create_engine();
+    }
+
     /// The number of shards, one per validator.
     pub fn shard_count(&self) -> usize {
         self.shard_count

@@ -194,7 +194,7 @@ fn apply_walsh_transform(values: &mut Vec<i32>) {
     }
 }
 
-fn create_engine() -> Box<dyn Engine> {
+pub(crate) fn create_engine() -> Box<dyn Engine> {
     match SimdLevel::get_current() {
         #[cfg(target_arch = "x86_64")]
         SimdLevel::Avx2 => Box::new(Avx2::new()),

@@ -31,9 +31,9 @@ impl Seed {
         SecretKeyset::from_seed(&self.0)
     }
 
-    /// Derives the Ed25519 key.
+    /// Derives the Ed25519 key of [`Self::derive_keyset`], without the cost of the other curves.
     pub fn derive_signing_key(&self) -> SigningKey {
-        SigningKey::new(self.derive_keyset().ed25519.to_bytes())
+        SigningKey::new(hash_raw_concat([b"jam_val_key_ed25519".as_slice(), &self.0]))
     }
 
     /// Derives a seed for randomness that peers must not predict, distinct for each `purpose`.
