@@ -163,10 +163,7 @@ impl PackageBuilder {
             },
             items: vec![item].try_into().expect("one work item is within the limit"),
         };
-        let work = Work { template, extrinsics: self.extrinsics };
-        // All fields that signing sets have a fixed length, so any key gives the same verdict.
-        work.complete_package(NetworkId::default(), 0, 0, &SigningKey::new([0; 32]))?;
-        Ok(work)
+        Work { template, extrinsics: self.extrinsics }.check_limits()
     }
 
     /// Checks the values that a [`WorkItem`] could not represent. [`Package::new`] checks the rest.
@@ -197,6 +194,18 @@ pub struct Work {
 }
 
 impl Work {
+    /// Replaces the export count, without hashing the extrinsics again.
+    pub fn with_export_count(mut self, export_count: u16) -> Result<Self, PackageError> {
+        self.template.items[0].export_count = export_count;
+        self.check_limits()
+    }
+
+    fn check_limits(self) -> Result<Self, PackageError> {
+        // All fields that signing sets have a fixed length, so any key gives the same verdict.
+        self.complete_package(NetworkId::default(), 0, 0, &SigningKey::new([0; 32]))?;
+        Ok(self)
+    }
+
     /// Returns the package for `core`, signable from `anchor_slot`. Equal arguments give equal bytes.
     pub fn sign(
         &self,

@@ -8,6 +8,8 @@ use crate::{Error, SEGMENT_LEN};
 const MAX_SHARD_COUNT: usize = 1023;
 /// One cache line of each of these segments stays in L1 from one row to the next.
 const SEGMENTS_PER_TILE: usize = 32;
+/// The decoded rows of this many segments stay in the cache, and the next batch reuses their memory.
+const SEGMENTS_PER_BATCH: usize = 192;
 
 /// A systematic Reed-Solomon code: any `recovery_threshold` of `shard_count` shards give the data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,23 +71,27 @@ impl Code {
     /// same order. Otherwise as [`Code::decode`].
     pub fn decode_segments(&self, shards: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
         let shard_len = self.segment_shard_len();
-        let rows = reed_solomon::decode_originals(*self, &self.select_shards(shards, shard_len)?);
-        let mut segments = vec![0; rows.len()];
-        if !rows.is_empty() {
-            let rows: Vec<_> = rows.chunks_exact(rows.len() / self.recovery_threshold).collect();
-            let thread_count = count_threads(segments.len());
-            let tasks = segments.chunks_mut(SEGMENTS_PER_TILE * SEGMENT_LEN).enumerate();
-            run_workers(thread_count, tasks, |tasks| {
-                for (tile_index, tile) in tasks {
-                    let first_segment = tile_index * SEGMENTS_PER_TILE;
+        let shards = self.select_shards(shards, shard_len)?;
+        let mut segments = vec![0; shards[0].1.len() * self.recovery_threshold];
+        let thread_count = count_threads(segments.len());
+        let batches = segments.chunks_mut(SEGMENTS_PER_BATCH * SEGMENT_LEN).enumerate();
+        run_workers(thread_count, batches, |batches| {
+            for (batch_index, batch) in batches {
+                let start = batch_index * SEGMENTS_PER_BATCH * shard_len;
+                let row_len = batch.len() / self.recovery_threshold;
+                let columns = shards.iter().map(|&(index, row)| (index, &row[start..][..row_len]));
+                let rows = reed_solomon::decode_originals(*self, &Vec::from_iter(columns));
+                let rows: Vec<_> = rows.chunks_exact(row_len).collect();
+                let tiles = batch.chunks_mut(SEGMENTS_PER_TILE * SEGMENT_LEN);
+                for (first_segment, tile) in (0..).step_by(SEGMENTS_PER_TILE).zip(tiles) {
                     // A constant length replaces `memcpy` calls with moves for the shortest shards.
                     match shard_len {
                         12 => join_shards(&rows, 12, first_segment, tile),
                         _ => join_shards(&rows, shard_len, first_segment, tile),
                     }
                 }
-            });
-        }
+            }
+        });
         Ok(segments)
     }
 

@@ -106,10 +106,11 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
     let builder = add_imports(builder, &args.imports, |hash| RootIdentifier::Direct(hash.into()));
     let builder =
         add_imports(builder, &args.package_imports, |hash| RootIdentifier::Indirect(hash.into()));
-    let work = builder.clone().build()?;
+    let work = builder.build()?;
     let task = async |client: &Client| {
         let work = if args.program.is_some() && args.export_count.is_none() {
-            builder.export_count(find_export_count(&args, client, &work, &key).await?).build()?
+            let export_count = find_export_count(&args, client, &work, &key).await?;
+            work.with_export_count(export_count)?
         } else {
             work
         };
@@ -151,7 +152,7 @@ async fn find_export_count(
     client: &Client,
     work: &Work,
     key: &SigningKey,
-) -> Result<usize> {
+) -> Result<u16> {
     let package = work.sign(client.network(), args.core, 0, key);
     let run = client.run_program(&package).await.context("cannot find the export count")?.run;
     if let Some(failure) = Failure::from_run(&run) {
@@ -161,7 +162,7 @@ async fn find_export_count(
             failure.message
         );
     }
-    Ok(run.export_count.into())
+    Ok(run.export_count)
 }
 
 /// The default name depends on the work, so that other work may use the same `--receipt`.
