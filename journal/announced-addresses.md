@@ -20,7 +20,7 @@ Records, `network.json` and receipts are unchanged, and no caller of the transpo
 
 ## Limits
 
-- The Python client and earlier releases use only the schedule.
+- Earlier releases use only the schedule.
 - A client whose first roster is all IPv4 cannot dial an announced IPv6 address.
 - A faulty validator can direct its peers' paced handshakes at any address, as a DNS name in the desired state could.
 - It was tested with six validators on one host, and with `localhost` as the only name.

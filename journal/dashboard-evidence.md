@@ -69,3 +69,19 @@ Wrong guesses:
 - That only calls carry `Origin`. Chromium sends it for module scripts too, so the page stayed blank behind nginx.
 - That killing two guarantors yields a package that the next group signs. The builder waits for the rotation and
   anchors there. The test makes their disks fail instead, with `prlimit --fsize=0`.
+
+## On a real network of 341 cores
+
+One run: 1,023 `coreguard node` processes of a release build on four 8-core VMs, with 6 s slots and no lottery, and headless
+Chromium on validator 0. The CLI submitted up to 172 packages of 1 KB per slot. The mesh took over a minute to form, and the
+validators used about 25 MB each. The table has validator 0's QUIC traffic and CPU time per 6 s, over 24 s after the load.
+
+| Page | Sent | Received | CPU time |
+|---|---|---|---|
+| Closed, between two idle surveys | 2 kB | 2 kB | 25 ms |
+| Open, with more unconfirmed packages than a survey covers | 1,858 kB | 134 kB | 178 ms |
+
+The page rendered in 0.5 to 1.0 s, and a lookup took 0.2 to 0.3 s. Each of its calls returned 93 kB in 9 ms, and 188 kB in an outage.
+With 199 validators killed it said *Degraded* and named the stalled cores with their slot of resumption. With 363 killed it said
+*No quorum* and *Halted*. Nothing overflowed at 390 px, and there was no script error. As computed, the surveys do not keep up
+with a loaded network: 773 of 1,176 cells were still "Guaranteed, quorum unknown".

@@ -33,5 +33,10 @@ docs/protocol.md found the encodings and the exclusion thresholds right, and the
 - `fetch_bundle` did not encode the bundle again, so readers of a false encoding could disagree.
 - Seals could be read from a replaced roster, if the schedule was unreachable just before the poll.
 
+It was given announced addresses (CE 224) from docs/protocol.md, and the first version read a validator's reply correctly. The
+hedge that it already had does the work: after 0.5 s without a handshake, or a failed one, it asks nine random validators and
+dials a newer address beside the old one. The test moves all three guarantors of a core, two of them to a DNS name. Writing it
+showed that the operator guide did not say that `public_address` belongs under `[settings]`.
+
 The Python client still waits for the settled slot before it reports `Expired`, and without a quorum
 its listing rests on the local clock and on V/3 + 1 listers.

@@ -77,3 +77,9 @@ On one CPU of a 32-core VM, `coreguard run` took these times, with the worker's 
 | With it | 728 | 692 | Failed |
 
 So it has no margin. A refine took about 577 ms of CPU time at the median, and up to 645 ms in the slowest packages. Sharing the bundle and the exports costs about 23 ms, of which 14 are the kernel's allocation of 25 MB. Populating the mapping first, or writing the exports with `pwrite`, changed that by under 3 ms in a microbenchmark, and neither was adopted. The rest was not separated: the program reads and writes 25 MB, and its rounds are calibrated on an idle host but run beside 23 others. The next thing to try is to keep the memory file between packages, or to receive the bundle into it.
+
+## Under a real systemd
+
+systemd 252 ran as PID 1 of private PID, mount, network and cgroup namespaces, with both units of `deploy/`: the validator's
+unchanged, and five copies with other paths. A PVM publish of 12 MB and a `compute` program were certified, each guarantor had a
+worker with native code mapped, no log said that the recompiler is unavailable, and all seven services stopped cleanly.

@@ -23,6 +23,17 @@ async fn published_file_is_split_into_extrinsics_and_signs_deterministically() {
     }
 }
 
+#[tokio::test]
+async fn replaced_export_count_is_signed_and_limited() {
+    let (network, key) = (Genesis::new(get_parameters(6)).network, get_builder_key());
+    let builder = PackageBuilder::compute(0).extrinsic(generate_file(100));
+    let work = builder.clone().build().unwrap();
+    let [actual, expected] = [work.clone().with_export_count(7), builder.export_count(7).build()]
+        .map(|work| work.unwrap().sign(&network, 0, 0, &key).hash());
+    assert_eq!(actual, expected);
+    assert!(work.with_export_count(3_073).is_err());
+}
+
 #[test]
 fn each_limit_names_its_quantity() {
     let root = SegmentTreeRoot::from([1; 32]);
