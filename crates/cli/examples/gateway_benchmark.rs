@@ -79,11 +79,12 @@ async fn main() -> Result<()> {
             let input = generate_input(input_len);
             client.warm_up(core).await?;
             let start_time = Instant::now();
-            let work = PackageBuilder::publish(input.clone()).build()?;
+            let work = PackageBuilder::publish(input).build()?;
             client.submit_work(&work, &key, core, &[], SubmitOptions::default()).await?;
             submit_times.push(start_time.elapsed());
             sleep(pause).await;
-            put_times.push(time_put(gateway, &input)?);
+            // The same input in the same slot would be the package that is already certified.
+            put_times.push(time_put(gateway, &generate_input(input_len))?);
             sleep(pause).await;
         }
         for (name, mut times) in [("submit_work", submit_times), ("put", put_times)] {
