@@ -1,8 +1,7 @@
 //! Whole segments from the caches of the exporting package's guarantors (CE 148).
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -12,23 +11,28 @@ use coreguard_protocol::{
 };
 use coreguard_request::{CallError, methods::GetSegments};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{SegmentSink, Selections};
+use super::{
+    SegmentSink, Selections,
+    arrivals::{Arrival, plan_arrivals},
+};
 use crate::{
-    Recovery, gather::Failure, pacer::Pacer, peers::Holder, recovery::Fetch,
+    Recovery, gather::Failure, pacer::BURST, peers::Holder, recovery::Fetch,
     sources::MAX_GUARANTOR_SLOWDOWN,
 };
 
 /// Chunks are verified and passed on while later ones arrive, and only late ones are asked again.
 const CHUNK_SEGMENT_COUNT: usize = 64;
-/// The chunks in flight occupy the downlink for a round trip plus this. Pacing alone would overflow
-/// its queue when other transfers share it, as the co-guarantors' stripes do.
-const WINDOW: Duration = Duration::from_millis(15);
-/// Chunks whose round trips differ by less than this keep their order.
-const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(30);
+/// Requests pause while the overdue replies would occupy the downlink for this long. It is less than
+/// a link's queue, and more than the scheduling delays of a busy holder and a busy reader.
+const MAX_BACKLOG: Duration = Duration::from_millis(40);
+/// The time that a reply is expected to wait at the downlink. A holder that is later is asked last.
+const QUEUE_TIME: Duration = Duration::from_millis(15);
+/// A request that is later than this postpones all that follow, so that they do not leave together.
+const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
 /// If one guarantor lacks a package of this age, the others have evicted it too. For a younger one
 /// it takes two, so that a slow third delays no fetch from shards.
 const MIN_EVICTED_AGE_SLOTS: Slot = 16;
@@ -38,53 +42,41 @@ pub(super) struct GuarantorDownload<'a> {
     recovery: &'a Recovery,
     fetch: Fetch,
     chunks: Vec<Chunk<'a>>,
+    /// The bytes that may be queued at the downlink when a reply arrives.
+    queued_len: usize,
     /// How long the holders may deliver nothing.
     fallback_delay: Duration,
     state: Mutex<State>,
 }
 
 /// The segments of one request.
-#[derive(Clone)]
 struct Chunk<'a> {
     guarantee: &'a VerifiedGuarantee,
     indices: &'a [u16],
     holders: Vec<Holder>,
-    /// The first holders, which would not finish after the nearest one alone.
-    near_count: usize,
+    transfer_time: Duration,
 }
 
 #[derive(Default)]
 struct State {
     received: BTreeSet<SegmentId>,
-    loads: BTreeMap<ValIndex, Load>,
+    /// By due time and chunk index, the transfer time of each reply in flight.
+    in_flight: BTreeMap<(Instant, usize), Duration>,
+    /// The keys of `in_flight` for which each holder was asked first, until it answers them itself.
+    unanswered: BTreeMap<ValIndex, BTreeSet<(Instant, usize)>>,
     /// The guarantors that lack each root.
     denials: BTreeMap<SegmentTreeRoot, BTreeSet<ValIndex>>,
 }
 
-/// What one fetch knows about a holder. The counts are of chunks for which it was asked first.
-#[derive(Default)]
-struct Load {
-    total_count: usize,
-    /// Chunks that are in flight, or that it failed to answer before another holder.
-    undelivered_count: usize,
-}
-
 impl State {
-    fn get_load(&mut self, holder: &Holder) -> &mut Load {
-        self.loads.entry(holder.validator).or_default()
+    /// Returns the transfer time of the replies that are overdue.
+    fn get_backlog(&self, now: Instant) -> Duration {
+        self.in_flight.range(..(now, 0)).map(|(_, transfer_time)| *transfer_time).sum()
     }
 
-    /// Moves the least loaded near holder of `chunk` to the front, and returns it.
-    fn assign(&mut self, chunk: &mut Chunk) -> Option<Holder> {
-        chunk.holders[..chunk.near_count].sort_by_cached_key(|holder| {
-            let load = self.get_load(holder);
-            (load.undelivered_count, load.total_count)
-        });
-        let first = *chunk.holders.first()?;
-        let load = self.get_load(&first);
-        load.total_count += 1;
-        load.undelivered_count += 1;
-        Some(first)
+    fn is_late(&self, holder: &Holder, now: Instant) -> bool {
+        let oldest = self.unanswered.get(&holder.validator).and_then(BTreeSet::first);
+        oldest.is_some_and(|&(due_at, _)| due_at + QUEUE_TIME < now)
     }
 }
 
@@ -92,32 +84,22 @@ impl<'a> GuarantorDownload<'a> {
     pub fn new(recovery: &'a Recovery, selections: &'a Selections, fetch: Fetch) -> Self {
         let segment_count = selections.count_segments();
         let (mut chunks, mut fallback_delay) = (Vec::new(), Duration::ZERO);
-        let mut remaining_len = segment_count * SEGMENT_LEN;
         for selection in &selections.0 {
             let guarantee = &selection.guarantees[0];
             let holders = recovery.rank_guarantors(guarantee);
-            let min_latency = holders.first().map(|nearest| nearest.latency).unwrap_or_default();
             for indices in selection.indices.chunks(CHUNK_SEGMENT_COUNT) {
-                let max_latency =
-                    min_latency + WINDOW.max(recovery.get_transfer_time(remaining_len));
-                let near_count = holders.iter().take_while(|h| h.latency <= max_latency).count();
-                let holders = holders.clone();
-                chunks.push(Chunk { guarantee, indices, holders, near_count });
-                remaining_len -= indices.len() * SEGMENT_LEN;
+                let len = ProvenSegment::get_max_reply_lens(indices.len()).iter().sum();
+                let transfer_time = recovery.get_transfer_time(len);
+                chunks.push(Chunk { guarantee, indices, holders: holders.clone(), transfer_time });
             }
             fallback_delay = fallback_delay.max(recovery.get_fallback_delay(&holders));
         }
-        // The nearer chunks then arrive while the requests for the distant ones travel.
-        chunks.sort_by_key(|chunk| {
-            let nearest = chunk.holders.first();
-            Reverse(
-                nearest
-                    .map(|holder| holder.round_trip.div_duration_f64(ROUND_TRIP_RESOLUTION) as u32),
-            )
-        });
-        // Each of two hedge delays includes twice the transfer time of the chunks in flight.
-        fallback_delay += recovery.get_transfer_time(segment_count * SEGMENT_LEN).min(4 * WINDOW);
-        Self { recovery, fetch, chunks, fallback_delay, state: Mutex::default() }
+        let total_time = recovery.get_transfer_time(segment_count * SEGMENT_LEN);
+        let queued_fraction = QUEUE_TIME.div_duration_f64(total_time).min(1.0);
+        let queued_len = ((segment_count * SEGMENT_LEN) as f64 * queued_fraction) as usize;
+        // Each of two hedge delays includes twice the transfer time of `queued_len`.
+        fallback_delay += total_time.min(4 * QUEUE_TIME);
+        Self { recovery, fetch, chunks, queued_len, fallback_delay, state: Mutex::default() }
     }
 
     pub fn has_received(&self, id: SegmentId) -> bool {
@@ -142,37 +124,33 @@ impl<'a> GuarantorDownload<'a> {
 
     /// Passes the segments to `sink`, and returns whether it got all.
     pub async fn run(&self, sink: &SegmentSink<'_>) -> bool {
-        let (mut chunks, mut downloads) =
-            (VecDeque::from(self.chunks.clone()), FuturesUnordered::new());
-        let (mut pacer, mut has_all) = (Pacer::new(), true);
-        let (mut in_flight_len, mut window_time) = (0, Duration::ZERO);
+        if self.chunks.iter().any(|chunk| chunk.holders.is_empty()) {
+            return false;
+        }
+        let chunks = self.chunks.iter().map(|chunk| (chunk.transfer_time, &chunk.holders[..]));
+        let mut arrivals = plan_arrivals(&Vec::from_iter(chunks)).into_iter().peekable();
+        let (mut started_at, mut downloads) = (Instant::now(), FuturesUnordered::new());
+        let (mut in_flight_time, mut has_all) = (Duration::ZERO, true);
         loop {
             let now = Instant::now();
-            while window_time < WINDOW
-                && pacer.is_ready(now, self.recovery.get_transfer_time(in_flight_len))
-                && let Some(mut chunk) = chunks.pop_front()
+            let is_paused = self.state.lock().get_backlog(now) >= MAX_BACKLOG;
+            // A link that is faster than configured runs ahead of the plan.
+            while !is_paused
+                && let Some(arrival) = arrivals
+                    .next_if(|next| started_at + next.request_time <= now || in_flight_time < BURST)
             {
-                let Some(first) = self.state.lock().assign(&mut chunk) else { return false };
-                let len = chunk.indices.len() * SEGMENT_LEN;
-                let transfer_time = self.recovery.get_transfer_time(len);
-                let queued_fraction = WINDOW.div_duration_f64(WINDOW + first.round_trip);
-                let window_cost = transfer_time.mul_f64(queued_fraction);
-                pacer.charge(now, transfer_time);
-                in_flight_len += len;
-                window_time += window_cost;
-                // The rest of the chunks in flight is not ahead of this one at the downlink.
-                let queued_len = len.max((in_flight_len as f64 * queued_fraction) as usize);
-                let download = self.download_chunk(chunk, queued_len);
-                downloads.push(download.map(move |segments| (len, window_cost, segments)));
+                let latest_start = now - arrival.request_time;
+                started_at = started_at.clamp(latest_start - MAX_TIMER_LAG, latest_start);
+                in_flight_time += self.chunks[arrival.chunk_index].transfer_time;
+                downloads.push(self.start_chunk(arrival, now));
             }
-            let is_paced = !chunks.is_empty() && window_time < WINDOW;
+            let next_arrival = arrivals.peek().filter(|_| !is_paused);
+            let wake_time = next_arrival.map(|arrival| started_at + arrival.request_time);
             tokio::select! {
                 biased;
-                Some((len, window_cost, segments)) = downloads.next() => {
-                    in_flight_len -= len;
-                    window_time -= window_cost;
+                Some((transfer_time, segments)) = downloads.next() => {
+                    in_flight_time -= transfer_time;
                     let Some(segments) = segments else {
-                        pacer.refund(Instant::now(), self.recovery.get_transfer_time(len));
                         has_all = false;
                         continue;
                     };
@@ -181,32 +159,42 @@ impl<'a> GuarantorDownload<'a> {
                     sink(&segments);
                     self.state.lock().received.extend(segments.iter().map(ProvenSegment::id));
                 }
-                () = sleep_until(pacer.get_ready_time(now)), if is_paced => {}
+                () = sleep_until(wake_time.unwrap_or(now)), if wake_time.is_some() => {}
                 else => return has_all,
             }
         }
     }
 
-    /// Asks the holders of an assigned `chunk` in turn, while `transfer_len` bytes arrive in all.
-    async fn download_chunk(
+    /// Asks the holders of the chunk of `arrival` in turn. Also returns the chunk's transfer time.
+    fn start_chunk(
         &self,
-        chunk: Chunk<'a>,
-        transfer_len: usize,
-    ) -> Option<Vec<ProvenSegment>> {
-        let candidates = self.recovery.plan_single_request(chunk.holders.clone(), transfer_len);
-        let request = async |holder| match self.is_evicted(chunk.guarantee) {
-            true => Ok(None),
-            false => self.request_segments(holder, &chunk).await,
-        };
-        let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
-        let (first, mut state) = (&chunk.holders[0], self.state.lock());
-        let denials = state.denials.get(&chunk.guarantee.segments_root());
-        if replies.contains_key(&first.validator)
-            || denials.is_some_and(|denials| denials.contains(&first.validator))
-        {
-            state.get_load(first).undelivered_count -= 1;
+        Arrival { chunk_index, holder_index, request_time, due_time }: Arrival,
+        now: Instant,
+    ) -> impl Future<Output = (Duration, Option<Vec<ProvenSegment>>)> {
+        let (chunk, mut state) = (&self.chunks[chunk_index], self.state.lock());
+        let mut holders = chunk.holders.clone();
+        holders[..=holder_index].rotate_right(1);
+        holders.sort_by_key(|holder| state.is_late(holder, now));
+        let key = (now + (due_time - request_time).max(holders[0].round_trip), chunk_index);
+        let first = holders[0].validator;
+        state.in_flight.insert(key, chunk.transfer_time);
+        state.unanswered.entry(first).or_default().insert(key);
+        async move {
+            let transfer_len = self.queued_len.max(chunk.indices.len() * SEGMENT_LEN);
+            let candidates = self.recovery.plan_single_request(holders, transfer_len);
+            let request = async |holder| match self.is_evicted(chunk.guarantee) {
+                true => Ok(None),
+                false => self.request_segments(holder, chunk).await,
+            };
+            let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
+            let mut state = self.state.lock();
+            state.in_flight.remove(&key);
+            let denials = state.denials.get(&chunk.guarantee.segments_root());
+            if replies.contains_key(&first) || denials.is_some_and(|set| set.contains(&first)) {
+                state.unanswered.entry(first).or_default().remove(&key);
+            }
+            (chunk.transfer_time, replies.pop_first().and_then(|(_, segments)| segments))
         }
-        replies.pop_first()?.1
     }
 
     fn is_evicted(&self, guarantee: &VerifiedGuarantee) -> bool {

@@ -1,5 +1,6 @@
 //! Exported segments, from the cheapest source that has them.
 
+mod arrivals;
 mod assurers;
 mod correction;
 mod decoding;

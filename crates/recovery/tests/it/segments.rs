@@ -226,6 +226,22 @@ async fn a_distant_source_is_requested_before_the_near_ones() {
     assert!(elapsed < round_trip * 5 / 4, "{elapsed:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn near_and_distant_replies_neither_collide_nor_leave_the_link_idle() {
+    let mut cluster = Cluster::start(24, &[10]);
+    let packages = [1, 2, 3].map(|core| cluster.publish(core, 100, 1_024));
+    for (package, delay_ms) in packages[1..].iter().zip([80, 150]) {
+        let delay = Duration::from_millis(delay_ms);
+        cluster.change_links(&package.guarantors, |link| Link { delay, ..link });
+    }
+    let client = cluster.create_client().await;
+    let selections = packages.each_ref().map(|package| package.select(0..1_024));
+    let (result, elapsed) = measure(client.fetch_segments(&selections, FROM_ANY)).await;
+    assert_eq!(result.unwrap().concat().len(), 3_072);
+    // The replies occupy the link for 230 ms, from the nearest round trip on.
+    assert!(elapsed < Duration::from_millis(265), "{elapsed:?}");
+}
+
 /// Half of the sources are no longer cached.
 #[tokio::test(start_paused = true)]
 async fn slow_validators_cost_a_fetch_from_many_sources_one_hedge_delay() {
