@@ -32,7 +32,7 @@ use super::{
 const MIN_BATCH_PACKETS: u64 = 2;
 const MIN_WINDOW_PACKETS: u64 = 2 * MIN_BATCH_PACKETS;
 /// One bundle in Ethernet packets. It bounds what a receiver must hold behind a lost packet.
-const MAX_WINDOW_PACKETS: u64 = 8_192;
+const MAX_WINDOW_PACKETS: u64 = 10_240;
 /// How far quinn may exceed a batch.
 const MARGIN_PACKETS: u64 = 2;
 /// The longest time that one batch occupies the path.

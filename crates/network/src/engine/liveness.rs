@@ -45,6 +45,11 @@ const MAX_RTT: Duration = Duration::from_secs(4);
 const TAIL_PING_TIMEOUT: Duration = Duration::from_millis(25);
 /// The same for a lone packet, whose acknowledgement peers delay.
 const LONE_PING_TIMEOUT: Duration = Duration::from_millis(600);
+/// When pings follow the last packet of a long transfer. If a full queue has dropped its tail, their
+/// acknowledgement shows that one round trip after the transfer instead of two and a half.
+const TRAILING_PING_DELAYS: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(48)];
+/// It exceeds a shard of the full network, whose quorum does not wait for a retransmission.
+const MIN_TRAILED_BYTES: usize = 96 << 10;
 /// Limits the pings that datagrams from an unreachable peer trigger.
 const MIN_PING_SPACING: Duration = Duration::from_millis(200);
 
@@ -73,7 +78,9 @@ pub(super) struct Liveness {
     received_at: Instant,
     pinged_at: Instant,
     /// When data or a ping was last sent.
-    pub sent_at: Instant,
+    sent_at: Instant,
+    /// When data was last transmitted.
+    transmitted_at: Instant,
     /// Whether the next datagram carries a ping that follows unanswered traffic.
     pub has_unsent_probe: bool,
     /// When a stream was last opened or released.
@@ -90,6 +97,7 @@ impl Liveness {
             received_at: now,
             pinged_at: now,
             sent_at: now,
+            transmitted_at: now,
             has_unsent_probe: false,
             used_at: now,
         }
@@ -99,6 +107,15 @@ impl Liveness {
         self.unanswered_since.get_or_insert(now);
         self.unanswered_bytes += byte_count;
         self.sent_at = now;
+    }
+
+    pub fn record_data_transmission(&mut self, now: Instant) {
+        (self.sent_at, self.transmitted_at) = (now, now);
+    }
+
+    fn get_trailing_ping_time(&self) -> Option<Instant> {
+        let mut times = TRAILING_PING_DELAYS.into_iter().map(|delay| self.transmitted_at + delay);
+        times.find(|&time| time > self.pinged_at && self.unanswered_bytes >= MIN_TRAILED_BYTES)
     }
 
     pub fn has_failed_callers(&self) -> bool {
@@ -174,7 +191,9 @@ impl Connection {
             let idle_expiry = liveness.used_at + CONNECTION_TIMEOUT;
             (usage == Usage::Expendable).then_some((idle_expiry, Action::Close(CloseReason::Idle)))
         };
-        [next_action, handshake_expiry].into_iter().flatten().min_by_key(|(deadline, _)| *deadline)
+        let trailing_ping = liveness.get_trailing_ping_time().map(|time| (time, Action::Ping));
+        let actions = [next_action, handshake_expiry, trailing_ping].into_iter().flatten();
+        actions.min_by_key(|(deadline, _)| *deadline)
     }
 
     /// Returns the next escalation for traffic that is unanswered since `since`.

@@ -349,7 +349,7 @@ impl Engine {
         self.stats.sent_bytes += batch.size as u64;
         let connection = &mut self.connections[key];
         if batch.size as u64 >= MIN_DATA_BYTES {
-            connection.liveness.sent_at = now;
+            connection.liveness.record_data_transmission(now);
         }
         let wire_bytes = batch.size + datagram_count * UDP_OVERHEAD;
         self.uplink.record_sent(key, connection.path.get_min_rtt(), wire_bytes, now);

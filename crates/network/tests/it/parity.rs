@@ -71,6 +71,37 @@ async fn isolated_lost_packets_cost_no_round_trip() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lost_tail_of_a_transfer_costs_one_round_trip() {
+    for (outage_ms, max_ms) in [(10, 270), (40, 310)] {
+        let network = Network::new(1);
+        let pair = start_distant_pair(&network, 0.0).await;
+        let content = generate_content(2_000_000);
+        // The last packet leaves after 28 ms.
+        let drop_tail = async {
+            sleep(millis(22)).await;
+            network.set_cuts([(0, 1)]);
+            sleep(millis(outage_ms)).await;
+            network.set_cuts([]);
+        };
+        let (elapsed, ()) = join(measure_transfer(&pair, &content, 2_000_000), drop_tail).await;
+        assert!(pair[0].get_stats().lost_bytes > 100_000);
+        assert!(elapsed < millis(max_ms), "{elapsed:?} with an outage of {outage_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn largest_bundle_waits_for_no_acknowledgement_on_a_long_path() {
+    let network = Network::new(1);
+    let pair = [0, 1].map(|index| start_host(&network, index, Role::Validator));
+    network.set_link(1, Link { delay: millis(240), ..Link::default() });
+    pair[0].connect(&get_details(&pair[1])).await.expect("the receiver is reachable");
+    sleep(millis(4_000)).await;
+    // 235 ms on the link and 10 ms to the receiver.
+    let elapsed = measure_transfer(&pair, &generate_content(13_800_000), 1 << 20).await;
+    assert!(elapsed < millis(255), "{elapsed:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn recovered_and_retransmitted_bytes_arrive_once_and_streams_are_released() {
     for (seed, loss) in [(1, 0.003), (2, 0.01), (3, 0.05)] {
         let pair = start_distant_pair(&Network::new(seed), loss).await;
