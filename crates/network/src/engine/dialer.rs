@@ -2,9 +2,11 @@
 //!
 //! Few handshakes run at once, so that a whole network can start together. A dial gives up its
 //! permit after a short time whether or not it was answered, so dead peers delay no other dial.
+//! That time grows while the CPU is contended: more dials would then only be retransmitted.
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -18,6 +20,10 @@ const MESH_PERMIT_COUNT: usize = 4;
 /// Dials that a caller waits for may use more permits.
 const DEMAND_PERMIT_COUNT: usize = 64;
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(25);
+/// A permit lasts longer by this many times the lateness with which the last one expired.
+const LATENESS_FACTOR: u32 = 20;
+/// Timers are this late on an idle host. The upper bound keeps one pause from stopping all dials.
+const LATENESS_RANGE: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(100);
 /// How long a validator leaves the dial to the preferred initiator. It is short because the peers
 /// of a restarted validator do not know that their connections are stale.
 const FALLBACK_DELAY: Duration = Duration::from_millis(300);
@@ -28,6 +34,7 @@ pub(super) struct Dialer {
     fallback_queue: VecDeque<(Instant, PeerId)>,
     /// Recent dials and when each gives up its permit, in that order.
     permits: VecDeque<(Instant, ConnectionKey)>,
+    permit_timeout: Duration,
     rng: ChaCha8Rng,
 }
 
@@ -35,15 +42,36 @@ impl Dialer {
     pub fn new(seed: [u8; 32]) -> Self {
         let (demand_queue, preferred_queue, fallback_queue, permits) = Default::default();
         let rng = ChaCha8Rng::from_seed(seed);
-        Self { demand_queue, preferred_queue, fallback_queue, permits, rng }
+        Self {
+            demand_queue,
+            preferred_queue,
+            fallback_queue,
+            permits,
+            permit_timeout: PERMIT_TIMEOUT,
+            rng,
+        }
     }
 
     pub fn queue_demand(&mut self, id: PeerId) {
         self.demand_queue.push_back(id);
     }
 
+    fn take_permit(&mut self, key: ConnectionKey, now: Instant) {
+        let expiry = now + self.permit_timeout;
+        let index = self.permits.partition_point(|&(other, _)| other <= expiry);
+        self.permits.insert(index, (expiry, key));
+    }
+
     fn pop_due(&mut self, now: Instant) -> Option<PeerId> {
-        while self.permits.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        // The driver wakes for an expiry only while a dial waits for it.
+        let deadline = self.get_deadline();
+        while let Some((expiry, _)) = self.permits.pop_front_if(|(expiry, _)| *expiry <= now) {
+            if deadline == Some(expiry) {
+                let lateness = (now - expiry).min(LATENESS_RANGE.end);
+                self.permit_timeout = PERMIT_TIMEOUT
+                    + lateness.saturating_sub(LATENESS_RANGE.start) * LATENESS_FACTOR;
+            }
+        }
         if self.permits.len() < DEMAND_PERMIT_COUNT && !self.demand_queue.is_empty() {
             return self.demand_queue.pop_front();
         }
@@ -102,7 +130,7 @@ impl Engine {
                 let key = self.insert_connection(connecting, path, filter, Some(id), now);
                 self.connections[key].liveness.expect_acknowledgement(0, now);
                 self.peers.entry(id.0).and_modify(|peer| peer.connection = Some(key));
-                self.dialer.permits.push_back((now + PERMIT_TIMEOUT, key));
+                self.dialer.take_permit(key, now);
                 self.stats.dial_count += 1;
             }
             Err(error) => {

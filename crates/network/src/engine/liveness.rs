@@ -55,10 +55,9 @@ const MIN_PING_SPACING: Duration = Duration::from_millis(200);
 
 /// Time between probes of one peer.
 const PROBE_INTERVAL: Duration = Duration::from_millis(750);
-/// Time between probes of any peers, which bounds the cost of many dead ones.
-const PROBE_SPACING: Duration = Duration::from_millis(40);
-/// Extra probes granted per answered one, so that a healed partition is found exponentially fast.
-const PROBES_PER_RECOVERY: usize = 8;
+/// Probes of all peers per `PROBE_INTERVAL`, which bounds the cost of many dead ones. Each answered
+/// probe grants as many more, so that a healed partition is found exponentially fast.
+const PROBE_BURST: usize = 8;
 
 /// What has been done about the current silence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -155,7 +154,13 @@ impl Connection {
     pub fn get_deadline(&mut self, usage: Usage) -> Option<Deadline> {
         let action_deadline = self.get_next_action(usage).map(|(deadline, _)| deadline);
         let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
-        let quic_deadline = self.quic.poll_timeout().map(|due_at| Deadline {
+        // quinn's own probes would go to every unreachable peer. A migration needs its timers, though.
+        let is_needed = |due_at: &Instant| {
+            self.liveness.stage == Stage::Waiting
+                || self.error.is_some()
+                || *due_at <= self.liveness.received_at + STREAM_TIMEOUT
+        };
+        let quic_deadline = self.quic.poll_timeout().filter(is_needed).map(|due_at| Deadline {
             due_at: if is_quiet { due_at + EXTRA_ACK_DELAY } else { due_at },
             is_deferrable: is_quiet,
         });
@@ -233,25 +238,22 @@ impl Connection {
 /// The queue of peers to probe, oldest first.
 pub(super) struct Prober {
     queue: VecDeque<(Instant, PeerId)>,
-    next_probe_at: Instant,
-    extra_probe_count: usize,
+    /// When `credit` is next raised to `PROBE_BURST`.
+    refill_at: Instant,
+    /// The probes that may be sent before `refill_at`.
+    credit: usize,
     /// The validator after which `ping_silent_validators` continues.
     last_pinged_id: PeerId,
 }
 
 impl Prober {
     pub fn new(local_id: PeerId, now: Instant) -> Self {
-        Self {
-            queue: VecDeque::new(),
-            next_probe_at: now,
-            extra_probe_count: 0,
-            last_pinged_id: local_id,
-        }
+        Self { queue: VecDeque::new(), refill_at: now, credit: 0, last_pinged_id: local_id }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let (due, _) = *self.queue.front()?;
-        Some(if self.extra_probe_count > 0 { due } else { due.max(self.next_probe_at) })
+        Some(if self.credit > 0 { due } else { due.max(self.refill_at) })
     }
 }
 
@@ -288,12 +290,10 @@ impl Engine {
 
     pub(super) fn handle_peer_answered(&mut self, key: ConnectionKey, now: Instant) {
         if let Some(id) = self.get_primary_peer(key)
-            && self.mark_reachable(id, now)
+            && self.mark_reachable(key, id, now)
         {
             let prober = &mut self.prober;
-            prober.extra_probe_count =
-                (prober.extra_probe_count + PROBES_PER_RECOVERY).min(prober.queue.len());
-            prober.next_probe_at = now;
+            prober.credit = (prober.credit + PROBE_BURST).min(prober.queue.len());
         }
     }
 
@@ -340,10 +340,10 @@ impl Engine {
         }
     }
 
-    /// Returns whether the peer was unreachable.
-    pub(super) fn mark_reachable(&mut self, id: PeerId, now: Instant) -> bool {
+    /// Notes an answer on the peer's connection `key`, and returns whether it was unreachable.
+    pub(super) fn mark_reachable(&mut self, key: ConnectionKey, id: PeerId, now: Instant) -> bool {
         let Some(peer) = self.peers.get_mut(&id.0) else { return false };
-        peer.answered_at = Some(now);
+        (peer.answered_at, peer.rtt) = (Some(now), Some(self.connections[key].quic.rtt()));
         if peer.is_unreachable {
             peer.waiters.wake_all();
         }
@@ -417,8 +417,12 @@ impl Engine {
                     continue;
                 }
             }
-            self.prober.extra_probe_count = self.prober.extra_probe_count.saturating_sub(1);
-            self.prober.next_probe_at = now + PROBE_SPACING;
+            let prober = &mut self.prober;
+            if now >= prober.refill_at {
+                prober.credit = prober.credit.max(PROBE_BURST);
+                prober.refill_at = now + PROBE_INTERVAL;
+            }
+            prober.credit -= 1;
             self.queue_probe(id, now);
         }
     }

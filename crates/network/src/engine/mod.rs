@@ -140,10 +140,14 @@ impl Engine {
     pub fn get_stats(&self) -> EndpointStats {
         let local_id = self.settings.get_local_id();
         let validators = self.peers.iter().filter(|(id, p)| p.is_validator && **id != local_id.0);
-        let states = validators.map(|(_, peer)| self.describe_peer(peer));
+        let (mut connected_validators, mut unreachable_validators) = (0, 0);
+        for (_, peer) in validators {
+            connected_validators += usize::from(peer.get_state().is_connected);
+            unreachable_validators += usize::from(peer.is_unreachable);
+        }
         EndpointStats {
-            connected_validators: states.clone().filter(|state| state.is_connected).count(),
-            unreachable_validators: states.filter(|state| state.is_unreachable).count(),
+            connected_validators,
+            unreachable_validators,
             outsider_connections: self.outsiders.len(),
             connection_count: self.connections.len(),
             stream_count: self.streams.len(),

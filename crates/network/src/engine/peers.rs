@@ -22,6 +22,9 @@ pub(super) struct Peer {
     pub is_validator: bool,
     /// The connection for new streams, possibly still handshaking.
     pub connection: Option<ConnectionKey>,
+    /// The round-trip time of `connection`, once that is established. Callers scan all peers, and
+    /// would miss the cache at each connection.
+    pub rtt: Option<Duration>,
     /// An established connection in the other direction, which is closed once it is idle.
     pub spare_connection: Option<ConnectionKey>,
     pub is_unreachable: bool,
@@ -42,6 +45,7 @@ impl Peer {
             address,
             is_validator: false,
             connection: None,
+            rtt: None,
             spare_connection: None,
             is_unreachable: false,
             became_unreachable: Arc::default(),
@@ -51,6 +55,17 @@ impl Peer {
             dialed_at: None,
             needed_at: now,
             waiters: Wakers::default(),
+        }
+    }
+
+    pub fn get_state(&self) -> PeerState {
+        let Self { is_unreachable, rtt, .. } = *self;
+        let answered_at = self.answered_at.map(Into::into);
+        PeerState {
+            is_connected: rtt.is_some() && !is_unreachable,
+            is_unreachable,
+            rtt,
+            answered_at,
         }
     }
 
@@ -187,19 +202,7 @@ impl Engine {
     }
 
     pub fn get_peer_state(&self, id: &PeerId) -> PeerState {
-        self.peers.get(&id.0).map(|peer| self.describe_peer(peer)).unwrap_or_default()
-    }
-
-    pub(super) fn describe_peer(&self, peer: &Peer) -> PeerState {
-        let connection = peer.connection.map(|key| &self.connections[key]);
-        let rtt = connection.filter(|c| c.is_established).map(|connection| connection.quic.rtt());
-        let (is_unreachable, answered_at) = (peer.is_unreachable, peer.answered_at.map(Into::into));
-        PeerState {
-            is_connected: rtt.is_some() && !is_unreachable,
-            is_unreachable,
-            rtt,
-            answered_at,
-        }
+        self.peers.get(&id.0).map(Peer::get_state).unwrap_or_default()
     }
 
     pub(super) fn is_validator(&self, id: &PeerId) -> bool {
@@ -261,7 +264,7 @@ impl Engine {
                 self.close_connection(previous_key, CloseReason::Replaced, now);
             }
         }
-        self.mark_reachable(id, now);
+        self.mark_reachable(key, id, now);
         self.wake_peer_waiters(key);
     }
 
@@ -289,6 +292,8 @@ impl Engine {
             return;
         }
         peer.connection = peer.spare_connection.take();
+        // A spare connection is established.
+        peer.rtt = peer.connection.map(|key| self.connections[key].quic.rtt());
         peer.waiters.wake_all();
         if self.is_closed {
             return;

@@ -2,7 +2,10 @@
 
 use coreguard_network::{Endpoint, EndpointConfig, Error, PeerDetails, PeerId, Role, TrafficClass};
 use futures::future::{join_all, try_join, try_join_all};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::yield_now,
+    time::{advance, sleep, timeout},
+};
 
 use crate::{
     echo::{KIND, Request, create_config, get_details},
@@ -100,6 +103,44 @@ async fn pings_take_turns_and_find_exactly_the_dead_idle_validators() {
     sleep(millis(2_000)).await;
     let stats = mesh[0].get_stats();
     assert_eq!((stats.connected_validators, stats.unreachable_validators), (10, 7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn traffic_to_dead_validators_does_not_grow_with_their_number() {
+    let network = Network::new(1);
+    let (sender, peers) = start_star(&network, 100).await;
+    sender.set_validators(peers.iter().map(get_details).collect());
+    sleep(millis(10_000)).await;
+    (1..=100).for_each(|index| network.set_link(index, create_dead_link()));
+    sender.ping_silent_validators(100);
+    wait_until(millis(1_500), || sender.get_stats().unreachable_validators == 100).await;
+    let initial_count = sender.get_stats().sent_datagrams;
+    sleep(millis(60_000)).await;
+    // Eight probes per 750 ms, and two more per peer when its streams fail.
+    let datagram_count = sender.get_stats().sent_datagrams - initial_count;
+    assert!(datagram_count <= 640 + 200, "{datagram_count}");
+    (1..=100).for_each(|index| network.set_link(index, create_link()));
+    wait_until(millis(2_000), || sender.get_stats().connected_validators == 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_whose_timers_are_late_starts_fewer_dials() {
+    let count_dials_in_three_seconds = async |timer_step| {
+        let validator = start_server(&Network::new(1), 0);
+        let to_details = |index: u16| PeerDetails {
+            id: PeerId([index as u8; 32].into()),
+            addr: get_address(index).into(),
+        };
+        validator.set_validators((1..=250).map(to_details).collect());
+        for _ in 0..3_000 / timer_step {
+            advance(millis(timer_step)).await;
+            yield_now().await;
+        }
+        validator.get_stats().dial_count
+    };
+    assert_eq!(count_dials_in_three_seconds(1).await, 250);
+    let dial_count = count_dials_in_three_seconds(75).await;
+    assert!((8..=40).contains(&dial_count), "{dial_count}");
 }
 
 #[tokio::test(start_paused = true)]
