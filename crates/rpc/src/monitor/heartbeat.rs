@@ -10,18 +10,40 @@ use tokio::time::sleep;
 use super::{Monitor, health::Health, survey::Survey};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
-/// `Node::get_status` visits every connection.
+/// `Node::get_status` visits every peer.
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(1_500);
 /// A quorum is lost only with a third of the validators, so a few pings hit one at any size.
 const IDLE_PING_INTERVAL: Duration = Duration::from_millis(250);
-/// Finds the rest of a large outage in two or three rounds, while one failure stays cheap.
+/// Finds the rest of an outage in a small network in one round, while one failure stays cheap.
 const PINGS_PER_LOST_VALIDATOR: usize = 32;
+/// The pings of all validators in one round. They all notice an outage at once, and 700,000 pings
+/// would then delay the packages of a bare quorum.
+const MAX_NETWORK_PING_COUNT: usize = 16_384;
+
+/// Spreads the pings that follow failures over as many rounds as `MAX_NETWORK_PING_COUNT` needs.
+struct PingQueue {
+    validator_count: usize,
+    pending_count: usize,
+}
+
+impl PingQueue {
+    /// Adds `count` pings, and returns how many to send in this round.
+    fn take_pings(&mut self, count: usize, queueing_delay: Duration) -> usize {
+        self.pending_count = (self.pending_count + count).min(self.validator_count);
+        // Late acknowledgements look like failures, and each would cause more pings.
+        let divisor = self.validator_count * (1 + queueing_delay.as_millis() as usize);
+        let ping_count = self.pending_count.min(MAX_NETWORK_PING_COUNT / divisor);
+        self.pending_count -= ping_count;
+        ping_count
+    }
+}
 
 impl Monitor {
     pub async fn run_heartbeat(self, node: Arc<Node>) {
         let validator_count = node.schedule().parameters().validator_count;
         let interval = MIN_INTERVAL.max(INTERVAL_PER_VALIDATOR * validator_count.into());
         let idle_ping_count = interval.div_duration_f32(IDLE_PING_INTERVAL) as usize;
+        let mut pings = PingQueue { validator_count: validator_count.into(), pending_count: 0 };
         let (mut previous_count, mut previous_record_count) = (0_usize, 0);
         let mut previous_health_inputs = None;
         loop {
@@ -35,16 +57,13 @@ impl Monitor {
                 std::mem::replace(&mut previous_record_count, record_count) == record_count;
             let ping_count =
                 usize::from(is_idle) * idle_ping_count + lost_count * PINGS_PER_LOST_VALIDATOR;
-            // Late acknowledgements look like failures, and each would cause more pings.
-            node.ping_silent_validators(
-                ping_count / (1 + status.queueing_delay.as_millis() as usize),
-            );
+            node.ping_silent_validators(pings.take_pings(ping_count, status.queueing_delay));
             {
                 let mut history = self.update_history();
                 if status.is_syncing || status.store.is_failing {
                     history.mark_unobserved(status.slot);
                 }
-                // An assessment visits every connection.
+                // An assessment visits every validator.
                 let Survey { slot: survey_slot, is_disk_failing } = &history.survey;
                 let failing_count = is_disk_failing.values().filter(|&&flag| flag).count();
                 let unreachable_count = status.network.unreachable_validators;
@@ -57,5 +76,20 @@ impl Monitor {
             self.is_syncing.send_replace(status.is_syncing);
             sleep(interval).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_network_pings_every_validator_in_many_small_rounds() {
+        let mut pings = PingQueue { validator_count: 1_023, pending_count: 0 };
+        assert_eq!(pings.take_pings(100 * PINGS_PER_LOST_VALIDATOR, Duration::from_millis(25)), 0);
+        let counts = Vec::from_iter((0..100).map(|_| pings.take_pings(0, Duration::ZERO)));
+        assert_eq!((counts.iter().max(), counts.iter().sum()), (Some(&16), 1_023));
+        let mut pings = PingQueue { validator_count: 18, pending_count: 0 };
+        assert_eq!(pings.take_pings(PINGS_PER_LOST_VALIDATOR, Duration::ZERO), 18);
     }
 }
