@@ -2,7 +2,9 @@
 
 use std::{
     collections::HashMap,
-    fs,
+    fs::{self, File},
+    mem::replace,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Instant,
@@ -29,8 +31,9 @@ struct Threads {
     total: Usage,
 }
 
-#[derive(Default)]
 struct ThreadSample {
+    /// Kept open: opening it for each of a slot's samples cost a validator 4% of its CPU time.
+    schedstat: File,
     pool: String,
     cpu_us: u64,
     context_switch_count: u64,
@@ -56,12 +59,15 @@ impl Meter {
         let mut previous_samples = std::mem::take(samples);
         let tasks = fs::read_dir("/proc/self/task").expect("the testbed needs /proc");
         for directory in tasks.flatten().map(|task| task.path()) {
-            let Some(sample) = sample_thread(&directory) else { continue };
-            let previous = previous_samples.remove(&directory).unwrap_or_default();
+            let sample = previous_samples.remove(&directory).or_else(|| open_thread(&directory));
+            let Some(mut sample) = sample else { continue };
+            let Some((cpu_us, context_switch_count)) = read_schedstat(&sample.schedstat) else {
+                continue;
+            };
             *total.cpu_us.entry(sample.pool.clone()).or_default() +=
-                sample.cpu_us.saturating_sub(previous.cpu_us);
-            total.context_switch_count +=
-                sample.context_switch_count.saturating_sub(previous.context_switch_count);
+                cpu_us.saturating_sub(replace(&mut sample.cpu_us, cpu_us));
+            let previous_count = replace(&mut sample.context_switch_count, context_switch_count);
+            total.context_switch_count += context_switch_count.saturating_sub(previous_count);
             samples.insert(directory, sample);
         }
         if let Some(cpu_us) = measure_child_cpu_us().filter(|&cpu_us| cpu_us > 0) {
@@ -86,19 +92,22 @@ fn measure_child_cpu_us() -> Option<u64> {
 }
 
 /// Returns `None` if the thread has ended, or the kernel lacks `CONFIG_SCHED_INFO`.
-fn sample_thread(directory: &Path) -> Option<ThreadSample> {
-    let read_file = |name| fs::read_to_string(directory.join(name)).ok();
+fn open_thread(directory: &Path) -> Option<ThreadSample> {
     let pool = if directory.ends_with(std::process::id().to_string()) {
         EXECUTOR_THREAD_NAME.into()
     } else {
-        read_file("comm")?.trim_end().into()
+        fs::read_to_string(directory.join("comm")).ok()?.trim_end().into()
     };
+    let schedstat = File::open(directory.join("schedstat")).ok()?;
+    Some(ThreadSample { schedstat, pool, cpu_us: 0, context_switch_count: 0 })
+}
+
+/// Returns a thread's CPU time in microseconds and its context switches, unless it has ended.
+fn read_schedstat(file: &File) -> Option<(u64, u64)> {
+    let mut buffer = [0; 64];
+    let len = file.read_at(&mut buffer, 0).ok()?;
     // The fields are nanoseconds on a CPU, nanoseconds in a run queue, and time slices.
-    let schedstat = read_file("schedstat")?;
-    let parse_field = |index| schedstat.split_whitespace().nth(index)?.parse::<u64>().ok();
-    Some(ThreadSample {
-        pool,
-        cpu_us: parse_field(0)? / 1_000,
-        context_switch_count: parse_field(2)?,
-    })
+    let fields = str::from_utf8(&buffer[..len]).ok()?.split_whitespace();
+    let parse_field = |index| fields.clone().nth(index)?.parse::<u64>().ok();
+    Some((parse_field(0)? / 1_000, parse_field(2)?))
 }
