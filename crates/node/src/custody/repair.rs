@@ -25,6 +25,8 @@ const CONCURRENT_REPAIR_COUNT: usize = 4;
 /// The default for all validators together. When a third of 1,023 repair at once, their requests
 /// then stay below the number that live packages cause.
 const NETWORK_REQUESTS_PER_SLOT: u32 = 49_152;
+/// With its lookups and its own commit, a copy takes the CPU time of this many small requests.
+const REQUESTS_PER_COPY: usize = 6;
 const HOLDER_SAMPLE_SIZE: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -90,7 +92,7 @@ impl Synchronizer {
         let parameters = self.chain.parameters();
         // The claim is held only during a download, so that handover never waits for a pacer.
         drop(self.transfers.claims.try_claim(position)?);
-        self.load.pace_background(1).await;
+        self.load.pace_background(REQUESTS_PER_COPY).await;
         let guarantee = match lookup {
             Lookup::Held => return None,
             Lookup::ShardMissing(guarantee) => guarantee,
