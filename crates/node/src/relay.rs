@@ -1,7 +1,7 @@
 //! Relays small shards to one row of the validator grid, in batches (CE 212 and 213).
 //!
 //! A small shard costs far less than its message, wake-up and fsync. With 340 packages per slot, a
-//! relay that forwards every 300 ms turns 340 of those per assurer into 20. It is not trusted:
+//! relay that forwards every 333 ms turns 340 of those per assurer into 20. It is not trusted:
 //! assurers verify shards, guarantors verify assurances, and whatever a relay fails to deliver is
 //! sent through another. `journal/shard-relay.md` has the measurements.
 
@@ -10,15 +10,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash,
-    codec::{self, Encode},
+    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash, codec,
     messages::{MAX_BATCH_LEN, MAX_BATCHED_SHARDS, RelayReply, ShardParts},
 };
 use coreguard_request::{call, methods::PushShards};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, mpsc},
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::{Notify, watch},
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -30,8 +29,11 @@ use crate::{
     timing::RELAY_BATCH_TIMEOUT,
 };
 
-/// A member's answer waits for the rest of its row for `relay_interval / LINGER_DIVISOR`.
-const LINGER_DIVISOR: u32 = 16;
+/// A row's first reply waits for all but one part in this many of its members.
+const STRAGGLER_DIVISOR: usize = 4;
+/// It then waits for those for `relay_interval / FIRST_LINGER_DIVISOR`. Later replies wait for a
+/// whole interval.
+const FIRST_LINGER_DIVISOR: u32 = 16;
 /// A member commits one batch of a relay at a time, so more would queue there without bound once a
 /// commit takes longer than `relay_interval`. Here, waiting shards merge into one batch. The second
 /// covers a round trip that exceeds `relay_interval`.
@@ -59,20 +61,48 @@ struct QueuedShard {
     validator: ValIndex,
     encoded_shard: Bytes,
     row: Arc<RowRequest>,
+    /// Passed to `row` when the shard is dropped, so that a timeout also ends the wait for it.
+    answer: Option<Answer>,
 }
 
 enum Answer {
     Assured(Assurance),
-    DiskFull(ValIndex),
+    DiskFull,
 }
 
 /// What the shards of one CE 212 request share.
 struct RowRequest {
     report_hash: WorkReportHash,
     encoded_guarantee: Bytes,
-    answers: mpsc::Sender<Answer>,
+    answers: watch::Sender<RowAnswers>,
     /// Held until the last shard is forwarded, even if the request fails sooner.
     _memory: MemoryPermit,
+}
+
+struct RowAnswers {
+    unsent: Option<RelayReply>,
+    /// The shards that are queued or in flight.
+    pending_count: usize,
+    /// With at most this many pending, the row has its share of a quorum and a surplus.
+    straggler_count: usize,
+}
+
+impl Drop for QueuedShard {
+    fn drop(&mut self) {
+        // Waking the row's task for every answer would cost more than forwarding the shard.
+        self.row.answers.send_if_modified(|answers| {
+            let is_first = answers.unsent.is_none() && self.answer.is_some();
+            if let Some(answer) = self.answer.take() {
+                let reply = answers.unsent.get_or_insert_default();
+                match answer {
+                    Answer::Assured(assurance) => reply.assurances.push(assurance),
+                    Answer::DiskFull => reply.full_disks.push(self.validator),
+                }
+            }
+            answers.pending_count -= 1;
+            is_first || [0, answers.straggler_count].contains(&answers.pending_count)
+        });
+    }
 }
 
 impl Relay {
@@ -107,7 +137,7 @@ impl Relay {
         let (message, memory) = request.receive_reserved(&self.memory, MAX_BATCH_LEN).await?;
         request.receive_end().await?;
         request.sender.set_dormant(true);
-        let shards = split_shards(&message)?;
+        let shards = ShardParts::split_row(&message)?;
         let holders = self.chain.get_assuring_epoch(&guarantee)?;
         let members = Rows::new(self.chain.parameters())
             .get_members(self.chain.get_own_index().ok_or(Reason::NotAssigned)?);
@@ -116,16 +146,20 @@ impl Relay {
         {
             return Err(Reason::Forbidden.into());
         }
-        let (sender, answers) = mpsc::channel(shards.len().max(1));
+        let answers = watch::Sender::new(RowAnswers {
+            unsent: None,
+            pending_count: shards.len(),
+            straggler_count: shards.len() / STRAGGLER_DIVISOR,
+        });
         let row = Arc::new(RowRequest {
             report_hash: guarantee.report_hash(),
             encoded_guarantee,
-            answers: sender,
+            answers: answers.clone(),
             _memory: memory,
         });
         for (validator, encoded_shard) in shards {
             let holder = holders.get_validator(validator).to_peer();
-            let queued = QueuedShard { validator, encoded_shard, row: row.clone() };
+            let queued = QueuedShard { validator, encoded_shard, row: row.clone(), answer: None };
             let mut queues = self.queues.lock();
             let entry = queues.entry(holder.id.0);
             let empty_queue = MemberQueue { holder, shards: Vec::new(), in_flight_count: 0 };
@@ -136,23 +170,25 @@ impl Relay {
         self.send_answers(request, answers).await
     }
 
-    /// Sends the answers in few messages, without letting a slow member hold back the others.
+    /// Sends the answers in few messages, without letting a slow member hold back the others. Each
+    /// message also wakes both co-guarantors, so their number must not grow with the load.
     async fn send_answers(
         &self,
         request: &mut Request,
-        mut answers: mpsc::Receiver<Answer>,
+        answers: watch::Sender<RowAnswers>,
     ) -> Result<(), RequestError> {
-        let linger = self.get_scaled_interval() / LINGER_DIVISOR;
-        while let mut next @ Some(_) = answers.recv().await {
-            let (mut reply, deadline) = (RelayReply::default(), Instant::now() + linger);
-            while let Some(answer) = next {
-                match answer {
-                    Answer::Assured(assurance) => reply.assurances.push(assurance),
-                    Answer::DiskFull(validator) => reply.full_disks.push(validator),
-                }
-                next = timeout_at(deadline, answers.recv()).await.unwrap_or(None);
-            }
+        let (mut changes, mut linger_divisor) = (answers.subscribe(), FIRST_LINGER_DIVISOR);
+        let is_complete = |row: &RowAnswers| row.pending_count == 0;
+        while changes.wait_for(|row| row.unsent.is_some() || is_complete(row)).await.is_ok() {
+            let interval = self.get_scaled_interval();
+            let has_majority = changes.wait_for(|row| row.pending_count <= row.straggler_count);
+            drop(timeout(interval, has_majority).await);
+            drop(timeout(interval / linger_divisor, changes.wait_for(is_complete)).await);
+            let mut reply = None;
+            answers.send_modify(|row| reply = row.unsent.take());
+            let Some(reply) = reply else { break };
             request.send_all([reply.encode()]).await?;
+            linger_divisor = 1;
         }
         request.sender.finish();
         Ok(())
@@ -205,34 +241,16 @@ impl Relay {
                 .await
                 .map_err(RequestError::from),
         };
-        for QueuedShard { validator, row, .. } in batch {
-            let answer = match &replies {
-                Ok(replies) => (replies.iter())
-                    .find(|(hash, assurance)| {
-                        (*hash, assurance.validator) == (row.report_hash, validator)
-                    })
-                    .map(|&(_, assurance)| Answer::Assured(assurance)),
-                Err(error) => {
-                    (error.0.reason == Reason::DiskFull).then_some(Answer::DiskFull(validator))
-                }
-            };
-            if let Some(answer) = answer {
-                // The channel has room for every shard; an error means that the guarantor has gone.
-                let _ = row.answers.try_send(answer);
-            }
+        let is_disk_full = replies.as_ref().is_err_and(|error| error.0.reason == Reason::DiskFull);
+        let replies = replies.unwrap_or_default();
+        for mut shard in batch {
+            let key = (shard.row.report_hash, shard.validator);
+            let reply =
+                replies.iter().find(|(hash, assurance)| (*hash, assurance.validator) == key);
+            shard.answer = (reply.map(|&(_, assurance)| Answer::Assured(assurance)))
+                .or(is_disk_full.then_some(Answer::DiskFull));
         }
     }
-}
-
-/// Returns each validator's index and its well-formed, still encoded shard.
-fn split_shards(message: &Bytes) -> Result<Vec<(ValIndex, Bytes)>, codec::DecodeError> {
-    let shards: Vec<(ValIndex, ShardParts)> = codec::decode(message)?;
-    let mut end = message.len() - shards.iter().map(Encode::encoded_size).sum::<usize>();
-    let slices = shards.iter().map(|entry @ (validator, shard)| {
-        end += entry.encoded_size();
-        (*validator, message.slice(end - shard.encoded_size()..end))
-    });
-    Ok(slices.collect())
 }
 
 /// Removes at least one shard from the front of `queue`, and as many as fit one message.

@@ -140,6 +140,8 @@ pub struct Timing {
     pub push_retry_delay: Duration,
     /// A relay forwards at most this often. An idle one forwards at once.
     pub relay_interval: Duration,
+    /// As `forward_interval`, for the assurances that relays return.
+    pub relayed_forward_interval: Duration,
     /// The first delay after a push that a relay did not complete.
     pub relay_retry_delay: Duration,
     /// After the quorum, how long a guarantor leaves a shard to the guarantor before it in rank.
@@ -172,7 +174,8 @@ impl Timing {
             forward_delay: MIN_FORWARD_DELAY.max(2 * forward_interval),
             push_timeout: MIN_PUSH_TIMEOUT.max(slot),
             push_retry_delay: slot / 24,
-            relay_interval: slot / 20,
+            relay_interval: slot / 18,
+            relayed_forward_interval: slot / 72,
             relay_retry_delay: slot / 4,
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,

@@ -30,7 +30,7 @@ pub use self::{
     collector::{Collector, Provenance},
     early::EarlyShards,
     receive::Assurer,
-    rows::{MAX_RELAYED_LEN, Rows},
+    rows::{MAX_RELAYED_LEN, Rows, is_relayed},
 };
 use crate::{ShardRelay, chain::Chain, limits::LoadMonitor, supervisor::Supervisor};
 

@@ -220,8 +220,8 @@ impl ScatterPlan {
             // Those validators will pull their shards when they are back.
             Some(_) if is_served => return None,
             Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
-            None if duty == Duty::Own => self.start,
             None if is_served => self.start + timing.slot / 2,
+            None if duty == Duty::Own => self.start,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {
                 self.start + self.get_expectation_timeout()? + timing.relay_retry_delay
@@ -406,6 +406,22 @@ mod tests {
     #[test]
     fn healthy_group_sends_one_push_per_row() {
         assert_eq!(simulate(&GROUP, true, |_| false), (LATENCY, 33, 1_023));
+    }
+
+    #[test]
+    fn row_with_dead_members_is_not_repeated_in_the_first_half_of_a_slot() {
+        let start = Instant::now();
+        let mut plan = build_plan(GROUP[0], true, start);
+        let mut model = Model { signers: GROUP.to_vec(), ..Model::default() };
+        for push in plan.poll(start, &model).pushes {
+            model.assured.extend(&push.validators[10..]);
+            plan.handle_completion(start, push.target_index);
+        }
+        let half_slot = start + plan.timing.slot / 2;
+        let mut count_own_pushes = |now| {
+            plan.poll(now, &model).pushes.iter().filter(|push| push.target_index < 11).count()
+        };
+        assert_eq!([count_own_pushes(half_slot - TICK), count_own_pushes(half_slot)], [0, 11]);
     }
 
     #[test]

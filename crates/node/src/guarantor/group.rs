@@ -16,8 +16,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Handles, handle::Job};
 use crate::{
+    ShardRelay,
     chain::Chain,
-    distribution::Provenance,
+    distribution::{Provenance, is_relayed},
     request::{Request, RequestError},
     supervisor::Supervisor,
 };
@@ -26,11 +27,20 @@ pub struct GroupUpdates {
     chain: Arc<Chain>,
     endpoint: Endpoint,
     supervisor: Supervisor,
+    shard_relay: ShardRelay,
 }
 
 impl GroupUpdates {
-    pub fn new(Handles { chain, endpoint, supervisor, .. }: &Handles) -> Self {
-        Self { chain: chain.clone(), endpoint: endpoint.clone(), supervisor: supervisor.clone() }
+    pub fn new(
+        Handles { chain, endpoint, supervisor, .. }: &Handles,
+        shard_relay: ShardRelay,
+    ) -> Self {
+        Self {
+            chain: chain.clone(),
+            endpoint: endpoint.clone(),
+            supervisor: supervisor.clone(),
+            shard_relay,
+        }
     }
 
     /// Runs beside every stage, since forwarded assurances can also excuse `job` from its refine.
@@ -130,11 +140,21 @@ impl GroupUpdates {
             sent_count += batch.len();
             if !batch.is_empty() {
                 stream.send(codec::encode(&GroupUpdate::Assured(batch))).await?;
-                // A relay returns a whole row at once, which needs no further batching.
-                let full_count =
-                    sent_count + usize::from(self.chain.parameters().validator_count.isqrt());
+                let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
+                let is_relayed = job.read(|state| {
+                    (state.guarantee()).is_some_and(|guarantee| {
+                        is_relayed(parameters, self.shard_relay, guarantee)
+                    })
+                });
+                // Relays return their rows over a whole `relay_interval`, so a message for each
+                // would gain little time.
+                let (interval, batch_len) = match is_relayed {
+                    true => (timing.relayed_forward_interval, parameters.validator_count / 3),
+                    false => (timing.forward_interval, parameters.validator_count.isqrt()),
+                };
+                let full_count = sent_count + usize::from(batch_len);
                 let full_batch = assurances.wait_for(|set| set.collected().len() >= full_count);
-                let _ = timeout(self.chain.timing.forward_interval, full_batch).await;
+                let _ = timeout(interval, full_batch).await;
                 assurances.mark_changed();
             }
             if is_last {

@@ -105,7 +105,7 @@ impl Guarantor {
             settings,
         ));
         let scheduler = Arc::new(Scheduler::start(chain.clone(), bundles.memory.get_total())?);
-        let group = Arc::new(GroupUpdates::new(&handles));
+        let group = Arc::new(GroupUpdates::new(&handles, settings.shard_relay));
         let overload = Arc::new(OverloadCounters::new(chain.clone()));
         let admission = Admission::new(&handles, settings, scheduler.clone(), overload.clone());
         let driver = Arc::new(Driver::new(

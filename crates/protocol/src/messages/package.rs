@@ -31,6 +31,25 @@ pub const MAX_COPY_REQUEST_LEN: usize = 33 + MAX_COPIED_IMPORTS * 34;
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ShardParts([Bytes; 3]);
 
+impl ShardParts {
+    /// Splits an encoded `Vec<(ValIndex, ShardParts)>` without copying its shards, which stay encoded.
+    pub fn split_row(message: &Bytes) -> Result<Vec<(ValIndex, Bytes)>, codec::DecodeError> {
+        let decode_len = |input: &mut _| codec::decode_prefix::<jam_codec::Compact<u32>>(input);
+        let (mut input, mut shards) = (&message[..], Vec::new());
+        for _ in 0..decode_len(&mut input)?.0 {
+            let validator = codec::decode_prefix(&mut input)?;
+            let start = message.len() - input.len();
+            for _ in 0..3 {
+                let len = decode_len(&mut input)?.0 as usize;
+                let to_error = || codec::DecodeError::Invalid("a shard is truncated".into());
+                input = input.get(len..).ok_or_else(to_error)?;
+            }
+            shards.push((validator, message.slice(start..message.len() - input.len())));
+        }
+        codec::decode::<()>(input).map(|()| shards)
+    }
+}
+
 impl From<Shard> for ShardParts {
     fn from(shard: Shard) -> Self {
         Self([shard.bundle_shard, shard.segment_shards, shard.justification])
@@ -204,5 +223,28 @@ impl RelayReply {
     pub fn decode(mut message: &[u8]) -> Result<Self, codec::DecodeError> {
         let assurances = codec::decode_prefix(&mut message)?;
         Ok(Self { assurances, full_disks: codec::decode_sequence(message)? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_row_accepts_exactly_what_the_decoder_accepts() {
+        let shard = ShardParts([vec![1; 200], vec![], vec![2; 3]].map(Bytes::from));
+        let message = codec::encode(&vec![(7 as ValIndex, shard.clone()), (8, shard)]);
+        let truncated = (0..=message.len()).map(|len| message.slice(..len));
+        let altered = (0..message.len()).flat_map(|index| {
+            [0, 1, 0x80, 0xff].map(|byte| {
+                Bytes::from([&message[..index], &[byte], &message[index + 1..]].concat())
+            })
+        });
+        for message in truncated.chain(altered) {
+            let encode_shard = |(validator, shard)| (validator, codec::encode(&shard));
+            let expected = codec::decode::<Vec<(ValIndex, ShardParts)>>(&message)
+                .map(|shards| Vec::from_iter(shards.into_iter().map(encode_shard)));
+            assert_eq!(ShardParts::split_row(&message).ok(), expected.ok());
+        }
     }
 }

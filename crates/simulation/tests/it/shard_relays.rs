@@ -13,7 +13,7 @@ use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
 use coreguard_protocol::{
     Assurance, Signature, codec,
-    messages::{RelayReply, ShardParts, kind},
+    messages::{GroupUpdate, RelayReply, ShardParts, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
 use futures::future::join_all;
@@ -88,6 +88,36 @@ fn shards_for_a_slow_member_merge_into_fewer_batches() {
         }
         // Two batches per round trip, for 6 s and a last round trip.
         assert!(batch_count.load(Ordering::Relaxed) <= 16, "{batch_count:?}");
+    });
+}
+
+#[test]
+fn members_that_answer_at_different_times_cause_few_messages() {
+    const ROW_LEN: HostIndex = 9;
+    let mut config = ClusterConfig::new(1, ROW_LEN * ROW_LEN);
+    config.settings.shard_relay = ShardRelay::Always;
+    run_with(config, async |cluster| {
+        let [reply_count, update_count] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+        for host in cluster.list_hosts() {
+            let (replies, updates) = (reply_count.clone(), update_count.clone());
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let is_reply = context.kind == kind::RELAY_SHARDS && !context.is_initiator;
+                    let is_update = context.kind == kind::UPDATE_GROUP
+                        && matches!(codec::decode(&message), Ok(GroupUpdate::Assured(_)));
+                    replies.fetch_add(is_reply.into(), Ordering::Relaxed);
+                    updates.fetch_add(is_update.into(), Ordering::Relaxed);
+                    Some(message)
+                }));
+            // From a row's relay, each further member is 25 ms slower.
+            let delay = Duration::from_millis(25) * (host % ROW_LEN).into();
+            cluster.network.set_path_delay(host, host - host % ROW_LEN, delay);
+        }
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        let counts = [reply_count, update_count].map(|count| count.load(Ordering::Relaxed));
+        // Two replies for each of the 9 rows, and three updates on each of the group's 6 streams.
+        assert!((9..=18).contains(&counts[0]) && (6..=18).contains(&counts[1]), "{counts:?}");
     });
 }
 
