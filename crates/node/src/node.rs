@@ -200,7 +200,6 @@ impl Node {
             load: load.clone(),
             supervisor: supervisor.clone(),
             shard_relay: settings.shard_relay,
-            absent_assurers: Default::default(),
             link_mbit: settings.link_mbit.get(),
         };
         let handles = guarantor::Handles {

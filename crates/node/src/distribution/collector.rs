@@ -202,15 +202,6 @@ impl AssuranceSet {
         self.is_audited && self.has_quorum() && self.waiter_count == 0
     }
 
-    pub fn is_audited(&self) -> bool {
-        self.is_audited
-    }
-
-    /// Lists the validators without an assurance.
-    pub fn list_absent(&self) -> impl Iterator<Item = ValIndex> {
-        (0..self.provenances.len() as ValIndex).filter(|&validator| !self.contains(validator))
-    }
-
     /// Returns when the set first had a quorum.
     pub fn quorum_instant(&self) -> Option<Instant> {
         self.quorum_instant

@@ -20,11 +20,10 @@ mod rows;
 mod scatter;
 mod targets;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use coreguard_network::Endpoint;
 use coreguard_protocol::{Group, ValIndex, messages::EarlyShardHeader};
-use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 pub use self::{
@@ -44,8 +43,6 @@ pub struct Distributor {
     pub shard_relay: ShardRelay,
     /// The configured rate. The measured one also falls when only the receivers are slow.
     pub link_mbit: u32,
-    /// The validators without an assurance when the last relayed package was audited.
-    pub absent_assurers: Mutex<BTreeSet<ValIndex>>,
 }
 
 /// One guarantor's part in the distribution of one package.

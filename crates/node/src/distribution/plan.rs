@@ -365,9 +365,10 @@ mod tests {
         for now in (0..600).map(|tick| start + TICK * tick) {
             for (_, sender, push) in pushes.iter().filter(|&&(due, ..)| due == now) {
                 let first = push.validators[0];
-                if !is_dead(push.relay_rank.map_or(first, |rank| {
-                    rows.list_relays(first, 0, Default::default()).nth(rank).unwrap()
-                })) {
+                if !is_dead(
+                    push.relay_rank
+                        .map_or(first, |rank| rows.list_relays(first, 0).nth(rank).unwrap()),
+                ) {
                     model
                         .assured
                         .extend(push.validators.iter().filter(|&&validator| !is_dead(validator)));

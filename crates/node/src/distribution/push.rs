@@ -18,7 +18,6 @@ use super::{
     Collector, Distributor, Provenance, Rows,
     early::{EarlyPush, EarlyPushes},
     plan::Push,
-    rows::RelayTurn,
 };
 use crate::{
     custody::Arrival,
@@ -40,8 +39,6 @@ pub struct Pusher<'a> {
     encoded_guarantee: Bytes,
     shards: Arc<EncodedPackage>,
     early_pushes: Mutex<EarlyPushes>,
-    /// Fixed, so that each rank names another relay.
-    relay_turn: RelayTurn,
     /// The validators that refused with `DiskFull`.
     full_disks: Mutex<BTreeSet<ValIndex>>,
 }
@@ -61,10 +58,6 @@ impl<'a> Pusher<'a> {
             guarantee,
             shards,
             early_pushes: Mutex::new(early_pushes),
-            relay_turn: RelayTurn::from_time(
-                distributor.chain.parameters(),
-                distributor.chain.now(),
-            ),
             full_disks: Mutex::default(),
         }
     }
@@ -126,10 +119,13 @@ impl<'a> Pusher<'a> {
     ) -> Result<(), RequestError> {
         let Distributor { chain, endpoint, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
-        let rows = Rows::new(chain.parameters());
+        let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
+        let candidates = Rows::new(chain.parameters()).list_relays(validators[0], holders.index());
+        let reachable_relays = candidates
+            .map(|index| holders.get_validator(index).to_peer())
+            .filter(|peer| !is_unreachable(peer));
         loop {
-            let candidates = rows.list_relays(validators[0], holders.index(), self.relay_turn);
-            let mut relays = self.order_relays(&holders, candidates).cycle().skip(rank);
+            let mut relays = reachable_relays.clone().cycle().skip(rank);
             let relay = relays.next().ok_or(Reason::Timeout)?;
             tokio::select! {
                 biased;
@@ -146,27 +142,6 @@ impl<'a> Pusher<'a> {
                 });
             }
         }
-    }
-
-    /// Returns the reachable `candidates`. The first that assured the last package moves to the front,
-    /// which avoids dead relays without a timeout for each. The others keep their order, because a
-    /// faulty relay can withhold the assurances of honest members.
-    fn order_relays(
-        &self,
-        holders: &Epoch,
-        candidates: impl Iterator<Item = ValIndex>,
-    ) -> impl Iterator<Item = PeerDetails> + Clone {
-        let Distributor { endpoint, absent_assurers, .. } = self.distributor;
-        let mut relays = Vec::from_iter(candidates);
-        let get_peer = move |index| holders.get_validator(index).to_peer();
-        let is_reachable =
-            move |peer: &PeerDetails| !endpoint.get_peer_state(&peer.id).is_unreachable;
-        let absent_assurers = absent_assurers.lock();
-        let is_preferred =
-            |index: &ValIndex| !absent_assurers.contains(index) && is_reachable(&get_peer(*index));
-        let position = relays.iter().position(is_preferred).unwrap_or_default();
-        relays[..=position].rotate_right(1);
-        relays.into_iter().map(get_peer).filter(is_reachable)
     }
 
     /// Returns once `relay` is unreachable, and the retry budget allows resending `shard_count` shards.

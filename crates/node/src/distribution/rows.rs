@@ -1,6 +1,6 @@
 //! The rows of JAMNP-S's validator grid, who relays for each, and which shards are relayed.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use coreguard_protocol::{EpochIndex, Parameters, ValIndex, VerifiedGuarantee, codec::Encode};
 
@@ -10,10 +10,6 @@ use crate::ShardRelay;
 pub const MAX_RELAYED_LEN: usize = 4 << 10;
 /// Smaller networks have too few packages per slot to fill batches.
 const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
-/// A relay takes four times the CPU time of an assurer. If one member had the whole load, validators
-/// that share CPUs would starve it, and every package would wait in its socket buffer.
-const RELAYS_PER_ROW: usize = 4;
-const TURNS_PER_SLOT: u32 = 2;
 
 /// Returns whether the shards of `guarantee` go through relays.
 pub fn is_relayed(
@@ -56,30 +52,16 @@ impl Rows {
         start..self.validator_count.min(start + self.row_len)
     }
 
-    /// Lists the row of `member`, starting with the relay of `turn`.
+    /// Lists the row of `member` in the order in which guarantors try its members as the relay.
     ///
     /// All guarantors use the same order, because only a shared relay has shards to batch.
     pub fn list_relays(
         self,
         member: ValIndex,
         epoch: EpochIndex,
-        turn: RelayTurn,
     ) -> impl Iterator<Item = ValIndex> + Clone {
         let members = self.get_members(member);
         let member_count = members.len();
-        let offset = epoch as usize + member_count * turn.0 / RELAYS_PER_ROW;
-        members.cycle().skip(offset % member_count).take(member_count)
-    }
-}
-
-/// Which of a row's `RELAYS_PER_ROW` relays is on duty.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RelayTurn(usize);
-
-impl RelayTurn {
-    pub fn from_time(parameters: &Parameters, time: Duration) -> Self {
-        let elapsed = time.saturating_sub(parameters.get_slot_start(0));
-        let turn_count = (elapsed * TURNS_PER_SLOT).as_millis() / u128::from(parameters.slot_ms);
-        Self(turn_count as usize % RELAYS_PER_ROW)
+        members.cycle().skip(epoch as usize % member_count).take(member_count)
     }
 }

@@ -68,12 +68,7 @@ impl Distributor {
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();
         let is_finished = |set: &AssuranceSet| set.is_complete() && set.is_settled();
-        let mut is_absence_due = is_relayed;
         loop {
-            if is_absence_due && collector.borrow().is_audited() {
-                *self.absent_assurers.lock() = collector.borrow().list_absent().collect();
-                is_absence_due = false;
-            }
             let now = Instant::now();
             let actions = plan.poll(
                 now,

@@ -1,7 +1,6 @@
 //! Small shards reach their assurers whatever the relay of their row does.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -18,22 +17,15 @@ use coreguard_protocol::{
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
 use futures::future::join_all;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
-
-/// Waits until the first member of each row is its relay, for the next half slot.
-async fn wait_for_first_turn(cluster: &Cluster) {
-    cluster.wait_for_slot((cluster.get_slot() + 1).next_multiple_of(2)).await;
-}
 
 /// Runs `scenario` with the first relay of the first row, and a package that others guarantee.
 fn run_with_relay(scenario: impl AsyncFnOnce(&mut Cluster, HostIndex, Arc<TestPackage>)) {
     let mut config = ClusterConfig::new(1, 9);
     config.settings.shard_relay = ShardRelay::Always;
     run_with(config, async |cluster| {
-        wait_for_first_turn(cluster).await;
         let core = (0..3).find(|&core| !cluster.get_guarantors(core).contains(&0));
         let package =
             cluster.prepare(core.expect("it guards one core"), PackageBuilder::compute(1));
@@ -121,61 +113,11 @@ fn members_that_answer_at_different_times_cause_few_messages() {
             let delay = Duration::from_millis(25) * (host % ROW_LEN).into();
             cluster.network.set_path_delay(host, host - host % ROW_LEN, delay);
         }
-        wait_for_first_turn(cluster).await;
         certify_small(cluster, 0).await;
         cluster.wait_slots(1).await;
         let counts = [reply_count, update_count].map(|count| count.load(Ordering::Relaxed));
         // Two replies for each of the 9 rows, and three updates on each of the group's 6 streams.
         assert!((9..=18).contains(&counts[0]) && (6..=18).contains(&counts[1]), "{counts:?}");
-    });
-}
-
-/// Runs `scenario` on six rows of six validators, from the start of a rotation.
-fn run_with_six_rows(scenario: impl AsyncFnOnce(&mut Cluster)) {
-    let mut config = ClusterConfig::new(1, 36);
-    config.settings.shard_relay = ShardRelay::Always;
-    run_with(config, async |cluster| {
-        cluster.wait_for_rotation().await;
-        scenario(cluster).await;
-    });
-}
-
-#[test]
-fn no_relay_gets_more_than_a_quarter_of_its_rows_shards() {
-    run_with_six_rows(async |cluster| {
-        let request_counts = Arc::new(Mutex::new(BTreeMap::<_, usize>::new()));
-        for host in cluster.list_hosts() {
-            let counts = request_counts.clone();
-            cluster.get_host(host).behavior.lock().rewrite =
-                Some(Box::new(move |context, message| {
-                    let key = (context.kind, context.is_initiator, context.message_index);
-                    if key == (kind::RELAY_SHARDS, true, 0) {
-                        *counts.lock().entry(context.peer.0).or_default() += 1;
-                    }
-                    Some(message)
-                }));
-        }
-        let (start, slot_duration) = (Instant::now(), cluster.parameters().slot_duration());
-        for core in 0..8 {
-            sleep_until(start + slot_duration / 4 * core.into()).await;
-            certify_small(cluster, core).await;
-        }
-        assert_eq!(Vec::from_iter(request_counts.lock().values().copied()), [2; 24]);
-    });
-}
-
-#[test]
-fn relay_that_did_not_assure_the_last_package_costs_no_timeout() {
-    run_with_six_rows(async |cluster| {
-        // These relay in the first half of the next slot.
-        let is_dead = |host: &HostIndex| host % 6 == 3;
-        let core = (0..12).find(|&core| !cluster.get_guarantors(core).iter().any(is_dead)).unwrap();
-        cluster.kill(cluster.list_hosts().filter(is_dead));
-        certify_small(cluster, core).await;
-        cluster.wait_for_slot(cluster.get_slot() + 1).await;
-        let start = Instant::now();
-        certify_small(cluster, core).await;
-        assert!(start.elapsed() < Duration::from_millis(500), "{:?}", start.elapsed());
     });
 }
 
