@@ -174,10 +174,11 @@ impl Recovery {
     /// Asks `candidates` until `collector` has enough, the rest cannot suffice or `deadline` passes.
     pub(crate) async fn gather(
         &self,
-        Candidates { holders, plan, measured_len }: Candidates,
+        Candidates { holders, mut plan, measured_len }: Candidates,
         collector: &mut impl Collector,
         deadline: Instant,
     ) {
+        plan.round_trip += self.get_load_allowance();
         let mut hedge = Hedge::new(Instant::now(), plan, holders.len());
         if let Some((downlink, reply_len)) = self.downlink.clone().zip(measured_len) {
             hedge.follow_downlink(downlink, reply_len);

@@ -14,6 +14,8 @@ pub(crate) const MAX_GUARANTOR_SLOWDOWN: u32 = 3;
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(60);
 /// Hundreds of shards cost so many requests that one scheduling delay must not start them.
 const FALLBACK_DELAY_PER_SHARD: Duration = Duration::from_micros(400);
+/// A request and its reply pass several threads on both sides, and often wait behind a commit.
+const QUEUEING_DELAYS_PER_REPLY: u32 = 20;
 /// From this length per shard on, the bytes outweigh the handshakes with R validators.
 const MIN_PREFERRED_SHARD_LEN: usize = 16 << 10;
 /// How long preferred shards may deliver nothing before the guarantors are asked too.
@@ -31,6 +33,14 @@ impl Recovery {
             None => Duration::ZERO,
         };
         wait + FALLBACK_DELAY_PER_SHARD * self.parameters().recovery_threshold() as u32
+            + 2 * self.get_load_allowance()
+    }
+
+    /// Returns how much later a reply is expected because CPU time is short. Hedging against that
+    /// would only add requests.
+    pub(crate) fn get_load_allowance(&self) -> Duration {
+        let local = self.inner.local.as_ref();
+        local.map_or(Duration::ZERO, |local| local.get_queueing_delay() * QUEUEING_DELAYS_PER_REPLY)
     }
 
     /// Returns `data_len` bytes from whichever source has them first. The second starts once the

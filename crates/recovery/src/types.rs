@@ -34,6 +34,9 @@ pub trait LocalSource: Send + Sync {
     /// Returns whether the store has every guarantee that its peers hold.
     fn is_synced(&self) -> bool;
 
+    /// Returns how long this validator's tasks wait for a CPU.
+    fn get_queueing_delay(&self) -> Duration;
+
     /// Returns the newest `MAX_GUARANTEES_PER_KEY` stored guarantees that match `key`. It may block.
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee>;
 

@@ -105,6 +105,7 @@ pub struct Custody {
     pub cache: PackageCache,
     pub progress: Arc<SyncProgress>,
     chain: Arc<Chain>,
+    load: Arc<LoadMonitor>,
 }
 
 impl Custody {
@@ -123,7 +124,7 @@ impl Custody {
                 catalog.clone(),
                 seals.clone(),
                 chain.clone(),
-                load,
+                load.clone(),
                 events,
                 supervisor,
             ),
@@ -132,6 +133,7 @@ impl Custody {
             cache: PackageCache::new(cache_bytes),
             progress: Arc::new(progress),
             chain,
+            load,
         });
         supervisor.spawn_service("cache expiry", this.clone().expire_cache());
         supervisor.spawn_service("prefault", this.clone().prefault_memory());
@@ -154,6 +156,10 @@ impl Custody {
 impl LocalSource for Custody {
     fn is_synced(&self) -> bool {
         self.progress.get_first_synced_anchor(self.chain.get_current_slot()) == 0
+    }
+
+    fn get_queueing_delay(&self) -> Duration {
+        self.load.get_queueing_delay()
     }
 
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {

@@ -15,10 +15,15 @@ use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
 use super::{Origin, Synchronizer, admission::COPY_BATCH_SIZE};
-use crate::{request::RequestError, timing::COPY_HEDGE_DELAY};
+use crate::{
+    request::RequestError,
+    timing::{BACKLOG_DELAY, COPY_HEDGE_DELAY},
+};
 
 /// The shards of younger anchor slots are normally still being pushed.
 const RECENT_AGE_SLOTS: Slot = 1;
+/// The same under load. It is well below the lag at which a validator counts as unsynced.
+const MAX_RECENT_AGE_SLOTS: Slot = 3;
 /// The listings of synced peers that one comparison needs.
 const SYNCED_LISTER_COUNT: usize = 2;
 /// The listings that suffice otherwise, as after a restart of all validators.
@@ -57,7 +62,7 @@ impl Synchronizer {
     async fn extend_recent(&self, mut recent: Range<Slot>) -> Result<Range<Slot>, RequestError> {
         let slot = self.wait_for_agreed_slot().await;
         let (settled_limit, end) =
-            (self.get_settled_limit(slot), slot.saturating_sub(RECENT_AGE_SLOTS));
+            (self.get_settled_limit(slot), slot.saturating_sub(self.get_recent_age()));
         // Peers on the small side of a partition miss the same guarantees.
         let check_connections =
             || self.peers.is_connected_to_two_thirds().then_some(()).ok_or(Reason::NotSynced);
@@ -88,6 +93,13 @@ impl Synchronizer {
             }
         }
         Ok(recent.start..end.max(recent.end))
+    }
+
+    /// Under load, pushes take longer. Copying their guarantees meanwhile would verify and store each
+    /// twice, on every validator.
+    fn get_recent_age(&self) -> Slot {
+        let extra_slots = self.load.get_queueing_delay().div_duration_f64(BACKLOG_DELAY) as Slot;
+        MAX_RECENT_AGE_SLOTS.min(RECENT_AGE_SLOTS + extra_slots)
     }
 
     /// Returns whether a listing has late entries.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::messages::kind;
-use coreguard_recovery::{Error, Recovery, RecoveryConfig};
+use coreguard_recovery::{Error, FetchOptions, Recovery, RecoveryConfig, Source};
 
 use crate::cluster::{Behavior, Cluster, FROM_SHARDS, SLOT, TestPackage, measure};
 
@@ -120,4 +120,24 @@ async fn slow_assurers_are_ranked_last_and_reported() {
     assert_eq!(client.get_stats().slowest_peers.len(), 10);
     let second_time = import(&client, &packages, 5).await;
     assert!(second_time < first_time, "{second_time:?} against {first_time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_that_is_short_of_cpu_time_does_not_hedge_against_late_replies() {
+    let mut cluster = Cluster::start(102, &[2]);
+    let packages = publish_packages(&mut cluster, 1);
+    let importer = (0..).find(|index| !packages[0].guarantors.contains(index)).unwrap();
+    let recovery = cluster.create_validator_recovery(importer);
+    tokio::time::sleep(SLOT).await;
+    cluster.set_behavior(&Vec::from_iter(0..102), Behavior::Delayed(Duration::from_millis(500)));
+    let options = FetchOptions { source: Source::Any, ..FROM_SHARDS };
+    let mut request_counts = Vec::new();
+    for queueing_delay_ms in [25, 0] {
+        cluster.get_server(importer).state.lock().queueing_delay =
+            Duration::from_millis(queueing_delay_ms);
+        let earlier_count = recovery.get_stats().request_count;
+        recovery.fetch_segments(&[packages[0].select([1])], options).await.unwrap();
+        request_counts.push(recovery.get_stats().request_count - earlier_count);
+    }
+    assert!(request_counts[0] == 1 && request_counts[1] > 34, "{request_counts:?}");
 }

@@ -52,14 +52,16 @@ pub struct ServerState {
     pub packages: BTreeMap<ErasureRoot, Arc<TestPackage>>,
     /// The kind of each stream accepted so far.
     pub request_kinds: Vec<u8>,
+    pub queueing_delay: Duration,
     rng: ChaCha8Rng,
 }
 
 impl Server {
     pub fn spawn(host: ValIndex, chain: Arc<Schedule>, endpoint: Endpoint) -> Arc<Self> {
-        let (behavior, packages, request_kinds) = Default::default();
+        let (behavior, packages, request_kinds, queueing_delay) = Default::default();
         let rng = ChaCha8Rng::seed_from_u64(host.into());
-        let state = Mutex::new(ServerState { behavior, packages, request_kinds, rng });
+        let state =
+            Mutex::new(ServerState { behavior, packages, request_kinds, queueing_delay, rng });
         let server = Arc::new(Self { host, chain, state });
         let acceptor = server.clone();
         tokio::spawn(async move {
@@ -253,6 +255,10 @@ impl Server {
 impl LocalSource for Server {
     fn is_synced(&self) -> bool {
         self.state.lock().behavior != Behavior::Unsynced
+    }
+
+    fn get_queueing_delay(&self) -> Duration {
+        self.state.lock().queueing_delay
     }
 
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee> {
