@@ -62,3 +62,5 @@ No fault was found in these:
 - The worker's system calls. `polkavm` calls `madvise`, which the filter denies, only to clear pages that are already present. The outer machine never does that, and inner machines are interpreted. `PR_SET_PDEATHSIG` fires when the parent *thread* ends, and that thread waits for the worker.
 
 The store's `Record` and the schedule's `Record` keep one name, because released metric names use the first.
+
+Running the guides' commands again found one failure: the documented sample of `target.toml` ended at its crash, because a client that dials a dead validator asks for announced addresses, and stand-ins did not answer CE 224. No test had combined a sample with a fault.

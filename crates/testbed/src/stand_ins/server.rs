@@ -8,7 +8,8 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, justify_bundle_shard};
 use coreguard_network::{Incoming, PeerId, TrafficClass};
 use coreguard_protocol::{
-    Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee, WorkReportHash,
+    AddressAnnouncement, Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee,
+    WorkReportHash,
     codec::{decode, decode_sequence, encode, encode_sequence},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
@@ -159,6 +160,8 @@ impl StandIns {
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
+            // A client asks after an unanswered dial. No validator of a run announces an address.
+            kind::EXCHANGE_ADDRESSES => vec![encode(&Vec::<AddressAnnouncement>::new())],
             kind::GET_SEAL => {
                 let request: SealRequest = decode(message)?;
                 let current_slot = self.layout.timebase.get_network_slot(get_timestamp());

@@ -82,6 +82,14 @@ fn sample_exchanges_segment_shards_with_stand_ins() -> anyhow::Result<()> {
 }
 
 #[test]
+fn stand_ins_answer_clients_that_dial_crashed_validators() -> anyhow::Result<()> {
+    let fault = "[[faults]]\nkind = 'crash'\nslots = [0.5, 6]\npick = 'random'\ncount = 4";
+    let (exit_code, text, _) = run_sample(&format!("{SCENARIO}{fault}"), "1")?;
+    assert_eq!(exit_code, Some(0), "{text}");
+    Ok(())
+}
+
+#[test]
 fn sample_is_not_run_if_stand_ins_cannot_emulate_the_scenario() -> anyhow::Result<()> {
     let fault = "[[faults]]\nkind = 'disk_full'\nslots = [1, 2]\npick = 'random'\ncount = 1";
     for (scenario, group_count, expected) in [
