@@ -35,16 +35,20 @@ class Node:
         self.directory.mkdir()
         self.keys = cluster.generate_key(f"{self.name}/validator.key")
         self.key: str = self.keys["ed25519"]
-        (self.directory / "config.toml").write_text(
-            'network_file = "../network.json"\nkey_file = "validator.key"\n'
-            f'data_directory = "data"\nlisten_address = "{self.address}"\n'
-            f'[rpc]\nlisten_address = "{self.address}"\n'
-        )
+        self.write_config(self.address)
         # A program that replaces itself with the validator, such as `env` or `taskset`.
         self.command_prefix: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
         self.past_pids: list[int] = []
         self.outage: Outage | None = None
+
+    def write_config(self, listen_address: str, public_address: str | None = None) -> None:
+        settings = f'[settings]\npublic_address = "{public_address}"\n' if public_address else ""
+        (self.directory / "config.toml").write_text(
+            'network_file = "../network.json"\nkey_file = "validator.key"\n'
+            f'data_directory = "data"\nlisten_address = "{listen_address}"\n'
+            f'[rpc]\nlisten_address = "{self.address}"\n{settings}'
+        )
 
     def format_entry(self) -> str:
         fields = {**self.keys, "address": self.address}
@@ -118,11 +122,16 @@ class Cluster:
         # An address of its own lets runs share a machine.
         self.host = "127." + ".".join(str(random.randrange(2, 255)) for _ in range(3))
         self.genesis_time = 0.0
+        # As in `Node`, for commands and the authority.
+        self.command_prefix: list[str] = []
         self.network_options = ["--network", "network.json"]
         self.authority: subprocess.Popen[bytes] | None = None
         self.authority_key_file = "authority.key"
         self.builder_key = self.generate_key("builder.key")["ed25519"]
         self.further_builder_keys: list[str] = []
+        self.builder_cores = list(range(self.profile.core_count))
+        # Text of the desired-state file.
+        self.further_entries = ""
         self.generate_key("unauthorized.key")
         self.generate_key(self.authority_key_file)
         count = self.profile.validator_count
@@ -169,9 +178,9 @@ class Cluster:
         if next_key:
             text += f'next_authority = "{next_key["ed25519"]}"\n'
             text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
-        cores = list(range(self.profile.core_count))
         for key in [self.builder_key, *self.further_builder_keys]:
-            text += f'[[rollups]]\nbuilder = "{key}"\ncores = {cores}\n'
+            text += f'[[rollups]]\nbuilder = "{key}"\ncores = {self.builder_cores}\n'
+        text += self.further_entries
         path = self.directory / "desired-state.new"
         path.write_text(text + "".join(node.format_entry() for node in nodes))
         path.replace(self.directory / "desired-state.toml")
@@ -184,7 +193,9 @@ class Cluster:
         arguments = ["network", "authority", "--network", "network.json"]
         arguments += self.get_plan_arguments()
         log_path = self.directory / "authority.log"
-        self.authority = self.spawn([binary or self.binary, *arguments], log_path)
+        self.authority = self.spawn(
+            [*self.command_prefix, binary or self.binary, *arguments], log_path
+        )
 
     def kill_authority(self) -> None:
         if self.authority:
@@ -221,7 +232,9 @@ class Cluster:
         return self.run_command([*arguments, *self.network_options], kill_after_secs)
 
     def run_command(self, arguments: list[str], kill_after_secs: float | None = None) -> Call:
-        return self.run_program([self.binary], [*arguments, "--json"], kill_after_secs)
+        return self.run_program(
+            [*self.command_prefix, self.binary], [*arguments, "--json"], kill_after_secs
+        )
 
     def run_program(
         self, program: Sequence[str | Path], arguments: list[str], kill_after_secs: float | None

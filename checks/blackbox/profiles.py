@@ -29,6 +29,8 @@ class Profile:
     has_upgrade: bool = False
     # Runs the script of this name in `scripted/`, instead of random faults.
     is_scripted: bool = False
+    # If false, the script makes all calls itself.
+    has_load: bool = True
 
     @property
     def core_count(self) -> int:
@@ -86,5 +88,22 @@ PROFILES = {
         Profile("turnover-control", 6, epoch_slots=12, is_scripted=True, is_control=True),
         Profile("overload", 6, slot_ms=1_000, is_scripted=True),
         Profile("workers", 6, is_scripted=True),
+        Profile("liars", 9, is_scripted=True),
+        Profile("liars-third", 9, is_scripted=True),
+        Profile("liars-retired", 9, is_scripted=True),
+        # A quorum of the validators are mocks.
+        Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),
+        Profile("years", 6, is_scripted=True),
+        Profile("slips", 6, epoch_slots=8, is_scripted=True),
+        Profile("addresses", 6, is_scripted=True),
+        Profile(
+            "quotas",
+            12,
+            slot_ms=1_000,
+            rotation_slots=10,
+            epoch_slots=20,
+            is_scripted=True,
+            has_load=False,
+        ),
     ]
 }

@@ -1,8 +1,11 @@
 """Hashes, Merkle trees and integer encodings, as the Gray Paper defines them."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import TypeVar
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 SEGMENT_LEN = 4104
 ZERO_HASH = bytes(32)
@@ -23,6 +26,21 @@ def format_hex(data: bytes) -> str:
 
 def encode_int(value: int, byte_count: int) -> bytes:
     return value.to_bytes(byte_count, "little")
+
+
+def encode_compact(value: int) -> bytes:
+    byte_count = max(value.bit_length() - 1, 0) // 7
+    prefix = 0x100 - (0x100 >> byte_count) + (value >> 8 * byte_count)
+    return bytes([prefix]) + encode_int(value % (1 << 8 * byte_count), byte_count)
+
+
+def encode_list(items: Sequence[bytes]) -> bytes:
+    return encode_compact(len(items)) + b"".join(items)
+
+
+def load_key(path: Path) -> Ed25519PrivateKey:
+    seed = parse_hex(path.read_text().strip())
+    return Ed25519PrivateKey.from_private_bytes(compute_hash(b"jam_val_key_ed25519", seed))
 
 
 def split_segments(content: bytes) -> list[bytes]:

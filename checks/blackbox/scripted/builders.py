@@ -10,7 +10,7 @@ from ..clients import Clients, take_file
 from ..cluster import Cluster
 from ..history import Content
 from ..package_checks import REJECTED_TEXT
-from ..wire import SEGMENT_LEN, build_tree, format_hex, parse_hex, split_segments
+from ..wire import SEGMENT_LEN, build_tree, encode_proof, format_hex, parse_hex, split_segments
 from .trace import Fetch, Trace, Work
 
 COMPUTE_PROGRAM = Path(__file__).parents[3] / "programs/blobs/compute.jam"
@@ -37,8 +37,8 @@ def compute_export(output: str, index: int) -> bytes:
 
 
 class Builders:
-    def __init__(self, cluster: Cluster, trace: Trace) -> None:
-        self.cluster, self.trace, self.files = cluster, trace, Clients(cluster)
+    def __init__(self, cluster: Cluster, trace: Trace, files: Clients) -> None:
+        self.cluster, self.trace, self.files = cluster, trace, files
 
     def find_certified(self) -> list[Work]:
         return [work for work in self.trace.works if work.receipt]
@@ -56,6 +56,32 @@ class Builders:
         work = Work(content, core, key_file, compute_root(split_segments(content.generate_bytes())))
         self.submit_until_final(work, [], kill_share, rng)
         return work
+
+    def import_segment(self, rng: random.Random) -> None:
+        """Imports by root or by package hash, and then looks for the segment in the bundle."""
+        if not (parents := self.find_certified()[-8:]):
+            return
+        parent, content = rng.choice(parents), Content(rng.getrandbits(64), 5_000)
+        segments = split_segments(parent.content.generate_bytes())
+        index, root = (
+            rng.randrange(len(segments)),
+            compute_root(split_segments(content.generate_bytes())),
+        )
+        work = Work(content, rng.randrange(self.cluster.profile.core_count), "builder.key", root)
+        options = ["--import", f"{parent.segments_root}:{index}"]
+        if rng.random() < 0.6:
+            work.mappings[parent.result["package_hash"]] = parent.segments_root
+            options = ["--import-package", f"{parent.result['package_hash']}:{index}"]
+        self.submit_until_final(work, options, 0.2, rng)
+        if work.result:
+            path = self.files.create_path()
+            call = self.cluster.run_client_command(
+                *["fetch", "bundle", "--report", work.result["report_hash"], "--output", str(path)],
+                kill_after_secs=READ_TIMEOUT_SECS,
+            )
+            suffix = segments[index] + encode_proof(build_tree(segments), index)
+            is_exact = (take_file(path) or suffix).endswith(suffix)
+            self.trace.fetches.append(Fetch(call, is_exact, UNKNOWN_TEXT in call.log))
 
     def submit_program(self, rng: random.Random, round_count: int) -> None:
         """Skips the report check, so that the client cannot hide a wrong report."""
@@ -89,7 +115,9 @@ class Builders:
             work.attempts.append(call)
             if call.is_success:
                 work.receipt = receipt_path.read_bytes().hex()
-            if call.is_success or REJECTED_TEXT in call.log:
+            for path in receipt_path.parent.glob(f"{receipt_path.name}.*mismatch"):
+                work.false_receipt = path.read_bytes().hex()
+            if call.is_success or work.false_receipt or REJECTED_TEXT in call.log:
                 break
             if self.cluster.profile.is_control:
                 journal_path.unlink(missing_ok=True)

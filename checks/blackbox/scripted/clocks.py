@@ -20,14 +20,19 @@ def set_clocks(nodes: list[Node], offset_secs: int) -> None:
         path.replace(node.directory / "clock")
 
 
-def preload_faketime(cluster: Cluster) -> None:
+def find_faketime_library() -> Path:
     libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     if not libraries:
         raise RuntimeError("this profile requires libfaketime: apt-get install faketime")
+    return libraries[0]
+
+
+def preload_faketime(cluster: Cluster) -> None:
+    library = find_faketime_library()
     set_clocks(cluster.nodes, 0)
     for node in cluster.nodes:
         node.command_prefix = [
-            *["env", f"LD_PRELOAD={libraries[0]}", "FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1"],
+            *["env", f"LD_PRELOAD={library}", "FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1"],
             *[f"FAKETIME_TIMESTAMP_FILE={node.directory}/clock", "FAKETIME_DONT_FAKE_MONOTONIC=1"],
             "FAKETIME_FORCE_MONOTONIC_FIX=0",
         ]

@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
+from ..clients import Clients
 from ..cluster import Cluster
 from ..package_checks import describe_call
 from ..run import RECOVERY_TIMEOUT_SECS, run_concurrently
@@ -35,7 +36,9 @@ class Load:
     def __init__(self, cluster: Cluster, trace: Trace, seed: int) -> None:
         self.cluster, self.profile, self.trace = cluster, cluster.profile, trace
         self.rng = random.Random(f"{self.profile.name} {seed}")
-        self.builders = Builders(cluster, trace)
+        self.builders = Builders(cluster, trace, Clients(cluster))
+        # What a script adds to it lasts until the final queries have been answered.
+        self.exit_stack = ExitStack()
 
     def create_rng(self) -> random.Random:
         return random.Random(self.rng.random())
@@ -78,7 +81,7 @@ class Load:
             elapsed_secs = time.monotonic() - start
             self.record_observation(
                 f"liveness: certifies {condition}",
-                bool(work.receipt) and elapsed_secs < RECOVERY_TIMEOUT_SECS,
+                bool(work.receipt or work.false_receipt) and elapsed_secs < RECOVERY_TIMEOUT_SECS,
                 f"{elapsed_secs:.1f} s; {describe_call(work.attempts[-1])}",
             )
 
@@ -88,7 +91,7 @@ class Load:
     def run_script(self, script: Callable[["Load"], None]) -> None:
         cluster, builders, core_count = self.cluster, self.builders, self.profile.core_count
         cluster.sleep_until(4)
-        with ExitStack() as stack:
+        with self.exit_stack as stack:
             self.gateways = gateways = Gateways(cluster, self.trace)
             stack.callback(gateways.kill_processes)
             followers = [CursorFollower(cluster, self.trace) for _ in range(2)]

@@ -1,10 +1,12 @@
 """Runs the script of a profile, and judges its trace."""
 
 import json
+from collections import Counter
 from dataclasses import asdict
 
 from ..cluster import Cluster
 from ..verdict import Verdict
+from .addresses import move_validators
 from .checks import find_abandoned_hashes, judge_trace
 from .clocks import (
     misconfigure_clocks,
@@ -12,11 +14,20 @@ from .clocks import (
     remove_faketime_files,
     step_clocks_during_stalls,
 )
+from .liars import (
+    lie_with_a_quorum,
+    lie_with_a_third,
+    lie_with_retired_keys,
+    lie_with_tolerated_count,
+)
 from .load import Load
 from .outages import duplicate_directories, stall_quorum, sweep_holder_counts
 from .overload import disrupt_workers, overload_validators, restrict_cpus
+from .quotas import authorize_builders, exceed_quotas
+from .slips import make_mistakes
 from .trace import Trace
 from .turnover import replace_validators
+from .years import set_clocks_back, skip_years
 
 SCRIPTS = {
     "stalls": stall_quorum,
@@ -28,12 +39,25 @@ SCRIPTS = {
     "turnover-control": replace_validators,
     "overload": overload_validators,
     "workers": disrupt_workers,
+    "liars": lie_with_tolerated_count,
+    "liars-third": lie_with_a_third,
+    "liars-retired": lie_with_retired_keys,
+    "slips": make_mistakes,
+    "addresses": move_validators,
+}
+# These start the load themselves, or have none.
+SEQUENCES = {
+    "liars-control": lie_with_a_quorum,
+    "years": skip_years,
+    "quotas": exceed_quotas,
 }
 # These run before the validators start.
 PREPARATIONS = {
     "clocks": preload_faketime,
     "clock-steps": preload_faketime,
     "overload": restrict_cpus,
+    "years": set_clocks_back,
+    "quotas": authorize_builders,
 }
 
 
@@ -44,7 +68,11 @@ def run_scripted_profile(cluster: Cluster, seed: int) -> tuple[Verdict, str]:
         PREPARATIONS[name](cluster)
     try:
         cluster.start()
-        Load(cluster, trace, seed).run_script(SCRIPTS[name])
+        load = Load(cluster, trace, seed)
+        if name in SEQUENCES:
+            SEQUENCES[name](load)
+        else:
+            load.run_script(SCRIPTS[name])
     finally:
         cluster.close()
         remove_faketime_files(cluster)
@@ -56,4 +84,18 @@ def run_scripted_profile(cluster: Cluster, seed: int) -> tuple[Verdict, str]:
         f"{sum(len(find_abandoned_hashes(work)) for work in works)} packages abandoned; "
         f"{sum(item.call.is_success for item in trace.fetches)} of {len(trace.fetches)} reads"
     )
-    return judge_trace(cluster.history, trace), summary
+    summary += "".join(f"\n  {name}: {value:.2f}" for name, value in trace.figures.items())
+    return judge_trace(cluster.history, trace), summary + format_false_messages(trace)
+
+
+def format_false_messages(trace: Trace) -> str:
+    if not (counts := trace.false_message_counts):
+        return ""
+    to_validators, to_clients = map(sum, zip(*counts.values(), strict=True))
+    stream_counts: Counter[str] = Counter()
+    for name in sorted(counts):
+        stream_counts[name.split()[1]] += sum(counts[name])
+    return (
+        f"\n  {to_validators} false messages to validators and {to_clients} to clients, of "
+        f"{len(counts)} variants; {len(trace.forgeries)} forged reports\n  by CE: "
+    ) + ", ".join(f"{kind}: {count}" for kind, count in stream_counts.items())

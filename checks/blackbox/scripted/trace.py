@@ -6,6 +6,9 @@ from typing import Any
 
 from ..history import Call, Content
 
+# A forged report has invalid signatures, or valid ones and shards that are withheld or distributed.
+INVALID, WITHHELD, DISTRIBUTED = "invalid", "withheld", "distributed"
+
 
 @dataclass
 class Work:
@@ -19,6 +22,10 @@ class Work:
     expected_output: str | None = None
     attempts: list[Call] = field(default_factory=list)
     receipt: str | None = None
+    # The receipt that `submit` saved as evidence of a report mismatch.
+    false_receipt: str | None = None
+    # The segments root of the package that is imported by hash, by that hash.
+    mappings: dict[str, str] = field(default_factory=dict)
 
     @property
     def result(self) -> Any:
@@ -57,6 +64,15 @@ class Observation:
 
 
 @dataclass
+class Forgery:
+    """A report that mocks signed. It `is_disputing` if it matches a builder's package."""
+
+    package_hash: str
+    state: str
+    is_disputing: bool
+
+
+@dataclass
 class Trace:
     works: list[Work] = field(default_factory=list)
     fetches: list[Fetch] = field(default_factory=list)
@@ -67,3 +83,14 @@ class Trace:
     gateway_roots: dict[str, bool] = field(default_factory=dict)
     # After the last fault: `receipt` for each package that a builder abandoned.
     receipt_requests: dict[str, Call] = field(default_factory=dict)
+    # By report hash.
+    forgeries: dict[str, Forgery] = field(default_factory=dict)
+    # How often mocks sent each variant of a false message: to validators, and to clients.
+    false_message_counts: dict[str, list[int]] = field(default_factory=dict)
+    # Measurements for the summary, by their description.
+    figures: dict[str, float] = field(default_factory=dict)
+
+    def find_disputed_hashes(self) -> set[str]:
+        """Returns the packages for which colluding guarantors distributed a false report."""
+        forgeries = [item for item in self.forgeries.values() if item.state == DISTRIBUTED]
+        return {item.package_hash for item in forgeries if item.is_disputing}

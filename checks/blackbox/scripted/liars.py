@@ -1,0 +1,137 @@
+"""Scripts in which mock validators send well-formed false messages."""
+
+import random
+from collections.abc import Iterable
+from contextlib import AbstractContextManager
+from functools import partial
+
+from ..cluster import Node, start_nodes
+from ..receipts import Verifier
+from ..run import run_concurrently
+from .checks import FINAL_READ
+from .load import Load, poll_until
+from .mocks import run_mocks
+from .outages import kill_nodes, pause_nodes
+from .turnover import HANDOVER_TIMEOUT_SECS
+
+# The streams on which a run must have sent false messages.
+REQUIRED_KINDS = (134, 135, 138, 200, 203, 205, 206, 207, 208, 209, 211, 214, 215, 224, 232, 234)
+# What a quorum of mocks answers in the control.
+CONTROL_VARIANTS = {200: "false report", 205: "denial", 206: "valid assurance"}
+CONTROL_VARIANTS |= {208: "empty", 209: "truth", 214: "all excluded", 234: "truth"}
+
+
+def choose_colluders(load: Load, count: int) -> list[Node]:
+    """The first two share a core in the second epoch, so that they can sign a guarantee."""
+    history, nodes = load.cluster.history, load.cluster.nodes
+    verifier = Verifier(load.profile, history.network_id, history.network_json)
+    pair = [*verifier.get_group([verifier.first_record], 0, load.profile.epoch_slots)][:2]
+    others = load.rng.sample(sorted(set(range(len(nodes))) - set(pair)), count - 2)
+    return [nodes[index] for index in pair + others]
+
+
+def replace_with_mocks(load: Load, nodes: list[Node]) -> AbstractContextManager[None]:
+    roster, profile = load.cluster.nodes, load.profile
+    return run_mocks(
+        *(load.cluster, load.trace, {node: roster.index(node) for node in nodes}, roster),
+        seed=load.rng.getrandbits(32),
+        denier_count=len(nodes) if profile.is_control else len(roster) - profile.quorum,
+        fixed_variants=CONTROL_VARIANTS if profile.is_control else None,
+    )
+
+
+def favor_mocks_as_leads(load: Load, nodes: list[Node], rng: random.Random) -> None:
+    """Clients prefer the guarantor that answers first, so this pauses a mock's co-guarantors."""
+    status = load.cluster.run_client_command("status", "--samples", "0", "--groups").result or {}
+    roster = load.cluster.final_nodes
+    groups = [{roster[index] for index in group} for group in status.get("groups", [])]
+    paused = [node for group in groups if group - set(nodes) for node in group & set(nodes)]
+    for _ in range(6):
+        with pause_nodes(paused):
+            load.cluster.sleep_slots(rng.uniform(0.5, 1.5))
+        load.cluster.sleep_slots(0.5)
+
+
+def disturb_real_validators(load: Load, nodes: list[Node], round_count: int) -> None:
+    """While some are absent, every quorum that answers includes the mocks."""
+    cluster, rng = load.cluster, load.create_rng()
+    end_slot = cluster.get_time() + 2.5 * load.profile.epoch_slots
+    with load.repeat_actions((load.builders.import_segment, 3, 2)):
+        while cluster.get_time() < end_slot:
+            favor_mocks_as_leads(load, nodes, rng)
+        for _ in range(round_count):
+            with rng.choice([pause_nodes, kill_nodes])(rng.sample(nodes, rng.randint(1, 3))):
+                cluster.sleep_slots(rng.uniform(4, 22))
+            cluster.sleep_slots(rng.uniform(4, 12))
+
+
+def require_false_messages(load: Load, kinds: Iterable[int]) -> None:
+    for kind in kinds:
+        is_sent = any(name.startswith(f"CE {kind} ") for name in load.trace.false_message_counts)
+        load.record_observation("mocks: each stream carried false messages", is_sent, f"CE {kind}")
+
+
+def lie_with_tolerated_count(load: Load) -> None:
+    """The real validators are a bare quorum. The mocks also answer the final queries."""
+    mocks = choose_colluders(load, load.profile.validator_count - load.profile.quorum)
+    load.exit_stack.callback(require_false_messages, load, REQUIRED_KINDS)
+    load.exit_stack.enter_context(replace_with_mocks(load, mocks))
+    disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
+
+
+def lie_with_a_third(load: Load) -> None:
+    """Every certificate needs a mock. The real validators of their keys return on old disks."""
+    mocks = choose_colluders(load, load.profile.core_count)
+    with replace_with_mocks(load, mocks):
+        disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
+        works = load.builders.find_certified()
+        name = "P2 reads succeed while a third lie"
+        run_concurrently([partial(load.builders.fetch_by_receipt, item, name) for item in works], 8)
+    start_nodes(mocks)
+    require_false_messages(load, REQUIRED_KINDS)
+
+
+def lie_with_retired_keys(load: Load) -> None:
+    """Two mocks are replaced and stay up. Then two further validators become mocks."""
+    cluster, nodes = load.cluster, load.cluster.nodes
+    *retired, first, second = choose_colluders(load, 4)
+    successors = {node: cluster.add_node() for node in retired}
+    cluster.final_nodes = roster = [successors.get(node, node) for node in nodes]
+
+    def is_replaced() -> bool:
+        status = load.get_status()
+        keys = str(status.get("replaced_still_needed")) + str(status.get("replaced_may_stop"))
+        is_complete = not status.get("incomplete_validators", True)
+        return is_complete and all(node.address in keys for node in retired)
+
+    with (
+        replace_with_mocks(load, retired),
+        load.repeat_actions((load.builders.import_segment, 3, 2)),
+    ):
+        cluster.write_desired_state(roster)
+        start_nodes(list(successors.values()))
+        name = "liveness: successors of mocks rebuild their shards"
+        load.record_observation(
+            name, poll_until(is_replaced, HANDOVER_TIMEOUT_SECS), load.get_status()
+        )
+    indices = {node: nodes.index(node) for node in [first, second, *retired]}
+    load.exit_stack.callback(require_false_messages, load, (*REQUIRED_KINDS, 231))
+    load.exit_stack.enter_context(
+        run_mocks(cluster, load.trace, indices, roster, load.rng.getrandbits(32), 4)
+    )
+    disturb_real_validators(load, [node for node in roster if node not in indices], 2)
+
+
+def lie_with_a_quorum(load: Load) -> None:
+    """The control. No promise holds against a quorum, so the check must report violations."""
+    builders, rng = load.builders, load.create_rng()
+    works = [builders.publish_file(rng, core, 0) for core in range(load.profile.core_count)]
+    with replace_with_mocks(load, choose_colluders(load, load.profile.quorum)):
+        load.cluster.sleep_slots(3 * load.profile.window_slots)
+        builders.submit_program(rng, 1)
+        with kill_nodes([node for node in load.cluster.nodes if node.process]):
+            for work in works:
+                builders.list_core(work.core)
+                builders.fetch_selected_file(
+                    work, ["--package", work.result["package_hash"]], FINAL_READ
+                )
