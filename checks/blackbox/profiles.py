@@ -48,6 +48,10 @@ class Profile:
     def window_slots(self) -> int:
         return max(8, self.rotation_slots + 2)
 
+    def get_settled_slot(self, anchor_slot: int) -> int:
+        """Returns the first slot in which no validator accepts a push for `anchor_slot`."""
+        return anchor_slot + self.window_slots + 7 + 1_000 // self.slot_ms + 1
+
     def get_expiry_slot(self, anchor_slot: int) -> int:
         return anchor_slot + self.window_slots + self.retention_slots
 
@@ -91,6 +95,14 @@ PROFILES = {
         Profile("liars", 9, is_scripted=True),
         Profile("liars-third", 9, is_scripted=True),
         Profile("liars-retired", 9, is_scripted=True),
+        Profile(
+            "liars-lottery",
+            9,
+            epoch_slots=56,
+            tickets_per_validator=2,
+            is_scripted=True,
+            has_load=False,
+        ),
         # A quorum of the validators are mocks.
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),
         Profile("years", 6, is_scripted=True),

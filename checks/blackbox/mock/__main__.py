@@ -10,16 +10,19 @@ from pathlib import Path
 from typing import Any
 
 from ..wire import load_key
-from . import chain, guarantor, lead, listings, shards
+from . import chain, guarantor, lead, listings, shards, tickets
 from .coalition import NOT_FOUND, Coalition, Mock, Request
 from .transport import Endpoint, Stream
 
-HANDLERS = chain.HANDLERS | guarantor.HANDLERS | listings.HANDLERS | shards.HANDLERS
+HANDLERS = (
+    chain.HANDLERS | guarantor.HANDLERS | listings.HANDLERS | shards.HANDLERS | tickets.HANDLERS
+)
 SENDERS = (
     chain.send_false_announcements,
     chain.send_false_records,
     lead.send_false_guarantee,
     lead.share_false_bundle,
+    tickets.send_false_tickets,
 )
 UNSUPPORTED = 3
 

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -36,7 +37,7 @@ class Mock:
     endpoint: Endpoint
     may_deny: bool
 
-    @property
+    @cached_property
     def public_key(self) -> bytes:
         return self.key.public_key().public_bytes_raw()
 
@@ -66,7 +67,12 @@ class Coalition:
         # By erasure root and shard index.
         self.shards: dict[tuple[bytes, int], Shard] = {}
         self.forged_roots: set[bytes] = set()
+        # By erasure root, the valid forgeries that were signed before their slot was settled.
+        self.timely_forgeries: dict[bytes, Guarantee] = {}
+        self.groups: dict[tuple[int, int], dict[int, bytes]] = {}
         self.seal_lists: dict[tuple[int, bytes], dict[int, bytes]] = {}
+        # By epoch and ticket.
+        self.ticket_ids: dict[bytes, bytes] = {}
         self.tasks: set[asyncio.Task[None]] = set()
 
     def get_slot(self) -> int:
@@ -129,9 +135,12 @@ class Coalition:
         return self.rng.choice(list(self.guarantees.values())[-60:])
 
     def get_group(self, core: int, slot: int) -> dict[int, bytes]:
-        epoch = slot // self.profile.epoch_slots
-        is_covered = any(epoch in record.epochs for record in self.records)
-        return self.verifier.get_group(self.records, core, slot) if is_covered else {}
+        """The group is empty past the known records."""
+        if slot // self.profile.epoch_slots >= self.records[-1].epochs.stop:
+            return {}
+        if (core, slot) not in self.groups:
+            self.groups[core, slot] = self.verifier.get_group(self.records, core, slot)
+        return self.groups[core, slot]
 
     def find_members(self, core: int, slot: int) -> list[Mock]:
         keys = self.get_group(core, slot).values()
@@ -171,18 +180,27 @@ class Coalition:
         return guarantee
 
     def record_forgery(self, guarantee: Guarantee, state: str) -> None:
-        package = self.packages.get(guarantee.claims.package_hash)
+        claims = guarantee.claims
+        original = self.packages.get(claims.package_hash) or self.guarantees.get(
+            b"\1" + claims.package_hash
+        )
         self.record_event(
             report_hash=format_hex(guarantee.report_hash),
-            package_hash=format_hex(guarantee.claims.package_hash),
+            package_hash=format_hex(claims.package_hash),
             state=state,
-            is_disputing=bool(package and package.claims.context == guarantee.claims.context),
+            is_disputing=bool(
+                original
+                and (original.claims.context, original.claims.core) == (claims.context, claims.core)
+            ),
         )
 
     def forge_valid_guarantee(self, claims: Claims, slot: int) -> Guarantee:
         """Two mocks must guard the core of `claims` in `slot`. The shards are random."""
         signers = [(mock.index, mock) for mock in self.find_members(claims.core, slot)]
-        return self.forge_guarantee(self.attach_shards(claims), slot, signers, WITHHELD)
+        guarantee = self.forge_guarantee(self.attach_shards(claims), slot, signers, WITHHELD)
+        if self.get_slot() < self.profile.get_settled_slot(claims.anchor_slot):
+            self.timely_forgeries[guarantee.claims.erasure_root] = guarantee
+        return guarantee
 
     def attach_shards(self, claims: Claims) -> Claims:
         erasure_root, shards = generate_shards(self.profile, claims, self.rng)

@@ -83,12 +83,14 @@ async def share_false_bundle(coalition: Coalition, mock: Mock) -> None:
         bundle = (
             sign_package(coalition, None, cores[0], imports) + segments[0] + encode_proof(tree, 0)
         )
-    messages = [encode_int(cores[0], 2) + encode_list(mappings), bundle]
+    header = encode_int(cores[0], 2) + encode_int(coalition.profile.validator_count, 2)
+    messages = [header + encode_list(mappings), bundle]
     for address in find_real_guarantors(coalition, cores[0]):
         try:
             replies, reason = await mock.endpoint.send_request(address, 134, messages, 4), 0
         except StreamError as error:
             replies, reason = [], error.reason
+        coalition.record_event(shared_bundle=variant, reason=reason)
         if replies or reason == EXPECTED_REASONS[variant]:
             coalition.record_message(134, variant)
             name = FALSE_TOKEN_REFUSED if variant == "false token" else FALSE_BUNDLE_REFUSED
@@ -123,6 +125,7 @@ async def send_false_guarantee(coalition: Coalition, mock: Mock) -> None:
 
 
 def alter_shards(coalition: Coalition, erasure_root: bytes) -> None:
+    coalition.timely_forgeries.pop(erasure_root, None)
     for index in range(coalition.profile.validator_count):
         shard = coalition.shards[erasure_root, index]
         name = coalition.rng.choice(["bundle_shard", "segment_shards", "justification"])

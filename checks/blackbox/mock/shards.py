@@ -1,5 +1,6 @@
 """False shards, proofs, bundles, segments and assurances."""
 
+from ..scripted.trace import DISTRIBUTED
 from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_compact, encode_int
 from .coalition import NOT_FOUND, Handler, Request
 from .messages import (
@@ -32,6 +33,8 @@ async def falsify_shard(request: Request, erasure_root: bytes, shard_index: int)
     shard = coalition.shards.get((erasure_root, shard_index))
     if shard and erasure_root in coalition.forged_roots:
         request.variant = "shard of no codeword"
+        if guarantee := coalition.timely_forgeries.pop(erasure_root, None):
+            coalition.record_forgery(guarantee, DISTRIBUTED)
         return shard
     if request.variant == "shard of another index" or not shard:
         request.variant = "shard of another index"

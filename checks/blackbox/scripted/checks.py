@@ -15,6 +15,7 @@ from ..package_checks import (
     describe_call,
 )
 from ..receipts import Verifier
+from ..ticket_checks import check_tickets
 from ..verdict import Verdict
 from ..wire import format_hex
 from .trace import DISTRIBUTED, WITHHELD, Forgery, Trace, Work
@@ -67,6 +68,8 @@ def check_trace(history: History, trace: Trace) -> Verdict:
     check_listings(trace, verdict)
     check_followers(trace, verdict)
     check_uniqueness(trace, verdict)
+    if history.profile.tickets_per_validator:
+        check_tickets(history, verdict)
     disputed_hashes = trace.find_disputed_hashes()
     for fetch in trace.fetches:
         evidence = describe_call(fetch.call)

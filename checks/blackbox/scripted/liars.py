@@ -16,6 +16,7 @@ from .turnover import HANDOVER_TIMEOUT_SECS
 
 # The streams on which a run must have sent false messages.
 REQUIRED_KINDS = (134, 135, 138, 200, 203, 205, 206, 207, 208, 209, 211, 214, 215, 224, 232, 234)
+LOTTERY_COUNT = 4
 # What a quorum of mocks answers in the control.
 CONTROL_VARIANTS = {200: "false report", 205: "denial", 206: "valid assurance"}
 CONTROL_VARIANTS |= {208: "empty", 209: "truth", 214: "all excluded", 234: "truth"}
@@ -40,16 +41,18 @@ def replace_with_mocks(load: Load, nodes: list[Node]) -> AbstractContextManager[
     )
 
 
-def favor_mocks_as_leads(load: Load, nodes: list[Node], rng: random.Random) -> None:
-    """Clients prefer the guarantor that answers first, so this pauses a mock's co-guarantors."""
+def submit_through_mocks(load: Load, nodes: list[Node], rng: random.Random) -> None:
+    """Clients prefer the guarantor that answers first, so this pauses a mock's co-guarantors
+    while builders start on each core."""
     status = load.cluster.run_client_command("status", "--samples", "0", "--groups").result or {}
-    roster = load.cluster.final_nodes
+    roster, cores = load.cluster.final_nodes, [*range(load.profile.core_count)] * 2
     groups = [{roster[index] for index in group} for group in status.get("groups", [])]
     paused = [node for group in groups if group - set(nodes) for node in group & set(nodes)]
-    for _ in range(6):
-        with pause_nodes(paused):
-            load.cluster.sleep_slots(rng.uniform(0.5, 1.5))
-        load.cluster.sleep_slots(0.5)
+    with pause_nodes(paused):
+        for core in cores:
+            load.start_task(partial(load.builders.publish_file, load.create_rng(), core, 0))
+        load.cluster.sleep_slots(rng.uniform(2, 4))
+    load.cluster.sleep_slots(2)
 
 
 def disturb_real_validators(load: Load, nodes: list[Node], round_count: int) -> None:
@@ -58,11 +61,12 @@ def disturb_real_validators(load: Load, nodes: list[Node], round_count: int) -> 
     end_slot = cluster.get_time() + 2.5 * load.profile.epoch_slots
     with load.repeat_actions((load.builders.import_segment, 3, 2)):
         while cluster.get_time() < end_slot:
-            favor_mocks_as_leads(load, nodes, rng)
+            submit_through_mocks(load, nodes, rng)
         for _ in range(round_count):
             with rng.choice([pause_nodes, kill_nodes])(rng.sample(nodes, rng.randint(1, 3))):
                 cluster.sleep_slots(rng.uniform(4, 22))
             cluster.sleep_slots(rng.uniform(4, 12))
+    load.join_tasks()
 
 
 def require_false_messages(load: Load, kinds: Iterable[int]) -> None:
@@ -120,6 +124,30 @@ def lie_with_retired_keys(load: Load) -> None:
         run_mocks(cluster, load.trace, indices, roster, load.rng.getrandbits(32), 4)
     )
     disturb_real_validators(load, [node for node in roster if node not in indices], 2)
+
+
+def lie_about_tickets(load: Load) -> None:
+    """Two of nine proxies forward nothing. `check_tickets` judges the pools and outcomes."""
+    cluster, profile = load.cluster, load.profile
+    mocks = choose_colluders(load, profile.validator_count - profile.quorum)
+    nodes = [node for node in cluster.nodes if node not in mocks]
+    with replace_with_mocks(load, mocks):
+        # The real validators of the mocks' keys may have sent tickets in the first epoch.
+        for epoch in range(1, 1 + LOTTERY_COUNT):
+            load.builders.publish_file(load.create_rng(), kill_share=0)
+            for share in (5 / 12 + 0.02, 0.85):
+                cluster.sleep_until((epoch + share) * profile.epoch_slots)
+                run_concurrently(
+                    [partial(load.builders.files.view_lottery, node, epoch + 1) for node in nodes]
+                )
+            views = [view.call.result for view in cluster.history.lottery_views[-len(nodes) :]]
+            own_ids = {ticket["id"] for view in views for ticket in view["own_tickets"]}
+            for view in views:
+                extra_ids = {ticket["id"] for ticket in view["pool"]} - own_ids
+                load.record_observation(
+                    "P4 a pool has only tickets that a sender made", not extra_ids, extra_ids
+                )
+    require_false_messages(load, (131, 132, 220, 221))
 
 
 def lie_with_a_quorum(load: Load) -> None:

@@ -4,7 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
@@ -39,6 +39,16 @@ class Load:
         self.builders = Builders(cluster, trace, Clients(cluster))
         # What a script adds to it lasts until the final queries have been answered.
         self.exit_stack = ExitStack()
+        self.futures: list[Future[object]] = []
+
+    def start_task(self, task: Callable[[], object]) -> None:
+        executor = ThreadPoolExecutor(1)
+        self.futures.append(executor.submit(task))
+        executor.shutdown(wait=False)
+
+    def join_tasks(self) -> None:
+        while self.futures:
+            self.futures.pop().result()
 
     def create_rng(self) -> random.Random:
         return random.Random(self.rng.random())

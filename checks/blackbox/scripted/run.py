@@ -15,6 +15,7 @@ from .clocks import (
     step_clocks_during_stalls,
 )
 from .liars import (
+    lie_about_tickets,
     lie_with_a_quorum,
     lie_with_a_third,
     lie_with_retired_keys,
@@ -48,6 +49,7 @@ SCRIPTS = {
 # These start the load themselves, or have none.
 SEQUENCES = {
     "liars-control": lie_with_a_quorum,
+    "liars-lottery": lie_about_tickets,
     "years": skip_years,
     "quotas": exceed_quotas,
 }

@@ -139,20 +139,23 @@ def delete_files_of_running_validators(load: Load) -> None:
 
 
 def misconfigure_authority(load: Load) -> None:
-    """The authority starts with a wrong key, and then from an old and from a cut records file."""
+    """The authority starts with a wrong key, from a cut records file, and from an old one."""
     cluster = load.cluster
     path = cluster.directory / "authority.key.records"
     backup = path.read_bytes()
     cluster.kill_authority()
     arguments = ["network", "authority", "--network", "network.json", "--once", "--key"]
     check_refusal(load, [*arguments, "builder.key", "--desired-state", "desired-state.toml"], path)
-    for data in (backup, backup[:-7]):
-        cluster.start_authority()
-        cluster.sleep_slots(load.profile.epoch_slots + 2)
-        cluster.kill_authority()
-        path.write_bytes(data)
     cluster.start_authority()
-    wait_for_new_record(load, "from an old or cut records file")
+    wait_for_new_record(load, "after a restart")
+    cluster.kill_authority()
+    path.write_bytes(backup[:-7])
+    check_refusal(
+        load, [*arguments, "authority.key", "--desired-state", "desired-state.toml"], path
+    )
+    path.write_bytes(backup)
+    cluster.start_authority()
+    wait_for_new_record(load, "from an old records file")
 
 
 def wait_for_new_record(load: Load, condition: str) -> None:

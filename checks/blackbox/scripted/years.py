@@ -2,8 +2,9 @@
 
 import signal
 import time
+from functools import partial
 
-from ..cluster import Cluster, start_nodes
+from ..cluster import Cluster, Node, start_nodes
 from ..package_checks import describe_call
 from ..procedures import is_ready
 from ..run import RECOVERY_TIMEOUT_SECS
@@ -17,7 +18,10 @@ from .trace import Trace
 
 AGE_DAYS = 3 * 365
 AUTHORITY_KEY_FILE = "last-authority.key"
-SYNC_TIMEOUT_SECS = 120
+SYNC_TIMEOUT_SECS = 60
+# The retired keys agree that a year has passed, that no record exists and that nothing is stored.
+UNANIMOUS_VARIANTS = {205: "denial", 208: "empty", 209: "a year ahead", 210: "no records"}
+UNANIMOUS_VARIANTS |= {214: "far future", 233: "no records", 234: "a year ahead"}
 
 
 def set_clocks_back(cluster: Cluster) -> None:
@@ -74,9 +78,11 @@ def wait_until_complete(load: Load, condition: str) -> None:
     start = time.monotonic()
     is_satisfied = poll_until(is_complete, SYNC_TIMEOUT_SECS)
     load.trace.figures[f"seconds until complete {condition}"] = time.monotonic() - start
-    load.record_observation(
-        f"liveness: all are complete {condition}", is_satisfied, load.get_status()
+    evidence = (
+        [node.name for node in load.cluster.final_nodes if not is_ready(node)],
+        load.get_status(),
     )
+    load.record_observation(f"liveness: all are complete {condition}", is_satisfied, evidence)
 
 
 def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
@@ -97,21 +103,29 @@ def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
 
 def wipe_validators_beside_retired_keys(load: Load, receipts: list[OldReceipt]) -> None:
     """Mocks hold all but one of the keys in network.json, which every new client asks first."""
-    cluster, builders, rng = load.cluster, load.builders, load.create_rng()
-    roster, threshold = cluster.final_nodes, load.profile.recovery_threshold
+    cluster, roster = load.cluster, load.cluster.final_nodes
     load.check_progress("after years of records")
     indices = {node: index for index, node in enumerate(cluster.nodes[:-KEPT_COUNT])}
-    load.exit_stack.enter_context(
-        run_mocks(cluster, load.trace, indices, roster, rng.getrandbits(32), len(indices))
+    run_retired_keys = partial(
+        run_mocks, cluster, load.trace, indices, roster, denier_count=len(indices)
     )
-    for node in roster[0], roster[-1]:
-        works = builders.find_certified()
-        wipe_node(node)
-        wait_until_complete(load, f"after a wipe of {node.name}")
-        # The successors that are paused leave R validators, among them the wiped one.
-        with pause_nodes(roster[1:-1][: len(roster) - threshold]):
-            for work in rng.sample(works, min(len(works), 6)):
-                builders.fetch_by_receipt(work, "P2 a wiped validator regains its shards")
+    with run_retired_keys(seed=load.rng.getrandbits(32), fixed_variants=UNANIMOUS_VARIANTS):
+        check_wiped_validator(load, roster[-1])
+        with pause_nodes(roster[-KEPT_COUNT:]):
+            cluster.sleep_slots(30)
+        load.check_progress("while retired keys are a year ahead")
+    load.exit_stack.enter_context(run_retired_keys(seed=load.rng.getrandbits(32)))
+    check_wiped_validator(load, roster[0])
     check_old_receipts(load, receipts)
     with pause_nodes(roster[-KEPT_COUNT:]):
         cluster.sleep_slots(30)
+
+
+def check_wiped_validator(load: Load, node: Node) -> None:
+    roster, works = load.cluster.final_nodes, load.builders.find_certified()
+    wipe_node(node)
+    wait_until_complete(load, f"after a wipe of {node.name}")
+    # This leaves R validators, among them the first and the last.
+    with pause_nodes(roster[1:-1][: len(roster) - load.profile.recovery_threshold]):
+        for work in load.rng.sample(works, min(len(works), 6)):
+            load.builders.fetch_by_receipt(work, "P2 a wiped validator regains its shards")
