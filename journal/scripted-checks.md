@@ -22,8 +22,7 @@ it saw few outcomes, and its faults rarely took the quorum away. Its upgrade nev
 | A signal to a PVM worker is never part of a report; no worker outlives its validator | `workers` |
 | Old receipts, data, cursors and clients survive a rolling upgrade | `upgrade` |
 
-It does not check validators that send false messages, which only the simulation and the testbed can make, years of schedule history,
-quotas, or announced addresses. Its networks have 6 to 24 validators.
+[Later profiles](mock-validators.md) check false messages, years of schedule history, quotas and announced addresses. Its networks have 6 to 24 validators.
 
 ## Design
 

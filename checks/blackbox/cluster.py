@@ -43,11 +43,12 @@ class Node:
         self.outage: Outage | None = None
 
     def write_config(self, listen_address: str, public_address: str | None = None) -> None:
-        settings = f'[settings]\npublic_address = "{public_address}"\n' if public_address else ""
+        settings = f'public_address = "{public_address}"\n' if public_address else ""
+        settings += 'shard_relay = "always"\n' if self.cluster.profile.has_relays else ""
         (self.directory / "config.toml").write_text(
             'network_file = "../network.json"\nkey_file = "validator.key"\n'
             f'data_directory = "data"\nlisten_address = "{listen_address}"\n'
-            f'[rpc]\nlisten_address = "{self.address}"\n{settings}'
+            f'[rpc]\nlisten_address = "{self.address}"\n[settings]\n{settings}'
         )
 
     def format_entry(self) -> str:

@@ -31,6 +31,8 @@ class Profile:
     is_scripted: bool = False
     # If false, the script makes all calls itself.
     has_load: bool = True
+    # Small shards go through relays, as in a large network.
+    has_relays: bool = False
 
     @property
     def core_count(self) -> int:
@@ -93,6 +95,7 @@ PROFILES = {
         Profile("overload", 6, slot_ms=1_000, is_scripted=True),
         Profile("workers", 6, is_scripted=True),
         Profile("liars", 9, is_scripted=True),
+        Profile("liars-relays", 9, is_scripted=True, has_relays=True),
         Profile("liars-third", 9, is_scripted=True),
         Profile("liars-retired", 9, is_scripted=True),
         Profile(

@@ -67,6 +67,10 @@ class Shard:
     segment_shards: bytes
     justification: bytes
 
+    def encode_parts(self) -> bytes:
+        parts = [self.bundle_shard, self.segment_shards, self.justification]
+        return b"".join(encode_compact(len(part)) + part for part in parts)
+
 
 def read_context(decoder: Decoder) -> bytes:
     start = decoder.offset

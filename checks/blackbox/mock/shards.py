@@ -1,7 +1,9 @@
 """False shards, proofs, bundles, segments and assurances."""
 
+from dataclasses import replace
+
 from ..scripted.trace import DISTRIBUTED
-from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_compact, encode_int
+from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_int
 from .coalition import NOT_FOUND, Handler, Request
 from .messages import (
     Guarantee,
@@ -93,8 +95,7 @@ async def answer_copy(request: Request) -> None:
             continue
         shard_index = coalition.get_shard_index(guarantee.claims.core, request.mock.index)
         shard = await falsify_shard(request, guarantee.claims.erasure_root, shard_index)
-        parts = [shard.bundle_shard, shard.segment_shards, shard.justification]
-        replies.append(b"\1" + b"".join(encode_compact(len(part)) + part for part in parts))
+        replies.append(b"\1" + shard.encode_parts())
     request.send_reply(*replies)
 
 
@@ -132,6 +133,40 @@ async def answer_push(request: Request) -> None:
     request.send_reply(store_shard(request, guarantee, Shard(*messages[1:4])))
 
 
+def read_shard(decoder: Decoder) -> Shard:
+    return Shard(*[decoder.read_bytes(decoder.read_compact()) for _ in range(3)])
+
+
+async def answer_batch(request: Request) -> None:
+    decoder, replies = Decoder(await request.stream.read_message()), []
+    while decoder.offset < len(decoder.data):
+        guarantee = read_guarantee(decoder)
+        replies.append(guarantee.report_hash + store_shard(request, guarantee, read_shard(decoder)))
+    request.send_reply(encode_list(replies))
+
+
+async def answer_relay(request: Request) -> None:
+    """Gives the members of its row altered shards or none, and answers in their names."""
+    coalition, mock = request.coalition, request.mock
+    guarantee = read_guarantee(Decoder(await request.stream.read_message()))
+    decoder = Decoder(await request.stream.read_message())
+    shards = dict(decoder.read_list(lambda: (decoder.read_int(2), read_shard(decoder))))
+    coalition.add_guarantee(guarantee)
+    assurances = [coalition.sign_assurance(mock, guarantee, index) for index in shards]
+    if request.choose_variant("assurances of the whole row", "full disks") == "full disks":
+        request.send_reply(b"\0" + b"".join(encode_int(index, 2) for index in shards))
+    else:
+        request.send_reply(encode_list(assurances))
+    for index in shards.keys() & coalition.addresses.keys():
+        shard = replace(
+            shards[index], bundle_shard=flip_bit(shards[index].bundle_shard, coalition.rng)
+        )
+        await mock.endpoint.send_messages(
+            coalition.addresses[index], 213, [guarantee.data + shard.encode_parts()]
+        )
+        coalition.record_message(213, "altered shard")
+
+
 async def answer_handover(request: Request) -> None:
     message = await request.stream.read_message()
     request.choose_variant("stores every shard")
@@ -147,6 +182,8 @@ HANDLERS: dict[int, Handler] = {
     **dict.fromkeys([147, 148], answer_cached_data),
     **dict.fromkeys([204, 241], answer_push),
     206: answer_assurance,
+    212: answer_relay,
+    213: answer_batch,
     231: answer_copy,
     235: answer_handover,
 }

@@ -78,7 +78,8 @@ def require_false_messages(load: Load, kinds: Iterable[int]) -> None:
 def lie_with_tolerated_count(load: Load) -> None:
     """The real validators are a bare quorum. The mocks also answer the final queries."""
     mocks = choose_colluders(load, load.profile.validator_count - load.profile.quorum)
-    load.exit_stack.callback(require_false_messages, load, REQUIRED_KINDS)
+    push_kinds = (212, 213) if load.profile.has_relays else (204, 241)
+    load.exit_stack.callback(require_false_messages, load, REQUIRED_KINDS + push_kinds)
     load.exit_stack.enter_context(replace_with_mocks(load, mocks))
     disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
 

@@ -41,6 +41,7 @@ SCRIPTS = {
     "overload": overload_validators,
     "workers": disrupt_workers,
     "liars": lie_with_tolerated_count,
+    "liars-relays": lie_with_tolerated_count,
     "liars-third": lie_with_a_third,
     "liars-retired": lie_with_retired_keys,
     "slips": make_mistakes,
