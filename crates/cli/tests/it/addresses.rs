@@ -1,4 +1,4 @@
-//! Validators that move, DNS names, and the authority's metrics.
+//! Validators that move, DNS names, and the authority's metrics and pending changes.
 
 use std::{fs, net::SocketAddr, sync::Arc};
 
@@ -145,4 +145,30 @@ fn authority_reports_why_it_is_not_ready() {
     workspace.write_file("desired.toml", "validators = 1");
     wait_until(|| get_gauge("desired_state_invalid") == 1.0);
     get_path(address, "/ready").assert_status(503, "desired.toml is invalid");
+}
+
+#[test]
+fn status_shows_a_signed_change_of_the_rollups_before_it_takes_effect() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    let _nodes = [0, 1, 2, 3, 4, 5].map(|index| start_node(&workspace, index, ""));
+    let status = "status --network network.json --samples 0";
+    wait_until_all_answer(&workspace);
+    let before = workspace.run_json(status);
+    assert_eq!(before["pending_rollups"], json!([]));
+
+    let state = fs::read_to_string(workspace.get_path("desired.toml")).unwrap();
+    workspace.write_file("desired.toml", state.replace("cores = [0]", "cores = [1]"));
+    let sign =
+        format!("network authority --network network.json {PLAN} --once --horizon-epochs 99");
+    wait_until(|| workspace.run_command(&sign).status.success());
+    let after = workspace.run_json(status);
+    for (field, core, epoch) in [("rollups", 0, "end_epoch"), ("pending_rollups", 1, "start_epoch")]
+    {
+        let [rollup] = &after[field].as_array().unwrap()[..] else { panic!("{after}") };
+        assert_eq!(
+            [&rollup["core"], &rollup[epoch]],
+            [&json!(core), &before["schedule_end_epoch"]]
+        );
+    }
 }
