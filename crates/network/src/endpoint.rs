@@ -193,6 +193,11 @@ impl Endpoint {
         self.engine.lock().get_send_rate_mbit()
     }
 
+    /// Returns whether any stream has data that waits for the uplink.
+    pub fn has_queued_data(&self) -> bool {
+        self.engine.lock().has_queued_data()
+    }
+
     /// Pings up to `max_count` validators with idle connections, others on each call. Those that do
     /// not answer become unreachable. Without this, only traffic reveals a validator's death.
     pub fn ping_silent_validators(&self, max_count: usize) {

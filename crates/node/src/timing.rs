@@ -25,6 +25,15 @@ pub const STRIPE_OVERLAP: Duration = Duration::from_millis(15);
 /// busy links can cause.
 pub const MIN_COPY_LAG: Duration = Duration::from_millis(50);
 
+// Distribution
+
+/// A healthy co-guarantor signs one round trip after the lead, which is up to this much later.
+pub const MIN_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
+/// The transfer time of one batch of early takeovers, which a guarantee can no longer stop.
+pub const TAKEOVER_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// The time between two checks for an idle uplink. The pacer's burst covers it.
+pub const UPLINK_POLL_INTERVAL: Duration = Duration::from_millis(4);
+
 // Streams
 
 /// How long a peer may take over one message of a request, or to read a reply.

@@ -161,6 +161,10 @@ impl Engine {
         (self.uplink.get_link_rate() / 125_000.0).ceil() as u32
     }
 
+    pub fn has_queued_data(&self) -> bool {
+        !self.scheduler.is_empty()
+    }
+
     fn mark_dirty(&mut self, key: ConnectionKey) {
         if !std::mem::replace(&mut self.connections[key].is_dirty, true) {
             self.dirty_connections.push_back(key);

@@ -25,9 +25,14 @@ const SURPLUS_DIVISOR: usize = 10;
 /// A retry that another signer is expected to make waits this many times longer.
 const BACKUP_RETRY_FACTOR: u32 = 4;
 
+/// Returns how many assurances a guarantor must have or expect: the quorum and its surplus.
+pub fn get_required_count(parameters: &Parameters) -> usize {
+    parameters.quorum() + usize::from(parameters.validator_count).div_ceil(SURPLUS_DIVISOR)
+}
+
 pub struct ScatterPlan {
     quorum: usize,
-    surplus: usize,
+    required_count: usize,
     timing: Timing,
     is_relayed: bool,
     /// The transfer time of half a third. Early shards can answer sooner, but a co-guarantor that
@@ -98,7 +103,7 @@ impl ScatterPlan {
         };
         Self {
             quorum: parameters.quorum(),
-            surplus: usize::from(parameters.validator_count).div_ceil(SURPLUS_DIVISOR),
+            required_count: get_required_count(parameters),
             timing,
             is_relayed,
             min_median_time: third_transfer_time / 2,
@@ -148,7 +153,7 @@ impl ScatterPlan {
         let (urgency, mut takeover_count) = match self.quorum_instant {
             Some(_) => (Urgency::Deferrable, usize::MAX),
             None => {
-                let shortfall = (self.quorum + self.surplus).saturating_sub(expected_count);
+                let shortfall = self.required_count.saturating_sub(expected_count);
                 (Urgency::Critical, shortfall.div_ceil(2))
             }
         };

@@ -94,7 +94,7 @@ impl<'a> Pusher<'a> {
         let parts = [shard.bundle_shard, shard.segment_shards, shard.justification];
         let guarantee = [self.encoded_guarantee.clone()];
         let early_push = self.early_pushes.lock().remove(&holder);
-        if let Some(EarlyPush { mut stream, part_count }) = early_push {
+        if let Some(EarlyPush { mut stream, part_count, .. }) = early_push {
             stream.set_class(class);
             match finish_push(stream, [&parts[part_count..], &guarantee].concat()).await {
                 Ok(assurance) => return self.collect(&[validator], vec![assurance]),

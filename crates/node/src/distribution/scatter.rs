@@ -58,7 +58,8 @@ impl Distributor {
         let start = Instant::now();
         let is_relayed = is_relayed(parameters, self.shard_relay, &guarantee);
         let rows = is_relayed.then(|| Rows::new(parameters));
-        let targets = list_targets(parameters, header.core, group, own_index, rows);
+        let mut targets = list_targets(parameters, header.core, group, own_index, rows);
+        task.early_pushes.claim_targets(&mut targets);
         let third_len = guarantee.get_commitment(parameters).get_shard_len()
             * usize::from(parameters.validator_count / 3);
         let transfer_time = get_transfer_time(third_len, self.link_mbit);

@@ -133,6 +133,7 @@ impl Driver {
                     self.overload.record_cancellation(job.core);
                     return Err(Reason::NoCosigner.retry_after(self.chain.timing.slot).into());
                 }
+                never = self.distributor.take_over_early(&mut scatter_task, &shards) => match never {},
                 never = self.bundles.repeat_shares(job, &bundle, &self.load) => match never {},
             };
             reservation.record_guarantee();

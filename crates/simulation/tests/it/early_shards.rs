@@ -20,6 +20,9 @@ use tokio::time::{Instant, sleep};
 use crate::support::*;
 
 const REFINE_TIME: Duration = Duration::from_secs(2);
+/// Inputs whose bundle shards travel during refine, and after it.
+const LONG_INPUT_LEN: usize = 2_200_000;
+const SHORT_INPUT_LEN: usize = 1_000_000;
 /// The positions of CE 241's messages.
 const BUNDLE_SHARD: usize = 1;
 const SEGMENT_SHARDS: usize = 2;
@@ -29,6 +32,13 @@ type MessageLog = Arc<Mutex<Vec<(Instant, MessageContext)>>>;
 
 /// Returns a package of core 0 with early shards and a slow refine, and a log of all messages.
 fn prepare_slow(cluster: &mut Cluster) -> (Arc<TestPackage>, MessageLog) {
+    prepare_slow_with_len(cluster, LONG_INPUT_LEN)
+}
+
+fn prepare_slow_with_len(
+    cluster: &mut Cluster,
+    input_len: usize,
+) -> (Arc<TestPackage>, MessageLog) {
     let log = MessageLog::default();
     for host in &cluster.hosts {
         let (mut behavior, log) = (host.behavior.lock(), log.clone());
@@ -38,7 +48,7 @@ fn prepare_slow(cluster: &mut Cluster) -> (Arc<TestPackage>, MessageLog) {
             Some(message)
         }));
     }
-    let work = build_work(cluster, 2_200_000);
+    let work = build_work(cluster, input_len);
     (cluster.prepare(0, work), log)
 }
 
@@ -83,6 +93,64 @@ fn bundle_shards_travel_during_refine_and_no_shard_travels_twice() {
         assert_eq!(hosts, list_non_guarantors(cluster, 0));
         assert!(final_times[0] - *early_times.last().unwrap() > REFINE_TIME / 2);
         assert!(list_sent(&log, kind::PUSH_SHARD, 0).1.is_empty());
+    });
+}
+
+/// Certifies a package whose co-guarantors refine for `lateness` longer than its lead. Returns the
+/// lead's messages.
+async fn certify_with_late_signers(
+    cluster: &mut Cluster,
+    input_len: usize,
+    lateness: Duration,
+) -> MessageLog {
+    let (package, log) = prepare_slow_with_len(cluster, input_len);
+    let (client, [lead, co_guarantors @ ..]) = (cluster.create_client(), cluster.get_guarantors(0));
+    cluster.get_host(lead).behavior.lock().on_refine = None;
+    for host in co_guarantors {
+        let mut behavior = cluster.get_host(host).behavior.lock();
+        behavior.on_refine = Some(Arc::new(move || delay_current_job(lateness)));
+        behavior.rewrite = None;
+    }
+    submit_to(&client, lead, &package.signed).await.unwrap();
+    wait_for_all_shards(cluster, &package, 2).await;
+    log
+}
+
+#[test]
+fn waiting_signer_sends_the_other_thirds_before_the_guarantee_and_completes_them() {
+    run(async |cluster| {
+        let log = certify_with_late_signers(cluster, SHORT_INPUT_LEN, REFINE_TIME).await;
+        let [(early_times, mut hosts), (final_times, _)] =
+            [SEGMENT_SHARDS, GUARANTEE].map(|index| list_sent(&log, kind::PUSH_SHARD_EARLY, index));
+        hosts.sort_unstable();
+        assert_eq!(hosts, list_non_guarantors(cluster, 0));
+        assert!(final_times[0] - *early_times.last().unwrap() > REFINE_TIME / 2);
+        assert_eq!(final_times, vec![final_times[0]; hosts.len()]);
+        assert!(list_sent(&log, kind::PUSH_SHARD, 0).1.is_empty());
+    });
+}
+
+#[test]
+fn waiting_signer_takes_over_nothing_from_timely_signers_or_with_long_bundle_shards() {
+    for (input_len, lateness) in [(SHORT_INPUT_LEN, Duration::ZERO), (LONG_INPUT_LEN, REFINE_TIME)]
+    {
+        run(async |cluster| {
+            let log = certify_with_late_signers(cluster, input_len, lateness).await;
+            assert_eq!(list_sent(&log, kind::PUSH_SHARD_EARLY, SEGMENT_SHARDS).1.len(), 2);
+        });
+    }
+}
+
+#[test]
+fn waiting_signer_repeats_only_its_own_third_after_the_early_bytes_have_expired() {
+    run(async |cluster| {
+        let lateness = cluster.parameters().slot_duration() + REFINE_TIME;
+        let log = certify_with_late_signers(cluster, SHORT_INPUT_LEN, lateness).await;
+        let (_, early_hosts) = list_sent(&log, kind::PUSH_SHARD_EARLY, SEGMENT_SHARDS);
+        assert_eq!(early_hosts.len(), 6);
+        let (times, mut hosts) = list_sent(&log, kind::PUSH_SHARD, 0);
+        hosts.truncate(times.partition_point(|&time| time == times[0]));
+        assert_eq!(hosts, early_hosts[..2]);
     });
 }
 
