@@ -58,25 +58,6 @@ pub fn configure_short_lived_allocator() {
     }
 }
 
-/// Maps the pages that the next `len` bytes of large blocks would be the first to touch.
-pub fn prefault_memory(len: usize) {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    static MAPPED_END: AtomicUsize = AtomicUsize::new(0);
-    let Ok(layout) = Layout::from_size_align(len, ARENA_ALIGNMENT) else { return };
-    let Some(block) = allocate_retained(layout) else { return };
-    // SAFETY: the block has this layout. Populating a page of the arena does not change it.
-    unsafe {
-        Allocator.dealloc(block.as_ptr(), layout);
-        for offset in (0..len).step_by(256 << 10) {
-            let chunk = block.as_ptr().add(offset);
-            if MAPPED_END.fetch_max(chunk.addr(), Relaxed) < chunk.addr() {
-                let advice = rustix::mm::Advice::LinuxPopulateWrite;
-                let _ = rustix::mm::madvise(chunk.cast(), 256 << 10, advice);
-            }
-        }
-    }
-}
-
 fn create_arena() {
     let (protection, flags) =
         (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);

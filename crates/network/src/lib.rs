@@ -5,11 +5,6 @@
 //! state machine. Callers see only peers and [`Stream`]s; connections are dialed, probed and
 //! replaced underneath.
 
-static HAS_FEW_ACKS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("X_ACKS").is_ok());
-static HAS_SLAB: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("X_SLAB").is_ok());
-
 mod ack_delay;
 mod config;
 mod congestion;

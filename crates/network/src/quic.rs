@@ -126,12 +126,6 @@ impl QuicSettings {
             .send_window(CONNECTION_WINDOW_BYTES.into())
             .send_fairness(false)
             .congestion_controller_factory(Arc::new(path.clone()));
-        if *crate::HAS_FEW_ACKS {
-            let mut frequency = quinn_proto::AckFrequencyConfig::default();
-            frequency.ack_eliciting_threshold(64u32.into());
-            frequency.max_ack_delay(Some(Duration::from_millis(25)));
-            transport.ack_frequency_config(Some(frequency));
-        }
         self.mtu_cache.configure_transport(&mut transport, &self.config, remote);
         Arc::new(transport)
     }

@@ -4,14 +4,6 @@ use std::time::Duration;
 
 use coreguard_protocol::{Parameters, SCATTER_SLOTS};
 
-/// Returns the experiment's environment variable `name`.
-pub fn get_knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().expect("a knob is a number"))
-}
-
-/// Whether a co-guarantor has signed the package that this validator computes, and has no guarantee.
-pub static IS_AWAITED: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
-
 // Guarantor
 
 /// How long a stream waits for the job that it names, which another stream may be about to create.
@@ -200,7 +192,7 @@ impl Timing {
             prefault_delay: slot / 3,
             commit_interval: match parameters.validator_count {
                 ..MIN_PACED_VALIDATOR_COUNT => Duration::ZERO,
-                _ => MAX_COMMIT_INTERVAL.min(slot / 100).min(Duration::from_millis(get_knob("X_COMMIT", 60))),
+                _ => MAX_COMMIT_INTERVAL.min(slot / 100),
             },
         };
         timing.assert_relations();

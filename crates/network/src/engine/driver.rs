@@ -284,19 +284,7 @@ fn deliver_batches(
 ) -> usize {
     let len = batches.iter().map(|(_, batch)| batch.len()).sum();
     engine.stats.received_bytes += len as u64;
-    thread_local! {
-        static SLAB: std::cell::RefCell<BytesMut> = Default::default();
-    }
-    let mut copies = match *crate::HAS_SLAB {
-        true => SLAB.with_borrow_mut(|slab| {
-            if slab.capacity() < len && !slab.try_reclaim(len) {
-                *slab = BytesMut::with_capacity(len.max(256 << 10));
-            }
-            let rest = slab.split_off(len);
-            std::mem::replace(slab, rest)
-        }),
-        false => BytesMut::with_capacity(len),
-    };
+    let mut copies = BytesMut::with_capacity(len);
     batches.iter().for_each(|(_, batch)| copies.extend_from_slice(batch));
     for &(meta, batch) in batches {
         for original in batch.chunks(meta.stride.max(1)) {

@@ -208,7 +208,7 @@ impl Connection {
         let rtt = self.quic.rtt().max(latest_rtt).min(MAX_RTT);
         let (timeout, action) = match (self.liveness.stage, self.is_established) {
             (Stage::Waiting, true) => {
-                let is_bulk = self.liveness.unanswered_bytes > self.quic.current_mtu().into() && !(*crate::HAS_FEW_ACKS && self.liveness.unanswered_bytes < 90_000);
+                let is_bulk = self.liveness.unanswered_bytes > self.quic.current_mtu().into();
                 let first_ping = match is_bulk {
                     // Acknowledgements of earlier packets do not postpone it.
                     true => {

@@ -155,12 +155,6 @@ impl Committer {
             if requests.is_empty() {
                 return;
             }
-            let hold_end = Instant::now() + std::time::Duration::from_millis(600);
-            while crate::timing::IS_AWAITED.load(std::sync::atomic::Ordering::Relaxed)
-                && Instant::now() < hold_end
-            {
-                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-            }
             limiter.force_charge(Instant::now(), interval);
             let origins = requests.iter().map(|request| request.origin).collect();
             let (arrivals, replies): (Vec<_>, Vec<_>) =

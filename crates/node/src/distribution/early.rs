@@ -121,21 +121,9 @@ impl Distributor {
             task.header.get_part_lens(parameters).unwrap_or_default();
         let shard_len = bundle_shard_len + segment_shards_len;
         // With long bundle shards, a late signer has sent half of its bytes during its refine.
-        if shard_len < MIN_EARLY_LEN || bundle_shard_len >= MIN_EARLY_LEN_BESIDE_REFINE || crate::timing::get_knob("X_STEAL", 1) == 0 {
+        if shard_len < MIN_EARLY_LEN || bundle_shard_len >= MIN_EARLY_LEN_BESIDE_REFINE {
             return pending().await;
         }
-        let is_direct = crate::timing::get_knob("X_SIGNATURE", 0) > 0;
-        let send_justifications = |task: &mut ScatterTask<'_, G>| {
-            for push in task.early_pushes.pushes.values_mut() {
-                if is_direct && push.part_count == 2 {
-                    let index = parameters.get_shard_index(task.header.core, push.validator);
-                    let shard = shards.get_shard(index).expect("every index has a shard");
-                    push.stream.send(shard.justification).now_or_never();
-                    push.part_count = 3;
-                }
-            }
-        };
-        send_justifications(task);
         let third_count = usize::from(parameters.validator_count / 3);
         let shard_time = get_transfer_time(shard_len, self.link_mbit);
         // The own third is leaving meanwhile, and a timely second signer makes any takeover a duplicate.
@@ -164,7 +152,6 @@ impl Distributor {
                         [Some(shard.bundle_shard), Some(shard.segment_shards)]
                     });
                 }
-                send_justifications(task);
                 sleep((shard_time * batch.len() as u32).saturating_sub(UPLINK_POLL_INTERVAL)).await;
             }
             pending::<()>().await
@@ -173,22 +160,6 @@ impl Distributor {
         // The assurers have dropped these bytes, so completing the pushes would repeat them.
         task.early_pushes.pushes.retain(|_, push| !validators.contains(&push.validator));
         pending().await
-    }
-
-    /// Sends the guarantee to the validators whose shards an earlier signer may have sent.
-    pub fn announce_guarantee<G>(&self, task: &ScatterTask<'_, G>, guarantee: Bytes) {
-        let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };
-        for validator in 0..self.chain.parameters().validator_count {
-            let peer = holders.get_validator(validator).to_peer();
-            if !task.group.contains(&validator)
-                && !task.early_pushes.pushes.contains_key(&peer.id.0)
-                && let Some(Ok(mut stream)) =
-                    self.endpoint.open(&peer, 199, TrafficClass::Shards).now_or_never()
-            {
-                stream.send(guarantee.clone()).now_or_never();
-                stream.finish();
-            }
-        }
     }
 
     /// Queues those of `get_rows(shard_index)` that the push to `validator` has not carried.

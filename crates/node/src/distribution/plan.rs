@@ -260,9 +260,6 @@ impl ScatterPlan {
             (Some(push_start), _) => push_start,
             (None, _) if state.attempt_count > 0 => return Some(self.start),
             (None, Presence::Absent) => return Some(self.start),
-            (None, Presence::Unsigned) if crate::timing::get_knob("X_SOON", 0) > 0 => {
-                return Some(self.start + Duration::from_millis(crate::timing::get_knob("X_SOON", 0)));
-            }
             (None, Presence::Unsigned) => {
                 return Some(self.median_instant? + self.timing.forward_delay);
             }

@@ -95,26 +95,7 @@ impl Driver {
     }
 
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
-        if crate::timing::get_knob("X_COLD", 0) > 0 {
-            let len = job.claim.memory_len * 5 / 4;
-            let prefault = move || coreguard_coding::prefault_memory(len);
-            let pool = coreguard_runtime::Pool::Background;
-            self.supervisor.spawn("prefault", coreguard_runtime::run_blocking(pool, prefault));
-        }
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
-        {
-            // Reproduces the spread of real machines, equally in every run.
-            static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-            let count = COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            let seed = count * 1024 + u64::from(job.assignment.own_index);
-            let mut rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(seed);
-            let uniform: f64 = rand::Rng::random_range(&mut rng, 0.01..1.0);
-            let [mean, tail] = ["X_LATE", "X_TAIL"]
-                .map(|name| std::time::Duration::from_millis(crate::timing::get_knob(name, 0)));
-            if !job.get_timeline().is_lead {
-                tokio::time::sleep(mean.mul_f64(-uniform.ln()) + tail * u32::from(count % 4 == 1)).await;
-            }
-        }
         let bundle = job.update(JobState::begin_computation);
 
         let reservation = self.scheduler.reserve(job.claim);
@@ -127,18 +108,6 @@ impl Driver {
         };
         let ComputedReport { report, exports, shards } = tokio::select! {
             biased;
-            never = async {
-                use std::sync::atomic::Ordering::Relaxed;
-                let count_signers = |state: &JobState| {
-                    job.assignment.group.iter().filter_map(|&index| state.get_signature(index)).count()
-                };
-                job.wait_until(|state| count_signers(state) > 0).await;
-                crate::timing::IS_AWAITED.store(crate::timing::get_knob("X_HOLD", 0) > 0, Relaxed);
-                let guard = scopeguard::guard((), |()| crate::timing::IS_AWAITED.store(false, Relaxed));
-                job.wait_until(|state| count_signers(state) > 1).await;
-                drop(guard);
-                std::future::pending::<std::convert::Infallible>().await
-            } => match never {},
             // The co-guarantors have made the package available.
             () = job.collector.wait_until_settled() => return Ok(()),
             refusal = self.wait_for_cancellation(job, &reservation) => {
@@ -154,9 +123,6 @@ impl Driver {
         let expiry_slot = self.chain.parameters().get_expiry_slot(job.package.anchor_slot());
         self.custody.cache.insert(bundle.encoded().clone(), exports, &shards, expiry_slot);
 
-        let is_second_signer = job.read(|state| {
-            state.guarantee().is_none() && state.select_signatures(report_hash).is_some()
-        });
         let guarantee_and_scatter = async {
             let guarantee = tokio::select! {
                 biased;
@@ -175,9 +141,6 @@ impl Driver {
                 return Err(RequestError::from_local(
                     "both co-guarantors signed a different report",
                 ));
-            }
-            if is_second_signer && crate::timing::get_knob("X_SIGNATURE", 0) > 0 {
-                self.distributor.announce_guarantee(&scatter_task, guarantee.encode());
             }
             Ok(self.distributor.scatter(scatter_task, guarantee, shards).await?)
         };

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Ranges of ranks by latency minus `refine_ms`, in percent.
-const BANDS: [(&str, Range<usize>); 2] = [("all", 0..100), ("worst", 75..100)];
+const BANDS: [(&str, Range<usize>); 2] = [("median", 40..60), ("slowest 2%", 98..100)];
 
 /// Means over one band of one class's packages. The seven durations add up to `latency_ms`.
 #[derive(Clone, Debug, Serialize)]

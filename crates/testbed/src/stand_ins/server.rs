@@ -54,36 +54,9 @@ impl StandIns {
         }
         stream.set_dormant(kind == kind::PUSH_SHARD_EARLY);
         let (mut request, mut arrival_times) = (Vec::new(), Vec::new());
-        type Announcements = std::collections::BTreeMap<(ValIndex, [u8; 32]), Arc<tokio::sync::SetOnce<Bytes>>>;
-        static ANNOUNCEMENTS: parking_lot::Mutex<Announcements> = parking_lot::Mutex::new(Announcements::new());
-        let get_entry = |hash| ANNOUNCEMENTS.lock().entry((member.index, hash)).or_default().clone();
-        loop {
-            let entry = (kind == kind::PUSH_SHARD_EARLY && request.len() == 4).then(|| {
-                let header: &Bytes = &request[0];
-                get_entry(*header.first_chunk().expect("a header starts with the hash"))
-            });
-            let announcement = async {
-                match entry {
-                    Some(entry) => entry.wait().await.clone(),
-                    None => std::future::pending().await,
-                }
-            };
-            let (message, is_last) = tokio::select! {
-                message = stream.receive_optional(usize::MAX) => (message?, false),
-                guarantee = announcement => (Some(guarantee), true),
-            };
-            let Some(message) = message else { break };
+        while let Some(message) = stream.receive_optional(usize::MAX).await? {
             request.push(message);
             arrival_times.push(get_timestamp());
-            if is_last {
-                break;
-            }
-        }
-        if kind == 199 {
-            let guarantee = VerifiedGuarantee::decode_trusted(&request[0]).expect("it is valid");
-            let _ = get_entry(guarantee.report().package_spec.hash.0).set(request[0].clone());
-            stream.finish();
-            return Ok(());
         }
         if is_data_request(kind)
             && self.list_faults(member.index, 0.0).any(|fault| fault == FaultKind::Mute)
@@ -102,7 +75,6 @@ impl StandIns {
                 stream.set_class(TrafficClass::Critical);
                 stream.send_all(messages).await?;
                 stream.finish();
-                while stream.receive_optional(usize::MAX).await?.is_some() {}
             }
             Err(Ok(reason)) => stream.reset(Refusal::from(reason).to_stream_code()),
             Err(Err(error)) => {
