@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from ..scripted.trace import DISTRIBUTED
-from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_int
+from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_int, encode_list
 from .coalition import NOT_FOUND, Handler, Request
 from .messages import (
     Guarantee,
