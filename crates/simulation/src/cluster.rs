@@ -223,6 +223,11 @@ impl Cluster {
     pub async fn start_node(&mut self, index: HostIndex) -> Result<(), StartError> {
         self.kill([index]);
         sleep(RESTART_DELAY).await;
+        let is_behind = |host: &&Host| host.clock.now() < self.network_clock.now();
+        if self.hosts.iter().filter(is_behind).count() >= self.parameters().confirmation_threshold()
+        {
+            self.observer.allow_old_floors();
+        }
         let host = &mut self.hosts[usize::from(index)];
         host.start_count += 1;
         host.is_killed = Arc::default();

@@ -103,6 +103,17 @@ impl Cluster {
         self.find_missing_shards(index, packages).is_empty()
     }
 
+    /// Returns how many of `guarantees` the disk of host `index` has.
+    pub(crate) fn count_stored<'a>(
+        &self,
+        index: HostIndex,
+        guarantees: impl Iterator<Item = &'a coreguard_protocol::VerifiedGuarantee>,
+    ) -> usize {
+        let store = self.open_disk_copy(index).expect("the node has opened the same disk");
+        let find = |report_hash| store.find(Key::Report(report_hash)).unwrap_or_default();
+        guarantees.filter(|guarantee| !find(guarantee.report_hash().0).is_empty()).count()
+    }
+
     /// Reports each retained package that host `index` assured and whose shard its disk lacks.
     pub fn check_assurances(&self, index: HostIndex) {
         let mut packages = self.observer.list_assured(index);

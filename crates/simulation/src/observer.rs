@@ -50,6 +50,11 @@ struct State {
     assurances: BTreeMap<(HostIndex, WorkPackageHash), bool>,
     /// The validator indices that have ever replied with an assurance of each package.
     assurers: BTreeMap<WorkPackageHash, BTreeSet<ValIndex>>,
+    /// The packages that a quorum of them had assured before their slot was settled.
+    timely_packages: BTreeSet<WorkPackageHash>,
+    /// Whether a process has started while more than a third of the wall clocks were behind the
+    /// network's time. A quorum can then agree on floors from disks, which are up to a slot old.
+    has_old_floors: bool,
     /// When a fault last damaged each shard.
     damage_times: BTreeMap<(HostIndex, WorkPackageHash), Instant>,
     violations: Vec<Violation>,
@@ -100,6 +105,15 @@ impl Observer {
     /// Returns the number of validator indices that have ever replied with an assurance of `package`.
     pub fn count_assurers(&self, package: &TestPackage) -> usize {
         self.state.lock().assurers.get(&package.hash()).map_or(0, BTreeSet::len)
+    }
+
+    /// Returns whether a quorum had replied with assurances of `package` before its slot was settled.
+    pub(crate) fn is_timely(&self, package: &TestPackage) -> bool {
+        self.state.lock().timely_packages.contains(&package.hash())
+    }
+
+    pub(crate) fn allow_old_floors(&self) {
+        self.state.lock().has_old_floors = true;
     }
 
     /// Returns the packages that `host` has assured since it last lost data.
@@ -220,6 +234,14 @@ impl Probe {
             damage_time.is_none_or(|time| time.elapsed() > Duration::from_millis(MAX_SHORT_JOB_MS));
         state.assurances.insert((self.host, package), is_binding);
         state.assurers.entry(package).or_default().insert(self.validator);
+        let parameters = self.observer.schedule.parameters();
+        let is_timely = state.packages.get(&package).is_some_and(|package| {
+            parameters.get_slot(self.network_clock.now())
+                < parameters.get_settled_slot(package.signed.anchor_slot)
+        });
+        if is_timely && state.assurers[&package].len() >= parameters.quorum() {
+            state.timely_packages.insert(package);
+        }
     }
 
     /// A package has one correct report, so signing only correct ones implies signing only one.
@@ -245,13 +267,15 @@ impl Probe {
             });
             window.contains(&slot) && index.is_some()
         };
-        // A validator whose wall clock is behind follows its floor, which is within the skew. If
-        // most floors come from disks, they are up to a slot older.
+        // A validator whose wall clock is behind follows its floor, which is within the skew.
+        let floor_age = match self.observer.state.lock().has_old_floors {
+            true => schedule.parameters().slot_duration(),
+            false => Duration::ZERO,
+        };
         let (wall_time, network_time) = (self.clock.now(), self.network_clock.now());
         let [first_slot, slot] = match wall_time < network_time {
             true => [
-                wall_time
-                    .max(network_time - MAX_CLOCK_SKEW - schedule.parameters().slot_duration()),
+                wall_time.max(network_time - MAX_CLOCK_SKEW - floor_age),
                 network_time + MAX_CLOCK_SKEW,
             ],
             false => [wall_time; 2],

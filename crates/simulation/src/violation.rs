@@ -28,6 +28,8 @@ pub enum Violation {
     FalseStatus { package: WorkPackageHash, cause: String },
     #[error("P2: host {host} may stop, but its successor lacks the shard of package {}", to_hex(.package))]
     FalseRelease { host: HostIndex, package: WorkPackageHash },
+    #[error("host {host} stores {count} reports of one group, whose quota is {quota}")]
+    ExceededQuota { host: HostIndex, count: usize, quota: usize },
     #[error("follow is wrong about report {}: {cause}", to_hex(.report))]
     FalseFollow { report: WorkReportHash, cause: &'static str },
     #[error("the audit of honest package {} failed: {cause}", to_hex(.package))]

@@ -148,7 +148,7 @@ fn is_late(cluster: &Cluster, anchor_slot: Slot) -> bool {
         <= cluster.get_slot()
 }
 
-fn draw_pair(cluster: &mut Cluster, hosts: &[HostIndex], slot: Slot) -> Option<Pair> {
+pub fn draw_pair(cluster: &mut Cluster, hosts: &[HostIndex], slot: Slot) -> Option<Pair> {
     let pairs: Vec<_> = (hosts.iter())
         .flat_map(|&first| hosts.iter().map(move |&second| [first, second]))
         .filter(|&pair| pair[0] < pair[1] && cluster.find_core(pair, slot).is_some())

@@ -1,6 +1,7 @@
 //! Sequences of faults that independent draws would almost never produce. Each draws its own hosts,
 //! order and durations.
 
+use bytes::Bytes;
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{
     Slot, codec,
@@ -78,14 +79,19 @@ async fn request_signature(
     signer: HostIndex,
     package: &TestPackage,
 ) {
+    let messages = build_share(package);
+    FaultyPeer::start(cluster, sharer).send_request(signer, kind::SHARE_BUNDLE, messages).await;
+    cluster.restart([sharer]).await;
+}
+
+/// Returns the messages of CE 134.
+pub fn build_share(package: &TestPackage) -> Vec<Bytes> {
     let header = ShareHeader {
         core: package.signed.core,
         shard_count: package.report.package_spec.erasure_shards,
         mappings: package.bundle.mappings().clone(),
     };
-    let messages = vec![codec::encode(&header), package.bundle.encoded().clone()];
-    FaultyPeer::start(cluster, sharer).send_request(signer, kind::SHARE_BUNDLE, messages).await;
-    cluster.restart([sharer]).await;
+    vec![codec::encode(&header), package.bundle.encoded().clone()]
 }
 
 /// Takes packages to P2's bound: a bare quorum assures them, and the unreliable third loses its

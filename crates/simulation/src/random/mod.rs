@@ -5,6 +5,7 @@ mod collusion;
 mod episodes;
 mod false_messages;
 mod faults;
+mod faulty_guarantors;
 mod follower;
 mod history;
 mod reads;
@@ -59,6 +60,12 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             Turnover::LongHistory => history::run(cluster, &mut workload).await,
         };
         let mut injector = FaultInjector::new(cluster);
+        if cluster.rng.random_ratio(1, 4) {
+            faulty_guarantors::forward_false_assurances(cluster, &mut workload, &injector).await;
+        }
+        if cluster.rng.random_ratio(1, 10) {
+            faulty_guarantors::exceed_quota(cluster, &mut workload, &injector).await;
+        }
         if cluster.rng.random_ratio(1, 6) {
             episodes::correct_all_clocks(cluster, &mut workload, &mut injector).await;
         }
@@ -88,10 +95,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         check_recovery(cluster, &mut workload).await;
         let followed_count = follower.check_complete(cluster, &workload).await;
         workload.check_final_failures(cluster, &follower);
-        // A withheld guarantee can stay undecided, and a predecessor must then keep its shard.
-        if injector.collusion.withheld.is_empty() {
-            retirement::wait_until_released(cluster, &mut workload).await;
-        }
+        retirement::wait_until_released(cluster, &mut workload, &injector.withheld_packages).await;
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
         cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;

@@ -226,7 +226,9 @@ impl Workload {
     /// Returns the retained packages that were certified before their slot was sealed.
     pub fn list_timely(&self, cluster: &Cluster) -> Vec<Arc<TestPackage>> {
         let mut packages = self.list_retained(cluster, 0);
-        packages.retain(|package| !self.late_receipts.contains(&package.hash()));
+        packages.retain(|package| {
+            !self.late_receipts.contains(&package.hash()) || cluster.observer.is_timely(package)
+        });
         packages
     }
 
