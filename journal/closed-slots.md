@@ -96,6 +96,7 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
 - A report that a third or more hold, and that gets no certificate, was never excluded by a quorum.
   [Withdrawal](withdrawal.md) decides it, and changes the first two rows of the table.
 - An exclusion needs a disk that accepts writes. With a third of the disks full, nothing expires.
+- A full set of unsure reports kept a slot open, and that kept them from being asked about again. Each failed round now does.
 - A liar can send 2 MiB of lists per round. A reader keeps at most 64 MiB of the lists that a third or fewer have sent.
 - The Python client's `list_packages` still merges 16 listings for old slots. Its follower and its
   `ExpiredError` use seals.

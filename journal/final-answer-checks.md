@@ -39,3 +39,16 @@ Seed numbers name other runs after any change of the protocol, so the tests in t
 
 Two of my own checks were too strict: a release cannot be required while a withheld report is undecided (271), and a claim to be
 complete does not cover a later certificate (485).
+
+## Later additions
+Two episodes of faulty guarantors (`random/faulty_guarantors.rs`) cover two of the faults that it had not found. In one build without the
+audit of forwarded assurances and without the quota of a round, 8 of seeds 0 to 59 failed on the first (of 18 that drew it), and 2 on the
+second (of 3). The skipped page stays a behaviour test: it needs 42 validators, and the sampling that had the fault no longer exists.
+
+Three checks were weaker than they had to be.
+
+| Check | Before | Now |
+|---|---|---|
+| A signer was current | One more slot for any host whose wall clock is behind | Only after a start with more than a third of the clocks behind, when floors come from disks |
+| A complete history | Omitted a package whose first *receipt* was late | Omits it only if no quorum had assured it in time either. A validator may rightly have excluded that one. |
+| A replaced validator is released | Skipped if any guarantee was withheld | Always made, except for a host with a shard of a report that [liars have split](withdrawal.md#what-remains) |
