@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 from harness import Deployment, start_devnet
 
-from coreguard import Client, Cursor, Journal, Receipt
+from coreguard import Client, Cursor, Journal, Receipt, UnavailableError
 
 
 def set_clock_behind(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -47,3 +47,17 @@ async def test_clock_ahead_by_more_than_retention_skips_no_package(
             assert [each.guarantee.report for each in await client.list_packages(0)] == [report]
             follower = client.follow_packages(Cursor.create(devnet.network, [0]))
             assert (await anext(follower)).report == report
+
+
+async def test_listing_beyond_the_known_schedule_needs_every_validator(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
+        async with Client(devnet.network) as client, asyncio.timeout(90):
+            report = (await client.submit_package(devnet.build_package(0, b"ended"))).report
+            clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 365 * 86_400 * 10**9)
+            monkeypatch.setattr("coreguard.network.time", clock)
+            assert [each.guarantee.report for each in await client.list_packages(0)] == [report]
+            devnet.kill_validators([0])
+            with pytest.raises(UnavailableError, match="no known schedule record"):
+                await client.list_packages(0)

@@ -19,9 +19,9 @@ impl Client {
     /// Succeeds once a quorum of synced validators says that it retains no guarantee for `key`.
     ///
     /// Any quorum includes an honest assurer of each certified package. [`Error::NotFound`] rests on
-    /// only a third of the validators, and an expiry on the local clock.
+    /// two thirds of the validators, and an expiry on the local clock.
     pub async fn confirm_absence(&self, key: GuaranteeKey) -> Result<(), Error> {
-        let (epoch, quorum) = (self.fetch_latest_epoch().await?, self.parameters().quorum());
+        let (epoch, quorum) = (self.fetch_confirmed_epoch().await?, self.parameters().quorum());
         let validators = epoch.roster().validators.iter();
         let answers = Fanout::all(validators.map(|validator| self.is_denied_by(validator, key)));
         let actual = answers.filter(|&is_denied| ready(is_denied)).take(quorum).count().await;

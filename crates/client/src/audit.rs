@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ChainView, Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
     messages::GuaranteeKey,
@@ -95,7 +94,7 @@ impl Client {
             package.context.prerequisites.iter().copied().map(GuaranteeKey::Package);
         let imports = package.import_specs().map(|import| import.root.into());
         let keys = Vec::from_iter(imports.chain(prerequisites).collect::<BTreeSet<_>>());
-        let found = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await;
+        let found = self.look_up_keys(&keys).await;
 
         // Guarantors accept only retained dependencies. The extra slot covers clock skew.
         let [oldest_accepted, oldest_retained] =

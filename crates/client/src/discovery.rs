@@ -28,6 +28,27 @@ impl Client {
         self.fetch_epochs_since(self.get_current_slot()).await
     }
 
+    /// As [`Self::fetch_latest_epoch`], for a final answer or a time. Replaced validators can hide the
+    /// later records, so the schedule has ended only if every validator of its last record says so.
+    pub(crate) async fn fetch_confirmed_epoch(&self) -> Result<Arc<Epoch>, Error> {
+        loop {
+            let (index, epoch) = (self.get_current_epoch_index(), self.fetch_latest_epoch().await?);
+            let epochs = index..index.saturating_add(1);
+            let missing = self.schedule.find_missing(epochs.clone());
+            let Some(request) = missing.filter(|_| epoch.index() < index) else {
+                return Ok(self.schedule.get_latest_epoch(index.max(epoch.index())));
+            };
+            let ask = async |validator: &Validator| {
+                self.schedule_fetcher.fetch_page(&validator.to_peer(), request).await.is_ok()
+            };
+            let has_answered = join_all(epoch.roster().validators.iter().map(ask)).await;
+            if self.schedule.find_missing(epochs) == missing {
+                let error = Error::UnknownEpoch { epoch: index, end_epoch: epoch.index() + 1 };
+                return if has_answered.contains(&false) { Err(error) } else { Ok(epoch) };
+            }
+        }
+    }
+
     /// As [`Self::fetch_latest_epoch`], and also fetches the records from `first_slot` on, which
     /// name the signers and every holder of a package that is anchored there.
     pub(crate) async fn fetch_epochs_since(&self, first_slot: Slot) -> Result<Arc<Epoch>, Error> {

@@ -35,7 +35,7 @@ impl Listing<'_> {
     pub async fn run(self, anchor_slots: Range<Slot>) -> Result<Vec<VerifiedGuarantee>, Error> {
         let Self { client, core, .. } = self;
         client.check_core(core)?;
-        let (parameters, epoch) = (client.parameters(), client.fetch_latest_epoch().await?);
+        let (parameters, epoch) = (client.parameters(), client.fetch_confirmed_epoch().await?);
         let (slot, max_slots) =
             (client.get_current_slot(), ListRequest::get_max_core_slots(parameters));
         let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));

@@ -4,7 +4,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW, Validator};
+use coreguard_protocol::{ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, Validator};
 use coreguard_request::methods::GetNetworkTime;
 use coreguard_runtime::{Clock, TokioClock};
 
@@ -22,7 +22,9 @@ impl Client {
     pub async fn sync_clock(&self) -> bool {
         let epoch = self.fetch_latest_epoch().await;
         let epoch = epoch.unwrap_or_else(|_| self.schedule.get_latest_epoch(EpochIndex::MAX));
-        let peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+        let list_peers = |epoch: &Epoch| {
+            Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer))
+        };
         let fetch_floor = |peer| async move {
             let floor_ms = match self.call::<GetNetworkTime>(peer, &()).await {
                 Ok(time) => time.floor_ms,
@@ -33,11 +35,12 @@ impl Client {
             Some(TokioClock::new(Duration::from_millis(floor_ms)))
         };
         let is_ahead = |floor: &TokioClock| floor.now() > self.clock.now() + MAX_CLOCK_SKEW;
-        let sample = self.recovery.ask_sample(peers.clone(), SAMPLE_SIZE, fetch_floor).await;
+        let sample = self.recovery.ask_sample(list_peers(&epoch), SAMPLE_SIZE, fetch_floor).await;
         if !sample.iter().any(is_ahead) {
             return false;
         }
-        let parameters = self.parameters();
+        let Ok(epoch) = self.fetch_confirmed_epoch().await else { return false };
+        let (parameters, peers) = (self.parameters(), list_peers(&epoch));
         let mut floors = self.recovery.ask_sample(peers, parameters.quorum(), fetch_floor).await;
         floors.sort_by_cached_key(|floor| Reverse(floor.now()));
         let floor = floors.get(parameters.confirmation_threshold() - 1).copied();

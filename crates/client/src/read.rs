@@ -43,12 +43,32 @@ impl Client {
 
     /// Returns the one or more guarantees that `key` names.
     async fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, Error> {
-        self.fetch_latest_epoch().await?;
-        let guarantees = self.recovery.find_guarantees(&[key], TrafficClass::Reads).await?.concat();
+        let guarantees = self.look_up_keys(&[key]).await?.concat();
         match (key, guarantees.len()) {
             (_, 0) => Err(Error::NotFound(key)),
             (GuaranteeKey::Package(package_hash), 2..) => Err(Error::Disputed(package_hash)),
             _ => Ok(guarantees),
+        }
+    }
+
+    /// Returns the guarantees that match each of `keys`. Only the current validators can deny a key.
+    pub(crate) async fn look_up_keys(
+        &self,
+        keys: &[GuaranteeKey],
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        loop {
+            let epoch = self.fetch_latest_epoch().await?;
+            let is_current = epoch.index() == self.get_current_epoch_index();
+            let found = self.recovery.find_guarantees(keys, TrafficClass::Reads).await?;
+            let is_retained = |guarantee: &VerifiedGuarantee| {
+                !guarantee.is_expired(self.parameters(), self.get_current_slot())
+            };
+            if is_current
+                || found.iter().all(|guarantees| guarantees.iter().any(is_retained))
+                || Box::pin(self.fetch_confirmed_epoch()).await?.index() == epoch.index()
+            {
+                return Ok(found);
+            }
         }
     }
 

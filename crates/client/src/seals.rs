@@ -15,7 +15,7 @@ impl Client {
         min_count: usize,
         is_sufficient: impl Fn(&SealTally) -> bool,
     ) -> Result<SealTally, Error> {
-        let epoch = self.fetch_latest_epoch().await?;
+        let epoch = self.fetch_confirmed_epoch().await?;
         let reader = SealReader::new(&self.endpoint, TrafficClass::Reads, self.parameters(), scope);
         let mut queries = Vec::new();
         for validator in self.shuffle_validators() {

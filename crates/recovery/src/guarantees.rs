@@ -164,10 +164,10 @@ impl Recovery {
         if is_random {
             holders.shuffle(&mut self.inner.state.lock().rng);
         }
-        let is_settled = |search: &Search| search.is_settled(self.count_required_denials());
+        let is_settled = |search: &Search| self.is_settled(search);
         let (settle_time, deadline) = (started_at + UNKNOWN_DELAY, started_at + TIMEOUT);
-        // Faulty peers can deny first, so a poll waits for twice the required denials.
-        let max_answer_count = 2 * self.count_required_denials();
+        // Faulty peers can deny first, so a poll waits for twice the required answers.
+        let max_answer_count = 2 * self.count_required_answers();
         let create_options = |max_answer_count| {
             let settle_time = Instant::now() + UNKNOWN_DELAY;
             PollOptions { class, is_random, max_answer_count, settle_time, deadline }
@@ -200,7 +200,14 @@ impl Recovery {
             let deadline = Instant::now() + TIMEOUT;
             let options =
                 PollOptions { is_random: false, deadline, ..create_options(max_answer_count) };
+            let responders = Vec::from_iter(searches.iter().map(|each| each.responders.clone()));
             self.poll_peers(searches, holders, options).await;
+            // A replaced key can supply a guarantee, but its denial binds nobody.
+            for (search, responders) in searches.iter_mut().zip(responders) {
+                if !search.has_retained {
+                    search.responders = responders;
+                }
+            }
         }
         for search in searches.iter().filter(|search| !search.has_final_answer()) {
             // A peer that withholds the record for its own guarantee must not veto a verified one.
@@ -225,14 +232,30 @@ impl Recovery {
         Ok(holders.split_off(parameters.validator_count.into()))
     }
 
-    /// If more validators lack a guarantee than are outside a quorum, it has no certificate.
-    pub(crate) fn count_required_denials(&self) -> usize {
+    /// Returns how many validators must answer before a key is unknown. Any two thirds include an
+    /// honest holder of each certified package.
+    fn count_required_denials(&self) -> usize {
+        match self.inner.local {
+            Some(_) => self.count_required_answers(),
+            None => self.parameters().two_thirds(),
+        }
+    }
+
+    /// Returns how many validators must answer before a key that was found stops being looked up.
+    fn count_required_answers(&self) -> usize {
         let threshold = self.parameters().confirmation_threshold();
         if self.inner.local.is_some() {
             threshold.min(MAX_VALIDATOR_DENIAL_COUNT)
         } else {
             threshold
         }
+    }
+
+    pub(crate) fn is_settled(&self, search: &Search) -> bool {
+        search.is_settled(match search.has_retained {
+            true => self.count_required_answers(),
+            false => self.count_required_denials(),
+        })
     }
 
     pub(crate) fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {

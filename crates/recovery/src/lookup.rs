@@ -46,7 +46,7 @@ pub(crate) struct PollOptions {
     /// The poll ends for a key that this many validators, or two thirds, have answered without a
     /// retained guarantee.
     pub max_answer_count: usize,
-    /// From this time on, it also ends once each key has had `Recovery::count_required_denials` answers.
+    /// From this time on, it also ends once `Recovery::is_settled` holds for each key.
     pub settle_time: Instant,
     pub deadline: Instant,
 }
@@ -228,9 +228,7 @@ impl<'a> Collector for Poll<'a> {
                 && search.responders.len() < thresholds.pending_count
         };
         (self.searches.iter())
-            .all(|search| {
-                search.is_settled(self.recovery.count_required_denials()) && !is_backlogged(search)
-            })
+            .all(|search| self.recovery.is_settled(search) && !is_backlogged(search))
             .then_some(self.options.settle_time)
     }
 

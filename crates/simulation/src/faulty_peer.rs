@@ -221,6 +221,9 @@ impl Responder {
                 first_signable_anchor: Some(0),
                 first_synced_anchor: 0,
             })],
+            kind::GET_SCHEDULE_RANGE => {
+                vec![self.schedule.encode_page(&codec::decode(request).ok()?)]
+            }
             kind::GET_NETWORK_TIME => {
                 let time_ms = self.clock.now().as_millis() as u64;
                 vec![codec::encode(&NetworkTime { time_ms, floor_ms: time_ms })]

@@ -3,11 +3,12 @@
 Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 """
 
+from collections.abc import Sequence
 from contextlib import aclosing
 
 from .codec import decode_exact
 from .errors import UnavailableError
-from .lookup import request_node_status
+from .lookup import fetch_confirmed_validators, request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms
 from .peers import Peers
 from .transport import Connection
@@ -31,6 +32,8 @@ async def sync_clock(peers: Peers) -> bool:
             else:
                 other_count += 1
             if len(later_offsets_ms) > parameters.max_faulty_count:
+                if not await _is_roster_confirmed(peers, validators):
+                    break
                 parameters.set_floor_offset(min(later_offsets_ms))
                 return True
             if other_count >= len(later_offsets_ms) + _DECISIVE_MARGIN:
@@ -41,7 +44,7 @@ async def sync_clock(peers: Peers) -> bool:
 async def fetch_confirmed_slot(peers: Peers) -> int:
     """Returns a slot that an honest validator and the local clock have both reached."""
     parameters, times_ms = peers.network.parameters, []
-    validators = await peers.fetch_current_validators()
+    validators = await fetch_confirmed_validators(peers)
     statuses = peers.poll_pooled(validators, request_node_status, parameters.quorum)
     async with aclosing(statuses):
         async for status in statuses:
@@ -52,6 +55,13 @@ async def fetch_confirmed_slot(peers: Peers) -> int:
                     await sync_clock(peers)
                 return min(parameters.get_slot(time_ms), parameters.get_current_slot())
     raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
+
+
+async def _is_roster_confirmed(peers: Peers, validators: Sequence[Validator]) -> bool:
+    try:
+        return await fetch_confirmed_validators(peers) == validators
+    except UnavailableError:
+        return False
 
 
 async def _request_floor_offset(connection: Connection, _: Validator) -> int:

@@ -8,7 +8,7 @@ from itertools import pairwise
 from .clock import fetch_confirmed_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, InvalidDataError, UnavailableError
-from .lookup import KeyKind, request_lookups
+from .lookup import KeyKind, fetch_confirmed_validators, request_lookups
 from .network import MAX_CLOCK_SKEW_MS, Validator
 from .peers import Peers
 from .receipt import Guarantee
@@ -210,7 +210,7 @@ class Listing:
             return validator, sorted({each for page in pages for each in page})[:_PAGE_LENGTH]
 
         peers, pages = self._peers, {}
-        validators = await peers.fetch_current_validators()
+        validators = await fetch_confirmed_validators(peers)
         validators = [each for each in validators if each not in self._excluded_validators]
         async with aclosing(peers.poll_pooled(validators, request_pages, lister_count)) as replies:
             async for validator, page in replies:

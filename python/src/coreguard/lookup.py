@@ -33,6 +33,7 @@ class NodeStatus:
     """A validator's reply on CE 209."""
 
     time_ms: int
+    schedule_end_epoch: int
     first_signable_anchor: int | None
     clock_offset_ms: int
     """The local clock minus the validator's, as far as the round-trip time cannot explain it."""
@@ -45,13 +46,29 @@ async def request_node_status(connection: Connection, _: Validator) -> NodeStatu
 
     def read_status(reader: Reader) -> NodeStatus:
         time_ms = reader.read_int(8)
-        reader.read_int(4)  # Schedule end epoch
+        schedule_end_epoch = reader.read_int(4)
         first_signable_anchor = reader.read_option(lambda _: reader.read_int(4))
         reader.read_int(4)  # First synced anchor slot
         nearest_local_ms = min(max(time_ms, start_ms), end_ms)
-        return NodeStatus(time_ms, first_signable_anchor, nearest_local_ms - time_ms)
+        clock_offset_ms = nearest_local_ms - time_ms
+        return NodeStatus(time_ms, schedule_end_epoch, first_signable_anchor, clock_offset_ms)
 
     return decode_exact(reply, read_status)
+
+
+async def fetch_confirmed_validators(peers: Peers) -> Sequence[Validator]:
+    """Returns the current validators, for a final answer or a time. Replaced validators can hide
+    the later records, so the schedule has ended only if every validator of its last record says so.
+    """
+    parameters = peers.network.parameters
+    local_epoch = parameters.get_epoch(parameters.get_current_slot())
+    epoch = await peers.fetch_current_epoch()
+    validators = peers.network.get_record(epoch).roster.validators
+    if epoch < local_epoch:
+        statuses = [each async for each in peers.poll_validators(validators, request_node_status)]
+        if sum(each.schedule_end_epoch <= epoch + 1 for each in statuses) < len(validators):
+            raise UnavailableError(f"no known schedule record covers epoch {local_epoch}")
+    return validators
 
 
 async def request_lookups(

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from .codec import Reader, decode_exact, encode_int, encode_list
 from .crypto import compute_hash
 from .errors import InvalidDataError, UnavailableError
+from .lookup import fetch_confirmed_validators
 from .network import Parameters, Validator
 from .peers import Peers
 from .report import Position
@@ -63,7 +64,7 @@ async def fetch_closed_slots(
     """
     parameters = peers.network.parameters
     tally, answer_count = _Tally(parameters, cores, slots, include_sealed), 0
-    validators = await peers.fetch_current_validators()
+    validators = await fetch_confirmed_validators(peers)
     # Counting visits every list, so it is repeated only a few times.
     count_interval = parameters.max_faulty_count // 8 + 1
     seals = peers.poll_pooled(validators, tally.request_seal, parameters.quorum)

@@ -85,12 +85,19 @@ struct Poll {
     /// `start_time`, advanced by the monotonic clock.
     clock: TokioClock,
     readings: BTreeMap<Public, Reading>,
+    /// Whether the readings are those of the current validators. Other peers' floors prove nothing.
+    is_roster_current: bool,
 }
 
 impl Poll {
     fn new(chain: &Chain) -> Self {
         let start_time = chain.now();
-        Self { start_time, clock: TokioClock::new(start_time), readings: BTreeMap::new() }
+        Self {
+            start_time,
+            clock: TokioClock::new(start_time),
+            readings: BTreeMap::new(),
+            is_roster_current: false,
+        }
     }
 
     fn count_peers(&self, is_counted: impl Fn(&Reading) -> bool) -> usize {
@@ -162,6 +169,9 @@ impl FloorKeeper {
         // A reply that took seconds agrees with almost any time, so none is kept for good.
         let is_expired = retry_index % RETRIES_PER_POLL == RETRIES_PER_POLL - 1;
         poll.readings.retain(|_, reading| reading.time_order.is_eq() && !is_expired);
+        if !poll.is_roster_current && self.peers.is_roster_current().await {
+            *poll = Poll { is_roster_current: true, ..Poll::new(chain) };
+        }
         let is_pending = |peer: &PeerDetails| {
             poll.readings.get(&peer.id.0).is_none_or(|last| !last.is_floor_equal)
         };
@@ -225,6 +235,9 @@ impl FloorKeeper {
         let (chain, parameters) = (&self.chain, self.chain.parameters());
         let is_ahead = |reading: &Reading| reading.min_lead_ms > MAX_CLOCK_SKEW.as_millis() as i64;
         if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
+            if !poll.is_roster_current {
+                return false;
+            }
             self.adopt_floor(poll);
         } else if !chain.agreement.is_confirmed() {
             if poll.count_peers(|reading| reading.time_order.is_eq()) + 1 < parameters.two_thirds()
@@ -234,7 +247,9 @@ impl FloorKeeper {
             self.save_floor(poll.clock.now()).await;
             self.set_floor(poll.clock.now());
             chain.agreement.confirm_expiry_time(poll.clock);
-        } else if poll.count_peers(|reading| reading.is_floor_equal) + 1 >= parameters.quorum() {
+        } else if poll.is_roster_current
+            && poll.count_peers(|reading| reading.is_floor_equal) + 1 >= parameters.quorum()
+        {
             // No earlier run can have signed a later anchor. Its clock was at most one skew ahead of
             // the peers' floors, and the second skew covers the time that their replies took.
             let time = poll.start_time

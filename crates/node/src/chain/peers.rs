@@ -1,14 +1,15 @@
 //! Requests to randomly chosen peers.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use coreguard_network::{Endpoint, TrafficClass};
-use coreguard_protocol::{ChainView, PeerDetails};
-use coreguard_request::{Method, ReplyOf, RequestOf, call};
+use coreguard_protocol::{ChainView, PeerDetails, Validator};
+use coreguard_request::{Fanout, Method, ReplyOf, RequestOf, call, methods::GetNodeStatus};
+use futures::StreamExt;
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
-use super::Chain;
+use super::{Chain, clock::CONCURRENT_QUERY_COUNT};
 use crate::{request::RequestError, timing::PEER_REQUEST_TIMEOUT};
 
 #[derive(Clone)]
@@ -42,6 +43,29 @@ impl Peers {
     pub fn is_connected_to_two_thirds(&self) -> bool {
         let connected_count = self.endpoint.get_stats().connected_validators + 1;
         connected_count >= self.chain.parameters().two_thirds()
+    }
+
+    /// Returns whether the peers are the current validators. Replaced ones can hide the later records,
+    /// so the schedule has ended only if every validator of its last record says so.
+    pub async fn is_roster_current(&self) -> bool {
+        let chain = &self.chain;
+        if chain.get_epoch_at(chain.get_current_slot()).is_some() {
+            return true;
+        }
+        let record = chain.schedule.get_last_record();
+        let mut peers = Vec::from_iter(record.roster.validators.iter().map(Validator::to_peer));
+        peers.retain(|peer| peer.id != self.endpoint.local_id());
+        if !peers.iter().all(|peer| self.endpoint.get_peer_state(&peer.id).is_connected) {
+            return false;
+        }
+        let mut queries = Vec::new();
+        for peer in &peers {
+            queries.push(self.call::<GetNodeStatus>(peer, &()));
+        }
+        let end_epoch = record.epochs().end;
+        Fanout::new(queries, CONCURRENT_QUERY_COUNT)
+            .all(|status| ready(status.is_ok_and(|status| status.schedule_end_epoch <= end_epoch)))
+            .await
     }
 
     /// Sends `request` to `peer`, and returns the only reply.

@@ -123,6 +123,8 @@ struct Plan {
     closable_end: Slot,
     /// Two thirds have answered for the slots of the scope before this one.
     answered_end: Slot,
+    /// Whether a report may have to be withdrawn or restored.
+    needs_revision: bool,
 }
 
 impl Plan {
@@ -136,15 +138,18 @@ impl Plan {
             plan.closable_end += Slot::from(is_closable && plan.closable_end == slot);
             let is_answered = votes.unlisted.count_all() >= parameters.two_thirds();
             plan.answered_end += Slot::from(is_answered && plan.answered_end == slot);
+            plan.needs_revision |= (own.list_held(slot, &votes))
+                .any(|(_, votes)| votes.is_excluded_by_two_thirds(parameters));
             for (position, votes, has_excluded) in own.list_absent(slot, votes) {
                 match votes.decide(parameters, has_excluded) {
                     Decision::Admit => plan.admitted.push(position),
+                    Decision::Restore => plan.needs_revision = true,
                     Decision::AdmitWithinQuota => {
                         plan.limited.push((position, votes.get_count(Statement::Held)));
                         plan.unsure.insert(position);
                     }
                     Decision::Undecided if !has_excluded => _ = plan.unsure.insert(position),
-                    Decision::Undecided | Decision::Exclude | Decision::Restore => {}
+                    Decision::Undecided | Decision::Exclude => {}
                 }
             }
         }
@@ -196,7 +201,8 @@ impl Synchronizer {
         }
         stored.iter().for_each(|position| _ = plan.unsure.remove(position));
 
-        let (answered_end, closure) = (plan.answered_end, Closure::clone(&seals.get_closure()));
+        let Plan { answered_end, needs_revision, .. } = plan;
+        let closure = Closure::clone(&seals.get_closure());
         let closure =
             plan.apply(closure, tally.anchor_slots(), self.chain.get_expired_anchor_end());
         run_blocking(Pool::Short, move || seals.publish(closure)).await?;
@@ -210,7 +216,9 @@ impl Synchronizer {
             };
             self.custody.seals.identify_unsure(&guarantees);
         }
-        self.revise(own, tally).await?;
+        if needs_revision {
+            self.revise(own, tally).await?;
+        }
         Ok(answered_end)
     }
 
@@ -250,6 +258,9 @@ impl Synchronizer {
         is_sufficient: impl Fn(&OwnSeal, &SealTally) -> bool,
     ) -> Result<(OwnSeal, SealTally), RequestError> {
         let (chain, endpoint) = (&*self.chain, &self.peers.endpoint);
+        if !self.peers.is_roster_current().await {
+            return Err(Reason::UnknownEpoch.into());
+        }
         let scope = SealScope::new(chain.parameters(), anchors, BTreeSet::new());
         let (seals, own_scope) = (self.custody.seals.clone(), scope.clone());
         let (bounds, lists) =

@@ -121,6 +121,19 @@ async fn the_minority_of_a_partition_cannot_make_a_certified_package_unknown_to_
 }
 
 #[tokio::test(start_paused = true)]
+async fn denials_of_fewer_than_two_thirds_do_not_make_a_key_unknown_to_a_client() {
+    let mut cluster = Cluster::start(12, &[2]);
+    cluster.publish(0, 100, 1);
+    let (client, everyone) = (cluster.create_client().await, cluster.shuffle_validators());
+    let two_thirds = cluster.parameters().two_thirds();
+    cluster.set_behavior(&everyone[two_thirds..], Behavior::Mute);
+    assert_eq!(find_reports(&client, &[get_unknown_key()]).await, Ok(vec![vec![]]));
+    // A faulty third and three validators outside the certificate would answer like this.
+    cluster.set_behavior(&everyone[two_thirds - 1..], Behavior::Mute);
+    assert_eq!(find_reports(&client, &[get_unknown_key()]).await, Err(Error::Unreachable));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_expired_guarantee_does_not_answer_for_its_segments_root_while_peers_are_silent() {
     let mut cluster = Cluster::start(12, &[2]);
     let guarantee = cluster.publish(0, 100, 1).guarantee.clone();

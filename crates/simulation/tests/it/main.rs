@@ -29,6 +29,7 @@ mod rebinding;
 mod repeated_keys;
 mod replaced_validators;
 mod retention;
+mod retired_rosters;
 mod schedule;
 mod shard_relays;
 mod signing;

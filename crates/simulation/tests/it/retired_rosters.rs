@@ -1,0 +1,96 @@
+//! Replaced validators that hide the later records decide neither the time nor a final answer.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_client::{Client, ClientConfig, Error};
+use coreguard_protocol::{ChainView, Schedule, Slot, messages::GuaranteeKey};
+use coreguard_runtime::TokioClock;
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
+
+use crate::support::*;
+
+/// The only validator of the first record that is not replaced.
+const REMAINING_HOST: HostIndex = 5;
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3_600);
+
+/// Replaces hosts 0 to 4, and runs `scenario` with a package of the new validators. The replaced keys
+/// claim that the schedule has ended and that their time is `lead` ahead, and [`REMAINING_HOST`] is down.
+fn run_with_retired_roster(lead: Duration, scenario: impl AsyncFnOnce(&mut Cluster, &TestPackage)) {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let first_schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
+        let successors =
+            Vec::from_iter((0..REMAINING_HOST).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(9)).await;
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+
+        let schedule = std::mem::replace(&mut cluster.schedule, first_schedule);
+        let _peers = Vec::from_iter((0..REMAINING_HOST).map(|host| {
+            cluster.get_host(host).set_clock_offset(lead.as_millis() as i64);
+            FaultyPeer::start(cluster, host)
+        }));
+        cluster.schedule = schedule;
+        cluster.kill([REMAINING_HOST]);
+        scenario(cluster, &package).await;
+    });
+}
+
+/// Returns a client that knows only the first record. Call it at the start of a slot.
+fn create_new_client(cluster: &Cluster) -> Client {
+    let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
+    let config = ClientConfig {
+        clock: Arc::new(TokioClock::new(cluster.parameters().get_slot_start(cluster.get_slot()))),
+        seed: [1; 32].into(),
+        ..ClientConfig::new(schedule, cluster.network.bind(1_000, cluster.link))
+    };
+    Client::new(config).unwrap()
+}
+
+#[test]
+fn new_client_takes_no_time_and_no_denial_from_replaced_validators() {
+    run_with_retired_roster(YEAR, async |cluster, package| {
+        let (client, key) = (create_new_client(cluster), GuaranteeKey::Package(package.hash()));
+        assert!(!client.sync_clock().await);
+        let result = client.find_guarantee(key).await;
+        assert!(matches!(result, Err(Error::UnknownEpoch { .. })), "{result:?}");
+        client.confirm_absence(key).await.unwrap_err();
+        client.list_guarantees(0, 0..Slot::MAX).await.unwrap_err();
+
+        cluster.restart([REMAINING_HOST]).await;
+        cluster.wait_slots(4).await;
+        assert_eq!(client.list_guarantees(0, 0..Slot::MAX).await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn empty_disk_takes_no_time_and_no_history_from_replaced_validators() {
+    for lead in [YEAR, Duration::ZERO] {
+        run_with_retired_roster(lead, async |cluster, package| {
+            let host = cluster.get_holder(0, cluster.get_slot());
+            cluster.wipe_disk(host);
+            let others = Vec::from_iter(cluster.list_running_hosts());
+            cluster.kill(others.clone());
+            cluster.restart([host]).await;
+            cluster.wait_slots(8).await;
+            let status = cluster.get_host(host).get_status().unwrap();
+            let time = Duration::from_millis(status.sync.time_ms);
+            assert_eq!(cluster.parameters().get_slot(time), cluster.get_slot());
+            assert!(!status.custody.is_complete_before(package.signed.anchor_slot + 1));
+
+            cluster.restart(others.into_iter().chain([REMAINING_HOST])).await;
+            wait_for_shards(
+                cluster,
+                host,
+                &[cluster.observer.register(package.signed.clone())],
+                20,
+            )
+            .await;
+            assert!(cluster.wait_until_signing(8).await);
+        });
+    }
+}
