@@ -9,10 +9,10 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Package,
+    Package, SEGMENT_LEN,
     codec::{self, Encode},
 };
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut};
 use polkavm::BackendKind;
 
 use super::{
@@ -60,6 +60,9 @@ fn serve_request(request: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
     limit_process(request.max_memory_len)?;
     // SAFETY: the parent uses the file only before this process starts and after it ends.
     let mut memory = unsafe { MmapMut::map_mut(libc::STDIN_FILENO) }?;
+    // A write faults in one page, and this maps them in groups. A failure only costs time.
+    let exports_len = usize::from(request.export_count) * SEGMENT_LEN;
+    let _ = memory.advise_range(Advice::PopulateRead, 0, exports_len);
 
     let recompiler = request.prefers_recompiler.then(start_recompiler);
     let confinement = filter_system_calls().map_err(|error| format!("seccomp failed: {error}"));

@@ -45,6 +45,8 @@ struct Request {
     item_index: u32,
     /// The memory file may be longer, from an earlier package.
     bundle_len: u32,
+    /// The number that the item declares.
+    export_count: u16,
     prefers_recompiler: bool,
     max_memory_len: u64,
 }
@@ -104,6 +106,7 @@ impl Workers {
         let request = Request {
             item_index: item_index as u32,
             bundle_len: bundle.encoded().len() as u32,
+            export_count: bundle.package().contents().items[item_index].export_count,
             prefers_recompiler: config.mode == PvmMode::Recompiler,
             max_memory_len: config.max_memory_len,
         };
