@@ -7,5 +7,6 @@ mod jip2;
 mod limits;
 mod methods;
 mod outcomes;
+mod overload;
 mod readiness;
 mod replacement;
