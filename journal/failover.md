@@ -42,3 +42,7 @@ The p99 is close to the silence timeout plus the median, which is what a lead th
 previous process, failed, and was taken for a second death. It now repeats the probe for up to two slots. Each
 submission also probes its group in the background, so that the next one knows of a member that was never its lead.
 Probing before every anchor would also cover a death that the client has not seen, but costs every package a round trip.
+
+## Two guarantors that claim to refine
+Two attempts in `Refining` were trusted without limit, because one of two should be honest. That holds neither for two faulty members of a group, nor for one member each of two groups,
+and they kept a builder from the next group until its signing window ended. Only members of one group now confirm each other, and an attempt that still refines a slot after the rotation is late.

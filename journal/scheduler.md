@@ -65,7 +65,8 @@ Every figure is one run, on a quiet 32-core VM unless it says otherwise. The fig
 `backlog.toml --slots 14` passed with a p99 of 1,266 ms. `dead-groups.toml` and `tickets-starved.toml` passed on the shared host, with every package inside its slot.
 
 ### Load sweep
-`target-double.toml --sample-groups 3 --mtu 8900 --slot-ms N`: one host, nine real validators with one CPU each, and no tickets except at 3,000 ms. [Plot](../docs/overload.svg).
+`target-double.toml --sample-groups 3 --mtu 8900 --slot-ms N`: one host, nine real validators with one CPU each, and no tickets except at 3,000 ms.
+[slow-groups.md](slow-groups.md#receipts-against-offered-load) has a later sweep, its plot, and the cause of the collapse.
 
 | Slot, ms | Offered, times the target | Receipts | Receipts, times the target | Inside the slot | p99 beyond refine, ms |
 |---|---|---|---|---|---|
