@@ -14,7 +14,8 @@ schedule records, a quota or an announced address.
 | P2: exact reads with a third of the assurers lying; `list` and `follow` omit nothing; certified data is never unknown | The same |
 | P3: false shards, proofs, imports and mappings are never used | The same; `liars-retired` has a lying predecessor |
 | P4: a delivered ticket is in every pool, although proxies drop it and forge acknowledgements | `liars-lottery` |
-| P5: false statuses, certificates and refusals change no outcome; colluders get `ReportMismatch`; an expired package stays so | `liars` and its variants |
+| P5: false statuses, certificates and refusals change no outcome; colluders get `ReportMismatch` | `liars` and its variants |
+| An expired package gets no receipt, although a group withholds its guarantee and releases it while the slot closes | `liars-expiry` |
 | A retired key's statement does not count; a retired authority key is rejected by `verify --online` and `--records` | `liars-retired`, `years` |
 | Old receipts verify, and new clients and wiped validators catch up, after 4,400 records and about 400 replacements | `years` |
 | No command overwrites a key, a network file or its input; invalid configurations and edits are refused; a quorum survives any edit | `slips` |

@@ -33,6 +33,8 @@ class Profile:
     has_load: bool = True
     # Small shards go through relays, as in a large network.
     has_relays: bool = False
+    # If false, fewer than a quorum are honest to the end, so builders and followers may wait.
+    is_live: bool = True
 
     @property
     def core_count(self) -> int:
@@ -105,6 +107,10 @@ PROFILES = {
             tickets_per_validator=2,
             is_scripted=True,
             has_load=False,
+        ),
+        # One epoch spans the run, so that the mocks stay one group.
+        Profile(
+            "liars-expiry", 9, epoch_slots=720, is_scripted=True, has_load=False, is_live=False
         ),
         # A quorum of the validators are mocks.
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),

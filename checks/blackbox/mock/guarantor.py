@@ -43,7 +43,11 @@ async def falsify_certificate(request: Request, guarantee: Guarantee) -> bytes:
 
 
 async def distribute_guarantee(
-    coalition: Coalition, mock: Mock, guarantee: Guarantee, variant: str
+    coalition: Coalition,
+    mock: Mock,
+    guarantee: Guarantee,
+    variant: str,
+    addresses: list[str] | None = None,
 ) -> None:
     """Each real validator that accepts it pulls its shard over CE 137."""
 
@@ -52,14 +56,21 @@ async def distribute_guarantee(
             await mock.endpoint.send_messages(address, 135, [guarantee.data])
             coalition.record_message(135, variant)
 
-    await asyncio.gather(*map(send_guarantee, coalition.addresses.values()))
+    recipients = coalition.addresses.values() if addresses is None else addresses
+    await asyncio.gather(*map(send_guarantee, recipients))
 
 
 async def distribute_later(coalition: Coalition, mock: Mock, guarantee: Guarantee) -> None:
-    """The delay spans the end of the distribution window and the closing of the slot."""
-    await coalition.sleep_slots(coalition.rng.uniform(6, 40))
+    """Some real validators get it around the end of its distribution window, and all get it again
+    while and after its slot closes."""
+    rng, addresses = coalition.rng, list(coalition.addresses.values())
     coalition.record_forgery(guarantee, DISTRIBUTED)
-    await distribute_guarantee(coalition, mock, guarantee, "late guarantee")
+    await coalition.sleep_slots(rng.uniform(0, 12))
+    subset = rng.sample(addresses, rng.randint(0, coalition.profile.recovery_threshold))
+    await distribute_guarantee(coalition, mock, guarantee, "guarantee for a few", subset)
+    for _ in range(3):
+        await coalition.sleep_slots(rng.uniform(6, 16))
+        await distribute_guarantee(coalition, mock, guarantee, "late guarantee")
 
 
 async def certify_false_report(request: Request, guarantee: Guarantee) -> None:

@@ -18,6 +18,7 @@ COMPUTE_EXPORT_COUNT = 3
 UNKNOWN_TEXT = "no validator knows"
 READ_TIMEOUT_SECS = 30
 WORK_TIMEOUT_SECS = 150
+INTERRUPTION_SECS = 0.5
 
 
 def compute_root(segments: list[bytes]) -> str:
@@ -56,6 +57,14 @@ class Builders:
         work = Work(content, core, key_file, compute_root(split_segments(content.generate_bytes())))
         self.submit_until_final(work, [], kill_share, rng)
         return work
+
+    def publish_interrupted_file(self, rng: random.Random, core: int, timeout_secs: float) -> None:
+        """The builder reaches one group, and then stays down for the rest of the signing window."""
+        content = Content(rng.getrandbits(64), 5_000)
+        work = Work(
+            content, core, "builder.key", compute_root(split_segments(content.generate_bytes()))
+        )
+        self.submit_until_final(work, [], 0, rng, timeout_secs, is_interrupted=True)
 
     def import_segment(self, rng: random.Random) -> None:
         """Imports by root or by package hash, and then looks for the segment in the bundle."""
@@ -96,7 +105,13 @@ class Builders:
         self.submit_until_final(Work(content, core, "builder.key", root, output), options, 0.2, rng)
 
     def submit_until_final(
-        self, work: Work, options: Sequence[str], kill_share: float, rng: random.Random
+        self,
+        work: Work,
+        options: Sequence[str],
+        kill_share: float,
+        rng: random.Random,
+        timeout_secs: float = WORK_TIMEOUT_SECS,
+        is_interrupted: bool = False,
     ) -> None:
         file = self.files.write_file(work.content.generate_bytes())
         receipt_path, journal_path = self.files.create_path(), self.files.create_path()
@@ -104,10 +119,12 @@ class Builders:
         arguments += ["--file", str(file), "--receipt", str(receipt_path)]
         arguments += ["--journal", str(journal_path)]
         self.trace.works.append(work)
-        deadline = time.monotonic() + WORK_TIMEOUT_SECS
+        deadline = time.monotonic() + timeout_secs
         while time.monotonic() < deadline:
             delay_secs = rng.choice([0, 0.03, 0.1, 1]) * rng.random()
             is_killed = rng.random() < kill_share
+            if is_interrupted := is_interrupted and not work.attempts:
+                is_killed, delay_secs = True, INTERRUPTION_SECS
             call = self.cluster.run_client_command(
                 *[*arguments, "--timeout-secs", str(rng.choice([2, 5, 15]))],
                 kill_after_secs=delay_secs if is_killed else None,
@@ -122,7 +139,7 @@ class Builders:
             if self.cluster.profile.is_control:
                 journal_path.unlink(missing_ok=True)
             # A builder that is killed as it starts to send stays down until that package expires.
-            is_long = is_killed and delay_secs == 0 and rng.random() < 0.5
+            is_long = is_interrupted or (is_killed and delay_secs == 0 and rng.random() < 0.5)
             window_slots = self.cluster.profile.window_slots
             self.cluster.sleep_slots(window_slots + 1 if is_long else rng.random())
         file.unlink()

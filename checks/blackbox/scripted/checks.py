@@ -66,7 +66,7 @@ def check_trace(history: History, trace: Trace) -> Verdict:
     verdict = Verdict()
     check_works(history, trace, verdict)
     check_listings(trace, verdict)
-    check_followers(trace, verdict)
+    check_followers(trace, verdict, history.profile.is_live)
     check_uniqueness(trace, verdict)
     if history.profile.tickets_per_validator:
         check_tickets(history, verdict)
@@ -95,7 +95,9 @@ def check_works(history: History, trace: Trace, verdict: Verdict) -> None:
             report = verifier.verify_receipt(bytes.fromhex(work.false_receipt)).report
             is_forged = format_hex(report.report_hash) in trace.forgeries
             verdict.check_item(MISMATCH_IS_TRUE, is_forged, evidence)
-        elif trace.find_disputed_hashes().isdisjoint([*work.find_sent_hashes(), *work.mappings]):
+        elif history.profile.is_live and trace.find_disputed_hashes().isdisjoint(
+            [*work.find_sent_hashes(), *work.mappings]
+        ):
             verdict.check_item(WORK_ENDS, bool(work.result) or is_rejected(work), evidence)
         if work.key_file != TEMPORARY_KEY_FILE:
             verdict.check_item(VALID_NOT_REJECTED, not is_rejected(work), evidence)
@@ -135,7 +137,7 @@ def check_listings(trace: Trace, verdict: Verdict) -> None:
                 )
 
 
-def check_followers(trace: Trace, verdict: Verdict) -> None:
+def check_followers(trace: Trace, verdict: Verdict, is_live: bool) -> None:
     expected_roots = {work.segments_root for work in trace.works if work.result}
     expected_roots |= {root for root, is_certified in trace.gateway_roots.items() if is_certified}
     for index, follower in enumerate(trace.followers):
@@ -152,7 +154,7 @@ def check_followers(trace: Trace, verdict: Verdict) -> None:
             for entry in entries
             if entry["report_hash"] not in trace.forgeries
         }
-        for root in expected_roots:
+        for root in expected_roots if is_live else ():
             verdict.check_item(FOLLOWED, root in roots, f"follower {index} lacks root {root}")
 
 

@@ -1,8 +1,8 @@
 """Scripts in which mock validators send well-formed false messages."""
 
 import random
-from collections.abc import Iterable
-from contextlib import AbstractContextManager
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
 from ..cluster import Node, start_nodes
@@ -55,18 +55,24 @@ def submit_through_mocks(load: Load, nodes: list[Node], rng: random.Random) -> N
     load.cluster.sleep_slots(2)
 
 
+@contextmanager
+def run_further_builders(load: Load) -> Iterator[None]:
+    """Its end waits for every builder's final answer, which needs a quorum of real validators."""
+    with load.repeat_actions((load.builders.import_segment, 3, 2)):
+        yield
+    load.join_tasks()
+
+
 def disturb_real_validators(load: Load, nodes: list[Node], round_count: int) -> None:
     """While some are absent, every quorum that answers includes the mocks."""
     cluster, rng = load.cluster, load.create_rng()
     end_slot = cluster.get_time() + 2.5 * load.profile.epoch_slots
-    with load.repeat_actions((load.builders.import_segment, 3, 2)):
-        while cluster.get_time() < end_slot:
-            submit_through_mocks(load, nodes, rng)
-        for _ in range(round_count):
-            with rng.choice([pause_nodes, kill_nodes])(rng.sample(nodes, rng.randint(1, 3))):
-                cluster.sleep_slots(rng.uniform(4, 22))
-            cluster.sleep_slots(rng.uniform(4, 12))
-    load.join_tasks()
+    while cluster.get_time() < end_slot:
+        submit_through_mocks(load, nodes, rng)
+    for _ in range(round_count):
+        with rng.choice([pause_nodes, kill_nodes])(rng.sample(nodes, rng.randint(1, 3))):
+            cluster.sleep_slots(rng.uniform(4, 22))
+        cluster.sleep_slots(rng.uniform(4, 12))
 
 
 def require_false_messages(load: Load, kinds: Iterable[int]) -> None:
@@ -81,18 +87,24 @@ def lie_with_tolerated_count(load: Load) -> None:
     push_kinds = (212, 213) if load.profile.has_relays else (204, 241)
     load.exit_stack.callback(require_false_messages, load, REQUIRED_KINDS + push_kinds)
     load.exit_stack.enter_context(replace_with_mocks(load, mocks))
-    disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
+    with run_further_builders(load):
+        disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
 
 
 def lie_with_a_third(load: Load) -> None:
     """Every certificate needs a mock. The real validators of their keys return on old disks."""
     mocks = choose_colluders(load, load.profile.core_count)
-    with replace_with_mocks(load, mocks):
-        disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
-        works = load.builders.find_certified()
-        name = "P2 reads succeed while a third lie"
-        run_concurrently([partial(load.builders.fetch_by_receipt, item, name) for item in works], 8)
-    start_nodes(mocks)
+    with run_further_builders(load):
+        with replace_with_mocks(load, mocks):
+            disturb_real_validators(
+                load, [node for node in load.cluster.nodes if node not in mocks], 3
+            )
+            works = load.builders.find_certified()
+            name = "P2 reads succeed while a third lie"
+            run_concurrently(
+                [partial(load.builders.fetch_by_receipt, item, name) for item in works], 8
+            )
+        start_nodes(mocks)
     require_false_messages(load, REQUIRED_KINDS)
 
 
@@ -111,7 +123,7 @@ def lie_with_retired_keys(load: Load) -> None:
 
     with (
         replace_with_mocks(load, retired),
-        load.repeat_actions((load.builders.import_segment, 3, 2)),
+        run_further_builders(load),
     ):
         cluster.write_desired_state(roster)
         start_nodes(list(successors.values()))
@@ -124,7 +136,8 @@ def lie_with_retired_keys(load: Load) -> None:
     load.exit_stack.enter_context(
         run_mocks(cluster, load.trace, indices, roster, load.rng.getrandbits(32), 4)
     )
-    disturb_real_validators(load, [node for node in roster if node not in indices], 2)
+    with run_further_builders(load):
+        disturb_real_validators(load, [node for node in roster if node not in indices], 2)
 
 
 def lie_about_tickets(load: Load) -> None:

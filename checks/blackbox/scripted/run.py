@@ -28,6 +28,7 @@ from .quotas import authorize_builders, exceed_quotas
 from .slips import make_mistakes
 from .trace import Trace
 from .turnover import replace_validators
+from .withheld import withhold_guarantees
 from .years import set_clocks_back, skip_years
 
 SCRIPTS = {
@@ -51,6 +52,7 @@ SCRIPTS = {
 SEQUENCES = {
     "liars-control": lie_with_a_quorum,
     "liars-lottery": lie_about_tickets,
+    "liars-expiry": withhold_guarantees,
     "years": skip_years,
     "quotas": exceed_quotas,
 }
