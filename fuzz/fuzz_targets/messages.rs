@@ -50,7 +50,12 @@ fn check(data: &[u8]) -> Option<()> {
         14 => _ = decode::<ListResponse>(data),
         15 => _ = decode::<Delegation>(data),
         16 => _ = decode::<ProxyReport>(data),
-        17 => _ = decode::<Vec<(ValIndex, ShardParts)>>(data),
+        17 => {
+            let encode_shard = |(validator, shard)| (validator, codec::encode(&shard));
+            let expected = decode::<Vec<(ValIndex, ShardParts)>>(data)
+                .map(|row| Vec::from_iter(row.into_iter().map(encode_shard)));
+            assert_eq!(ShardParts::split_row(&data.to_vec().into()).ok(), expected);
+        }
         18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
         19 => _ = decode::<EarlyShardHeader>(data)?.get_part_lens(schedule.parameters()),
         20 => _ = decode::<SealRequest>(data)?.scope.is_within_limit(schedule.parameters()),
@@ -90,6 +95,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (4_u8, GroupUpdate::Guaranteed(Box::new(guarantee.clone()))).encode(),
         (5_u8, GuaranteeLookup::Found(vec![guarantee.clone()])).encode(),
         [vec![15], vec![0; 886]].concat(),
+        (17_u8, vec![(1_u16, [vec![1_u8; 200], vec![], vec![2; 3]])]).encode(),
         (20_u8, 0..8_u32, vec![0_u16], [0_u8; 32]).encode(),
         (21_u8, [8_u32; 3], Some(vec![(1_u32, [1_u8; 32])])).encode(),
         (22_u8, vec![0_u16], vec![0_u32, 1]).encode(),
