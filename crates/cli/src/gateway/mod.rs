@@ -1,5 +1,6 @@
 //! An OP Stack alt-DA server with generic commitments. `docs/gateway.md` is its manual.
 
+mod backlog;
 mod commitment;
 mod metrics;
 mod publisher;

@@ -12,9 +12,9 @@ use futures::{
 };
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
-use super::{Failure, commitment::Commitment, readiness::Readiness};
+use super::{Failure, backlog::Backlog, commitment::Commitment, readiness::Readiness};
 
 type Submission = Shared<BoxFuture<'static, Result<Commitment, Failure>>>;
 
@@ -23,6 +23,7 @@ pub struct Publisher {
     key: SigningKey,
     timeout: Duration,
     readiness: Arc<Readiness>,
+    backlog: Backlog,
     /// The running submissions of each core. The least recently chosen core is first.
     core_loads: Mutex<Vec<(CoreIndex, usize)>>,
     /// Running and recently certified submissions, by their package hash on core 0 at slot 0.
@@ -39,7 +40,8 @@ impl Publisher {
         readiness: Arc<Readiness>,
     ) -> Self {
         let core_loads = Mutex::new(cores.into_iter().map(|core| (core, 0)).collect());
-        Self { client, key, timeout, readiness, core_loads, submissions: Mutex::default() }
+        let (backlog, submissions) = Default::default();
+        Self { client, key, timeout, readiness, backlog, core_loads, submissions }
     }
 
     /// Returns the commitment of `input` once its receipt has verified.
@@ -93,8 +95,12 @@ impl Publisher {
     }
 
     async fn submit_work(&self, work: &Work) -> Result<VerifiedReceipt, Failure> {
+        let start_time = Instant::now();
+        // The puts in the backlog end by their own timeouts, and in an outage.
+        let on_event = Some(self.backlog.wait_for_turn().await);
+        let timeout = self.timeout.saturating_sub(start_time.elapsed());
+        let options = SubmitOptions { timeout, on_event, ..SubmitOptions::default() };
         let (core, fallback_cores) = self.acquire_core();
-        let options = SubmitOptions { timeout: self.timeout, ..SubmitOptions::default() };
         let result = tokio::select! {
             biased;
             result = self.client.submit_work(work, &self.key, core, &fallback_cores, options) => {

@@ -3,6 +3,7 @@
 use std::{
     io::Write,
     net::{SocketAddr, TcpStream},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
 };
 
@@ -144,6 +145,25 @@ fn puts_spread_over_the_cores_and_a_retry_joins_its_submission() {
     assert_eq!(commitments[..3], [(); 3].map(|()| gateway.put_input(&[1])));
     let package_counts = [0, 1].map(|core| count_packages(&workspace, core));
     assert!(package_counts.iter().sum::<usize>() == 4 && !package_counts.contains(&0));
+}
+
+#[test]
+fn later_puts_do_not_starve_one_that_was_rate_limited() {
+    const CONCURRENCY: usize = 8;
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 500 --rotation-slots 600");
+    let gateway = Gateway::start(&workspace, "--key net/builder.key --core 0");
+    let started_count = AtomicUsize::new(0);
+    let send_puts = || {
+        let indices = std::iter::repeat_with(|| started_count.fetch_add(1, Relaxed));
+        for index in indices.take_while(|&index| index < 10 * CONCURRENCY) {
+            gateway.put_input(&index.to_le_bytes());
+            // It waits for the puts that were refused before it, and then competes with as many.
+            let later_count = started_count.load(Relaxed) - index - 1;
+            assert!(later_count <= 3 * CONCURRENCY, "{later_count} puts passed put {index}");
+        }
+    };
+    thread::scope(|scope| (0..CONCURRENCY).for_each(|_| _ = scope.spawn(send_puts)));
 }
 
 #[test]
