@@ -39,3 +39,29 @@ datagram. Why it is 2 to 5 ms slower than 6912f48 was not found.
 - **The executor's limit on wake-ups slows a client.** Without it, the fetch took 63 ms and the 1 MB submission 71.
 
 Huge pages are not always quick: in one series, clearing them was 40% of the CPU time, and the fetch took 94 ms.
+
+## A second pass
+
+The suspects for the 2 to 5 ms were the query of the time floor (CE 234) and the PVM worker's constructor. Both were wrong: the floor is
+asked for only if the guarantors' clocks are ahead, and the profile does not show the constructor. A trace of `submit` of 1 KB has 3 ms of
+loading and relocation, 2.5 ms to create the client, 4 ms for three handshakes and the probes, and then five commits in sequence: the
+journal, the signing log, the shard, the receipt and its directory entry. Each of those is a safety rule.
+
+| Change | What it gains by itself |
+|---|---|
+| The coding tables are built on a thread from the start. The report check built them after the journal's commit. | A fifth of the process's CPU time leaves the end of the path. |
+| A builder's key derives only Ed25519, and not Bandersnatch and P-256. | About 1% of the profile |
+| A file's buffer has the file's length, and does not grow. | 103 to 99 MB for `submit` of 12 MB |
+| Segments are decoded in batches of 192, with no second buffer of the whole size. | 63 to 53 MB for `fetch file`. Decoding 12 MB on one CPU takes 18 ms in place of 20 at 1,023 validators. |
+| `submit --program` hashes its input once when it finds the export count. | Not timed |
+
+Three alternating rounds, medians of nine in ms, with six validators. The host had a load average above 100, which made each thread wake-up
+and each commit cost several milliseconds, so only the rows' order means anything. The last two columns are builds without LTO.
+
+| | 6912f48 | Before | After |
+|---|---|---|---|
+| `submit`, 1 KB | 51, 54, 48 | 47, 49, 47 | 44, 48, 42 |
+| `submit`, 1 MB | 96, 65, 64 | 68, 65, 67 | 67, 63, 64 |
+| `fetch file`, 12 MB | 167, 163, 165 | 154, 96, 107 | 122, 129, 103 |
+
+The fetch shows no gain above the noise. About 40% of its CPU time still clears fresh pages.

@@ -27,17 +27,34 @@ These were reasoned, and only the chosen variant was built.
 | Outage of a put | 503 once a check every 3 s finds no quorum | Waiting for the 90 s timeout would fill the concurrency limit, and turn the outage into 429. |
 | HTTP | `hyper`, which the RPC server already uses | `axum`, a further dependency for five routes |
 
+## Starved puts
+
+`checks/alt_da.py` counted one 503 on a healthy network in each of two runs. With more puts than the cores admit, a refused put backs
+off for up to 2 s, while the caller's next put is sent at once and takes the capacity. A batcher may answer 503 by failing over to its L1.
+
+A limit of one submission per core would be fair, but would give up the cores' burst allowance and tie the rate to the latency. It was
+not built. Instead, new puts wait while any put is refused as `RateLimited` or `Overloaded`. Three rounds of 16 concurrent puts for
+10 s, with 4 cores and 1 s slots, in the dev profile with both variants running at once:
+
+| | Puts per round | Median | Slowest |
+|---|---|---|---|
+| Before | 128, 110, 115 | 0.7, 1.0, 0.9 s | 7.8, 8.8, 12.2 s |
+| With the backlog | 131, 111, 115 | 1.4, 1.7, 1.5 s | 3.6, 3.4, 3.5 s |
+
 ## Measurements
 
-One run of `examples/gateway_benchmark.rs` with `--concurrency 16`, against 24 validators (8 cores, 6 s slots) on a
-shared host with a load average above 100, in the dev profile. Each row is the median and range of 21 alternating calls.
+One run of `examples/gateway_benchmark.rs` with `--concurrency 16`, against 24 validators (8 cores, 2 s slots) on a
+shared host with a load average above 100, optimized without LTO. Each row is the median and range of 21 alternating calls.
 
 | Input | `build` and `submit_work` | Put |
 |---|---|---|
-| 100 bytes | 14.5 ms (8.6-24.2) | 8.6 ms (3.0-39.6) |
-| 1 MB | 68 ms (36-101) | 67 ms (49-112) |
-| 12 MB | 211 ms (129-415) | 226 ms (167-363) |
+| 100 bytes | 15 ms (7-97) | 14 ms (8-55) |
+| 1 MB | 26 ms (22-36) | 30 ms (25-38) |
+| 12 MB | 135 ms (119-162) | 154 ms (133-222) |
 
-At 12 MB the medians differ by 14 ms, against a target of 10 ms. The spread is far larger than that, so it needs a
-release build on a quiet host. Over 18 s the gateway did 6.4 puts per second of 100 KB and 5.4 of 12 MB. That includes
-the cores' burst allowance: two packages per core and slot sustain 2.7 per second.
+At 12 MB the medians differ by 19 ms, against a target of 10 ms. On that host the HTTP upload alone takes 8 to 16 ms. Over 18 s the
+gateway did 10.8 puts per second of 100 KB and 9.1 of 12 MB. That includes the cores' burst allowance: two packages per core and slot
+sustain 8 per second.
+
+A wrong measurement: the benchmark first put the input that it had just submitted. On the same core and in the same slot that is the same
+package, so a put of 100 bytes seemed four times as fast as the library.
