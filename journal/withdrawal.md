@@ -49,7 +49,9 @@ exclusions without a shard, and the first of those to reverse could count at mos
 With nine validators it found a wrong answer that needs no withdrawal. Two honest validators have excluded a report that repair and three
 liars then certify. A wiped disk read four exclusions and joined them, and after several such faults in a row a quorum said `Expired`.
 `list` applied the same rule, so it could omit that package. An exclusion now always takes two thirds without the report, and a wiped
-disk that reads fewer stays unsure. That removes a rule, and doubles the seals that `list` reads.
+disk that reads fewer stays unsure. That removes a rule, and doubles the seals that `list` reads. A random seed then left
+a validator unsure of such a report for good, and so incomplete. More than a third of exclusions still show that a report had no
+certificate in time, so it no longer counts against a complete history.
 
 ## Wrong guesses
 

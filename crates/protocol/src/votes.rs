@@ -66,6 +66,12 @@ impl Votes {
         self.get_count(Statement::Held) >= parameters.confirmation_threshold()
     }
 
+    /// Returns whether more than a third have excluded the report, so that it got no certificate in
+    /// its distribution window.
+    pub fn has_honest_exclusion(&self, parameters: &Parameters) -> bool {
+        self.get_count(Statement::Excluded) >= parameters.confirmation_threshold()
+    }
+
     /// Returns whether the report has no certificate and never gets one.
     pub fn is_excluded_by_quorum(&self, parameters: &Parameters) -> bool {
         self.get_count(Statement::Excluded) >= parameters.quorum()

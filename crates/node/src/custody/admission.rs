@@ -6,6 +6,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    mem::take,
     ops::Range,
     sync::Arc,
 };
@@ -90,7 +91,7 @@ impl OwnSeal {
             answer_count >= parameters.two_thirds()
                 // A withdrawal can need the answer of every other validator.
                 && self.list_held(slot, &votes).all(|(_, votes)| {
-                    votes.get_count(Statement::Excluded) < parameters.confirmation_threshold()
+                    !votes.has_honest_exclusion(parameters)
                         || votes.is_excluded_by_two_thirds(parameters)
                 })
                 && self.list_absent(slot, votes).into_iter().all(
@@ -119,6 +120,8 @@ struct Plan {
     limited: Vec<(ListPosition, usize)>,
     /// The reports that are unsure if their slot is closed and they are not stored.
     unsure: BTreeSet<ListPosition>,
+    /// Those of them that got no certificate in their distribution window.
+    untimely: BTreeSet<ListPosition>,
     /// Two thirds have sealed the slots of the scope before this one.
     closable_end: Slot,
     /// Two thirds have answered for the slots of the scope before this one.
@@ -148,7 +151,12 @@ impl Plan {
                         plan.limited.push((position, votes.get_count(Statement::Held)));
                         plan.unsure.insert(position);
                     }
-                    Decision::Undecided if !has_excluded => _ = plan.unsure.insert(position),
+                    Decision::Undecided if !has_excluded => {
+                        tracing::trace!(?position, ?votes, "a report is undecided");
+                        plan.unsure.insert(position);
+                        let is_untimely = votes.has_honest_exclusion(parameters);
+                        plan.untimely.extend(is_untimely.then_some(position));
+                    }
                     Decision::Undecided | Decision::Exclude => {}
                 }
             }
@@ -202,10 +210,11 @@ impl Synchronizer {
         stored.iter().for_each(|position| _ = plan.unsure.remove(position));
 
         let Plan { answered_end, needs_revision, .. } = plan;
-        let closure = Closure::clone(&seals.get_closure());
+        let (closure, untimely) = (Closure::clone(&seals.get_closure()), take(&mut plan.untimely));
         let closure =
             plan.apply(closure, tally.anchor_slots(), self.chain.get_expired_anchor_end());
         run_blocking(Pool::Short, move || seals.publish(closure)).await?;
+        self.custody.seals.add_untimely(untimely);
         self.publish_progress().await;
         for batch in
             self.custody.seals.list_unidentified(tally.anchor_slots()).chunks(COPY_BATCH_SIZE)

@@ -184,7 +184,7 @@ impl Synchronizer {
         let (oldest, stored) = (self.get_oldest_anchor(), store.get_anchor_slots());
         stale_slots
             .extend(oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end));
-        let closure = self.custody.seals.get_closure();
+        let unsure_slots = self.custody.seals.list_incomplete_slots(oldest);
         stale_slots.extend(store.take_changed_slots());
         stale_slots.extend(mem::take(&mut inventory.verdicts.lock().new_slots));
         *stale_slots = stale_slots.split_off(&oldest);
@@ -200,8 +200,7 @@ impl Synchronizer {
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
         state.summary = Some(state.summarize(&verdicts));
-        state.unsure_slots =
-            closure.list_unsure(oldest..Slot::MAX).map(|position| position.anchor_slot).collect();
+        state.unsure_slots = unsure_slots;
         if !state.queues[Queue::Repair as usize].is_empty() {
             inventory.slot_queued.notify_one();
         }

@@ -83,6 +83,8 @@ struct State {
     unsure_keys: BTreeMap<ListPosition, [GuaranteeKey; 2]>,
     /// All of `unsure_keys`, and the hash of each unsure report.
     doubtful_keys: BTreeSet<GuaranteeKey>,
+    /// The unsure reports that a round since the start has shown to be uncertified in their window.
+    untimely: BTreeSet<ListPosition>,
     /// The digests of sealed slots for all cores. An empty list has none.
     digests: BTreeMap<Slot, Option<Hash>>,
     /// Increases whenever the list of a sealed slot changes.
@@ -107,6 +109,7 @@ impl State {
 
     fn set_closure(&mut self, closure: Closure) {
         self.unsure_keys.retain(|position, _| closure.unsure.contains(position));
+        self.untimely.retain(|position| closure.unsure.contains(position));
         let reports = closure.unsure.iter().map(|each| GuaranteeKey::Report(each.report_hash));
         self.doubtful_keys = self.unsure_keys.values().flatten().copied().chain(reports).collect();
         self.closure = Arc::new(closure);
@@ -175,6 +178,20 @@ impl Seals {
         let state = self.state.lock();
         let unsure = state.closure.list_unsure(anchors).copied();
         unsure.filter(|position| !state.unsure_keys.contains_key(position)).collect()
+    }
+
+    pub(super) fn add_untimely(&self, mut positions: BTreeSet<ListPosition>) {
+        let mut state = self.state.lock();
+        positions.retain(|position| state.closure.unsure.contains(position));
+        state.untimely.append(&mut positions);
+    }
+
+    /// Returns the anchor slots from `first_slot` on that may lack a report that was certified in time.
+    pub(super) fn list_incomplete_slots(&self, first_slot: Slot) -> BTreeSet<Slot> {
+        let state = self.state.lock();
+        let unsure = state.closure.list_unsure(first_slot..Slot::MAX);
+        let doubtful = unsure.filter(|position| !state.untimely.contains(position));
+        doubtful.map(|position| position.anchor_slot).collect()
     }
 
     /// Notes the keys of the unsure `guarantees`.

@@ -268,6 +268,28 @@ fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
     });
 }
 
+/// Four of nine hold the report and four have excluded it, as liars can leave them.
+#[test]
+fn report_that_splits_the_validators_stays_unsure_and_keeps_no_history_incomplete() {
+    run(async |cluster| {
+        let (template, pair, slot) =
+            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+        let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot);
+        let peer = FaultyPeer::start(cluster, 8);
+        cluster.kill(4..8);
+        peer.distribute(Route::Push, from_ref(&forgery)).await;
+        drop(peer);
+        cluster.wait_slots(30).await;
+        (4..8).for_each(|host| write_closure(cluster, host, slot + 1, &[]));
+        cluster.restart(4..9).await;
+        cluster.wait_slots(12).await;
+
+        let key = codec::encode(&GuaranteeKey::Report(forgery.guarantee.report_hash()));
+        assert_eq!(look_up(cluster, 8, &key).await, GuaranteeLookup::NotSynced);
+        assert_eq!(cluster.get_host(8).get_status().unwrap().custody.unsynced_slot_count, 0);
+    });
+}
+
 /// Two thirds answer, of which one holds the package, so the others close its slot as unsure.
 #[test]
 fn unsure_validators_call_only_other_packages_unknown() {
