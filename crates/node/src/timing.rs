@@ -19,8 +19,7 @@ pub const LEN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(10);
 /// How long the end of a chain gives the middle to forward announced bytes, besides round trips.
 /// Bypassing the middle delays it, so a pause of its executor must not cause that.
 pub const CHAIN_CHECK_INTERVAL: Duration = LEN_ANNOUNCEMENT_INTERVAL.saturating_mul(4);
-/// How long a stripe of imports may arrive beside the extrinsics or another stripe.
-/// It covers the queues that a request passes.
+/// How long two stripes of imports may arrive at once. It covers the queues that a request passes.
 pub const STRIPE_OVERLAP: Duration = Duration::from_millis(15);
 /// No copy of imports is abandoned for a shorter lag, which a wait for the CPU or the queues of two
 /// busy links can cause.

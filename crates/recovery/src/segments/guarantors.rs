@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    SegmentSelection, SegmentSink, Selections,
+    SegmentSink, Selections,
     arrivals::{Arrival, plan_arrivals},
 };
 use crate::{
@@ -36,24 +36,6 @@ const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
 /// If one guarantor lacks a package of this age, the others have evicted it too. For a younger one
 /// it takes two, so that a slow third delays no fetch from shards.
 const MIN_EVICTED_AGE_SLOTS: Slot = 16;
-
-impl Recovery {
-    /// Returns the latency of the slowest of `selections`, each from its nearest guarantor. It is
-    /// `Duration::MAX` if one is so old that it may have to come from shards.
-    pub fn estimate_signer_latency(&self, selections: &[SegmentSelection]) -> Duration {
-        let estimate_latency = |guarantee: &VerifiedGuarantee| {
-            let nearest = self.rank_guarantors(guarantee).first().copied();
-            let nearest = nearest.filter(|_| !self.may_be_evicted(guarantee));
-            nearest.map_or(Duration::MAX, |holder| holder.latency)
-        };
-        let guarantees = selections.iter().flat_map(|selection| &selection.guarantees);
-        guarantees.map(estimate_latency).max().unwrap_or_default()
-    }
-
-    fn may_be_evicted(&self, guarantee: &VerifiedGuarantee) -> bool {
-        self.get_slot().saturating_sub(guarantee.slot()) >= MIN_EVICTED_AGE_SLOTS
-    }
-}
 
 /// One fetch from guarantors.
 pub(super) struct GuarantorDownload<'a> {
@@ -216,8 +198,9 @@ impl<'a> GuarantorDownload<'a> {
     }
 
     fn is_evicted(&self, guarantee: &VerifiedGuarantee) -> bool {
+        let age = self.recovery.get_slot().saturating_sub(guarantee.slot());
         let denials = self.state.lock().denials.get(&guarantee.segments_root()).map(BTreeSet::len);
-        denials >= Some(if self.recovery.may_be_evicted(guarantee) { 1 } else { 2 })
+        denials >= Some(if age >= MIN_EVICTED_AGE_SLOTS { 1 } else { 2 })
     }
 
     /// Returns `None` if the refusal shows that no guarantor has the segments.

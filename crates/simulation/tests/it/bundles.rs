@@ -145,17 +145,6 @@ fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
 }
 
 #[test]
-fn imports_do_not_delay_the_extrinsics_at_each_hop_of_the_chain() {
-    run_nearby(ImportPath::Any, async |cluster| {
-        let exporter = cluster.prepare(1, PackageBuilder::compute(1).export_count(250));
-        certify(cluster, &exporter).await;
-        let root = SegmentTreeRoot::from(exporter.exports.root());
-        let work = (0..250).fold(build_upload(cluster).await, |work, i| work.import(root, i));
-        check_arrival(cluster, work, None, 1.17).await;
-    });
-}
-
-#[test]
 fn lead_that_is_behind_with_its_share_serves_imports_first() {
     run(async |cluster| {
         let exports = PackageBuilder::compute(1).export_count(IMPORT_COUNT.into());

@@ -38,7 +38,6 @@ const MIN_STRIPED_IMPORTS_PER_ASSURER: usize = 3;
 /// The copies lag if the imports arrive at less than the link rate divided by this. Both co-guarantors may be
 /// copying from one uplink.
 const MAX_COPY_SLOWDOWN: u32 = 3;
-const MIN_UPLOAD_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 impl BundleTransfer {
     pub(super) fn is_striped(&self, job: &Job) -> bool {
@@ -88,15 +87,12 @@ impl<'a> StripedFetch<'a> {
         }
     }
 
-    pub async fn run(mut self) -> Result<(), Reason> {
+    pub async fn run(self) -> Result<(), Reason> {
         let ids = self.buffer.borrow().list_ids();
         let mut cached_roots = BTreeSet::new();
         for ids in ids.chunk_by(|left, right| left.0 == right.0) {
             cached_roots.extend(self.find_cached(&ids[..1]).iter().map(|segment| segment.id().0));
         }
-        let uncached_ids = ids.iter().copied().filter(|(root, _)| !cached_roots.contains(root));
-        self.wait_for_downlink(&Vec::from_iter(uncached_ids)).await;
-        self.start = Instant::now();
         let (mut cached_ids, mut own_ids, mut stripes) = (Vec::new(), Vec::new(), Vec::new());
         for (importer, ids) in self.cut_stripes(&ids) {
             let (cached, ids): (Vec<_>, Vec<_>) =
@@ -119,29 +115,6 @@ impl<'a> StripedFetch<'a> {
         )?;
         self.job.record(Milestone::Imported);
         Ok(())
-    }
-
-    /// Waits until `ids`, if requested, would arrive directly after the extrinsics. Those fill the
-    /// downlink, so earlier imports would delay them at each hop of a chain, and overflow its queue.
-    async fn wait_for_downlink(&self, ids: &[SegmentId]) {
-        let Self { transfer, job, .. } = self;
-        if ids.is_empty() || transfer.import_path == ImportPath::Shards {
-            return;
-        }
-        let get_remaining_time = |received_len| {
-            let len = job.package.imports_offset().saturating_sub(received_len);
-            get_transfer_time(len, transfer.endpoint.get_send_rate_mbit())
-        };
-        let request_time = (transfer.recovery.estimate_signer_latency(&self.resolved.select(ids)))
-            .saturating_add(STRIPE_OVERLAP);
-        // A slower upload leaves room on the downlink.
-        let deadline = job.admission_instant + get_remaining_time(0) * 3 / 2;
-        while Instant::now() < deadline
-            && let Some(delay) =
-                get_remaining_time(job.get_progress().count as usize).checked_sub(request_time)
-        {
-            sleep_until(deadline.min(Instant::now() + delay.max(MIN_UPLOAD_CHECK_INTERVAL))).await;
-        }
     }
 
     /// Returns each guarantor's stripe. The own one is first, since the co-guarantors wait for it.
