@@ -198,6 +198,12 @@ impl Endpoint {
         self.engine.lock().has_queued_data()
     }
 
+    /// Returns the highest recent rate of received bytes in Mbit/s. Unless the downlink was full, it
+    /// is only a lower bound of its rate.
+    pub fn get_peak_receive_rate_mbit(&self) -> u32 {
+        self.engine.lock().get_peak_receive_rate_mbit()
+    }
+
     /// Pings up to `max_count` validators with idle connections, others on each call. Those that do
     /// not answer become unreachable. Without this, only traffic reveals a validator's death.
     pub fn ping_silent_validators(&self, max_count: usize) {

@@ -1,6 +1,6 @@
 //! The handle that all fetches share: peers' history, counters and the memory limit.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
@@ -25,6 +25,11 @@ use crate::{
 const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
 /// A fetch is small if this many of its size fit the memory reserved for small fetches.
 const MIN_SMALL_FETCH_COUNT: usize = 16;
+/// How long a downlink counts as slower than `link_mbit` after it was full.
+const SLOW_DOWNLINK_PERIOD: Duration = Duration::from_secs(30);
+/// The fractions of `link_mbit` at which fetches run on a slow downlink. A higher peak may be that of
+/// a link that was full only briefly, and a lower one that of slow holders.
+const SLOW_DOWNLINK_FRACTIONS: Range<f64> = 0.33..0.65;
 /// Longer timeouts are shortened, so that a deadline never overflows.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
 
@@ -58,6 +63,8 @@ pub(crate) struct State {
     pub rng: ChaCha8Rng,
     /// A read by package hash needs its package twice: to check the report, and to describe it.
     pub last_package: Option<Package>,
+    /// The rate in Mbit/s that replaces `link_mbit`, and until when.
+    slow_downlink: Option<(u32, Instant)>,
 }
 
 /// A running fetch's options.
@@ -95,6 +102,7 @@ impl Recovery {
             stats: Stats::default(),
             rng,
             last_package: None,
+            slow_downlink: None,
         };
         let small_limit = config.memory_limit_bytes / 4;
         let inner = Inner {
@@ -149,7 +157,21 @@ impl Recovery {
     }
 
     pub(crate) fn get_transfer_time(&self, byte_count: usize) -> Duration {
-        get_transfer_time(byte_count, self.inner.config.link_mbit)
+        let slow_downlink = self.inner.state.lock().slow_downlink;
+        let slow_downlink = slow_downlink.filter(|&(_, until)| Instant::now() < until);
+        let mbit = slow_downlink.map_or(self.inner.config.link_mbit, |(mbit, _)| mbit);
+        get_transfer_time(byte_count, mbit)
+    }
+
+    /// Notes that replies have queued up. If the endpoint has not come near `link_mbit` lately, further
+    /// fetches follow its peak, since they would overflow the downlink before any reply shows that.
+    pub(crate) fn record_full_downlink(&self) {
+        let Range { start: min_fraction, end: max_fraction } = SLOW_DOWNLINK_FRACTIONS;
+        let link_mbit = f64::from(self.inner.config.link_mbit);
+        let mbit = f64::from(self.inner.endpoint.get_peak_receive_rate_mbit());
+        let until = Instant::now() + SLOW_DOWNLINK_PERIOD;
+        self.inner.state.lock().slow_downlink = (mbit < max_fraction * link_mbit)
+            .then_some((mbit.max(min_fraction * link_mbit) as u32, until));
     }
 
     /// Returns the only reply of `holder` to `request`, in messages of at most `max_len` bytes.

@@ -284,6 +284,7 @@ fn deliver_batches(
 ) -> usize {
     let len = batches.iter().map(|(_, batch)| batch.len()).sum();
     engine.stats.received_bytes += len as u64;
+    engine.receive_rate.record_bytes(len, now);
     let mut copies = BytesMut::with_capacity(len);
     batches.iter().for_each(|(_, batch)| copies.extend_from_slice(batch));
     for &(meta, batch) in batches {

@@ -12,6 +12,7 @@ mod driver;
 mod events;
 mod liveness;
 mod outsiders;
+mod peak_rate;
 mod peers;
 mod reassembly;
 mod rebinding;
@@ -38,6 +39,7 @@ use self::{
     dialer::Dialer,
     events::Reception,
     liveness::Prober,
+    peak_rate::PeakRate,
     peers::Peer,
     streams::{Accepted, StreamState},
 };
@@ -82,6 +84,7 @@ pub(crate) struct Engine {
     accepted_streams: VecDeque<Accepted>,
     scheduler: Scheduler<StreamKey>,
     uplink: Uplink,
+    receive_rate: PeakRate,
     stats: EndpointStats,
     driver_waker: Option<Waker>,
     accept_wakers: Wakers,
@@ -114,6 +117,7 @@ impl Engine {
             accepted_streams: VecDeque::new(),
             scheduler: Scheduler::new(),
             uplink: Uplink::new(settings.get_config().get_link_rate(), now),
+            receive_rate: PeakRate::new(now),
             stats: EndpointStats::default(),
             driver_waker: None,
             accept_wakers: Wakers::default(),
@@ -163,6 +167,10 @@ impl Engine {
 
     pub fn has_queued_data(&self) -> bool {
         !self.scheduler.is_empty()
+    }
+
+    pub fn get_peak_receive_rate_mbit(&self) -> u32 {
+        self.receive_rate.get_mbit()
     }
 
     fn mark_dirty(&mut self, key: ConnectionKey) {

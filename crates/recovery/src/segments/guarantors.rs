@@ -26,13 +26,14 @@ use crate::{
 
 /// Chunks are verified and passed on while later ones arrive, and only late ones are asked again.
 const CHUNK_SEGMENT_COUNT: usize = 64;
-/// Requests pause while the overdue replies would occupy the downlink for this long. It is less than
-/// a link's queue, and more than the scheduling delays of a busy holder and a busy reader.
-const MAX_BACKLOG: Duration = Duration::from_millis(40);
+/// Requests pause while the overdue replies would occupy the downlink for this long.
+const MAX_BACKLOG: Duration = Duration::from_millis(25);
 /// The time that a reply is expected to wait at the downlink. A holder that is later is asked last.
 const QUEUE_TIME: Duration = Duration::from_millis(15);
 /// A request that is later than this postpones all that follow, so that they do not leave together.
 const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
+/// A shorter download may not have filled the downlink for long enough to show its rate.
+const MIN_MEASURED_DURATION: Duration = Duration::from_millis(300);
 /// If one guarantor lacks a package of this age, the others have evicted it too. For a younger one
 /// it takes two, so that a slow third delays no fetch from shards.
 const MIN_EVICTED_AGE_SLOTS: Slot = 16;
@@ -62,6 +63,8 @@ struct State {
     received: BTreeSet<SegmentId>,
     /// By due time and chunk index, the transfer time of each reply in flight.
     in_flight: BTreeMap<(Instant, usize), Duration>,
+    /// The greatest key of `in_flight` whose reply has arrived.
+    last_delivered: Option<(Instant, usize)>,
     /// The keys of `in_flight` for which each holder was asked first, until it answers them itself.
     unanswered: BTreeMap<ValIndex, BTreeSet<(Instant, usize)>>,
     /// The guarantors that lack each root.
@@ -69,14 +72,20 @@ struct State {
 }
 
 impl State {
-    /// Returns the transfer time of the replies that are overdue.
+    /// Returns the transfer time of the overdue replies that may be queued at the downlink. A queue
+    /// keeps the order, so a reply that a later one has overtaken waits for its holder instead.
     fn get_backlog(&self, now: Instant) -> Duration {
-        self.in_flight.range(..(now, 0)).map(|(_, transfer_time)| *transfer_time).sum()
+        let overdue = self.in_flight.range(..(now, 0));
+        overdue.filter(|(key, _)| Some(**key) > self.last_delivered).map(|(_, time)| *time).sum()
     }
 
-    fn is_late(&self, holder: &Holder, now: Instant) -> bool {
+    /// Returns whether a reply of `holder` was due long before one that has arrived.
+    fn is_late(&self, holder: &Holder) -> bool {
         let oldest = self.unanswered.get(&holder.validator).and_then(BTreeSet::first);
-        oldest.is_some_and(|&(due_at, _)| due_at + QUEUE_TIME < now)
+        let pair = oldest.zip(self.last_delivered);
+        pair.is_some_and(|(&(due_at, _), (overtaking_due_at, _))| {
+            due_at + QUEUE_TIME < overtaking_due_at
+        })
     }
 }
 
@@ -131,9 +140,14 @@ impl<'a> GuarantorDownload<'a> {
         let mut arrivals = plan_arrivals(&Vec::from_iter(chunks)).into_iter().peekable();
         let (mut started_at, mut downloads) = (Instant::now(), FuturesUnordered::new());
         let (mut in_flight_time, mut has_all) = (Duration::ZERO, true);
+        let (mut has_paused, measured_at) = (false, started_at + MIN_MEASURED_DURATION);
         loop {
             let now = Instant::now();
             let is_paused = self.state.lock().get_backlog(now) >= MAX_BACKLOG;
+            has_paused |= is_paused;
+            if has_paused && now > measured_at {
+                self.recovery.record_full_downlink();
+            }
             // A link that is faster than configured runs ahead of the plan.
             while !is_paused
                 && let Some(arrival) = arrivals
@@ -174,7 +188,7 @@ impl<'a> GuarantorDownload<'a> {
         let (chunk, mut state) = (&self.chunks[chunk_index], self.state.lock());
         let mut holders = chunk.holders.clone();
         holders[..=holder_index].rotate_right(1);
-        holders.sort_by_key(|holder| state.is_late(holder, now));
+        holders.sort_by_key(|holder| state.is_late(holder));
         let key = (now + (due_time - request_time).max(holders[0].round_trip), chunk_index);
         let first = holders[0].validator;
         state.in_flight.insert(key, chunk.transfer_time);
@@ -189,6 +203,7 @@ impl<'a> GuarantorDownload<'a> {
             let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
             let mut state = self.state.lock();
             state.in_flight.remove(&key);
+            state.last_delivered = state.last_delivered.max(Some(key));
             let denials = state.denials.get(&chunk.guarantee.segments_root());
             if replies.contains_key(&first) || denials.is_some_and(|set| set.contains(&first)) {
                 state.unanswered.entry(first).or_default().remove(&key);

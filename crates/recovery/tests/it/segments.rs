@@ -242,6 +242,31 @@ async fn near_and_distant_replies_neither_collide_nor_leave_the_link_idle() {
     assert!(elapsed < Duration::from_millis(265), "{elapsed:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn fetches_follow_a_slow_downlink_until_it_has_recovered() {
+    let mut cluster = Cluster::start(24, &[80]);
+    let package = cluster.publish(1, 100, 3_072);
+    let client = cluster.create_client().await;
+    let measure_fetch = async || {
+        let (selections, lost_bytes) = ([package.select(0..3_072)], cluster.count_lost_bytes());
+        let (result, elapsed) = measure(client.fetch_segments(&selections, FROM_ANY)).await;
+        assert_eq!(result.unwrap()[0].len(), 3_072);
+        sleep(SLOT).await;
+        (elapsed.as_millis(), cluster.count_lost_bytes() - lost_bytes)
+    };
+    cluster.set_first_reader_link(Link { mbit: 200, ..Link::default() });
+    let (_, first_lost_bytes) = measure_fetch().await;
+    // The replies occupy the link for 575 ms.
+    let (elapsed_ms, lost_bytes) = measure_fetch().await;
+    assert!(first_lost_bytes > 4_000_000, "{first_lost_bytes}");
+    assert!(elapsed_ms < 750 && lost_bytes < 800_000, "{elapsed_ms} ms, {lost_bytes} bytes lost");
+
+    cluster.set_first_reader_link(Link::default());
+    sleep(SLOT * 6).await;
+    let (elapsed_ms, _) = measure_fetch().await;
+    assert!(elapsed_ms < 450, "{elapsed_ms} ms");
+}
+
 /// Half of the sources are no longer cached.
 #[tokio::test(start_paused = true)]
 async fn slow_validators_cost_a_fetch_from_many_sources_one_hedge_delay() {

@@ -155,6 +155,15 @@ impl Cluster {
         }
     }
 
+    pub fn set_first_reader_link(&self, link: Link) {
+        self.network.set_link(FIRST_READER_ID, link);
+    }
+
+    /// Returns the bytes that all validators have declared lost.
+    pub fn count_lost_bytes(&self) -> u64 {
+        self.endpoints.iter().map(|endpoint| endpoint.get_stats().lost_bytes).sum()
+    }
+
     /// Drops all datagrams from and to `validators`.
     pub fn disconnect(&self, validators: &[ValIndex]) {
         self.change_links(validators, |link| Link { loss: 1.0, ..link });
