@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 /// The priority of a stream's outgoing data, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TrafficClass {
-    /// Imports, short shares and statuses.
+    /// Sharing, imports and statuses.
     Critical,
-    /// Long shares. One occupies the link for as long as dozens of replies to imports.
-    Bundles,
     /// Shard distribution.
     Shards,
     /// Reads by outsiders. Connections in this class take turns.
@@ -17,7 +15,7 @@ pub enum TrafficClass {
     Background,
 }
 
-const CLASS_COUNT: usize = 5;
+const CLASS_COUNT: usize = 4;
 /// A waiting class earns one byte for this many that higher classes send, so none starves.
 const FLOOR_DIVISOR: i64 = 19;
 /// With each multiple of this queued on its path, a connection's shards yield to those of other connections.

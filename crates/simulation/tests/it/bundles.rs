@@ -3,16 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_client::PackageBuilder;
-use coreguard_network::{TrafficClass, get_transfer_time, simulation::Link};
+use coreguard_network::{get_transfer_time, simulation::Link};
 use coreguard_node::ImportPath;
-use coreguard_protocol::{
-    SegmentTreeRoot,
-    messages::{SegmentsRequest, kind},
-};
-use coreguard_request::{call, methods::GetSegments};
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_peer};
+use coreguard_protocol::{SegmentTreeRoot, messages::kind};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::support::*;
 
@@ -142,36 +138,6 @@ fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
             check_arrival(cluster, work, fault, max_ratio).await;
         });
     }
-}
-
-#[test]
-fn lead_that_is_behind_with_its_share_serves_imports_first() {
-    run(async |cluster| {
-        let exports = PackageBuilder::compute(1).export_count(IMPORT_COUNT.into());
-        let exporter = cluster.prepare(0, exports);
-        certify(cluster, &exporter).await;
-        let (work, lead) = (build_upload(cluster).await, cluster.get_guarantors(0)[0]);
-        let (package, client) = (cluster.prepare(0, work), cluster.create_client());
-        let importer = cluster.impersonate(list_non_guarantors(cluster, 0)[0]);
-        let time_import = async |count| {
-            let (segments_root, start) = (exporter.exports.root().into(), Instant::now());
-            let request =
-                vec![SegmentsRequest { segments_root, segment_indices: (0..count).collect() }];
-            let (peer, class) = (get_peer(lead), TrafficClass::Critical);
-            call::<GetSegments>(&importer, &peer, class, &request).await.expect("it is cached");
-            start.elapsed()
-        };
-        time_import(1).await;
-        client.warm_up(0).await.expect("core 0 exists");
-        // The first import delays the share by 110 ms, and the second follows the upload's end.
-        let imports = async {
-            tokio::join!(time_import(IMPORT_COUNT / 2), sleep(Duration::from_millis(220)));
-            time_import(64).await
-        };
-        let (receipt, elapsed) = tokio::join!(submit_to(&client, lead, &package.signed), imports);
-        receipt.expect("all guarantors work");
-        assert!(elapsed < Duration::from_millis(80), "{elapsed:?}");
-    });
 }
 
 #[test]

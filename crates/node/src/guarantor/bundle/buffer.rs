@@ -123,7 +123,7 @@ impl BundleReader {
     }
 
     /// Returns whether the source has yet to deliver bytes before `max_end`.
-    fn is_arriving(&self) -> bool {
+    pub fn is_arriving(&self) -> bool {
         matches!(&*self.content.borrow(), Content::Arriving(prefix) if prefix.bytes().len() < self.max_end)
     }
 

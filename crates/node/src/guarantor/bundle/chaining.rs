@@ -19,7 +19,7 @@ use tokio::{
 use super::{
     BundleTransfer,
     buffer::{BundleReader, BundleWriter, receive_part},
-    sharing::{is_still_read, wait_until_supplied},
+    sharing::{CHAIN_CLASS, is_still_read, wait_until_supplied},
 };
 use crate::{
     guarantor::handle::Job,
@@ -79,10 +79,10 @@ impl BundleTransfer {
             let forward = async {
                 let (endpoint, peer) = (&transfer.endpoint, job.assignment.get_peer(receiver));
                 let stream =
-                    endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Bundles).await?;
+                    endpoint.open(&peer, kind::FORWARD_SHARE, TrafficClass::Critical).await?;
                 let (mut sender, _replies) = stream.split();
                 sender.send(codec::encode(&job.package.hash())).await?;
-                transfer.send_parts(&mut sender, reader).await
+                transfer.send_parts(&mut sender, reader, CHAIN_CLASS).await
             };
             tokio::select! {
                 biased;
@@ -135,8 +135,7 @@ impl BundleTransfer {
             let mut reader = direct.lock().await;
             reader.offset = offset;
             // It passes the share to the middle, which may read everything and forward nothing.
-            sender.set_class(TrafficClass::Critical);
-            self.send_parts(sender, reader.clone()).await
+            self.send_parts(sender, reader.clone(), TrafficClass::Critical).await
         };
         timeout_at(job.release_deadline, send).await?
     }

@@ -26,6 +26,8 @@ use crate::{
 
 /// Below this length a second copy from the lead costs less than the extra hop of a chain.
 const MIN_CHAINED_LEN: usize = 2 << 20;
+/// In `Critical`, a chain would hold back replies to other cores' imports until its upload ends.
+pub const CHAIN_CLASS: TrafficClass = TrafficClass::Shards;
 
 /// What follows the first messages of a share.
 enum Body {
@@ -92,13 +94,18 @@ impl BundleTransfer {
         }
     }
 
-    /// Sends each part of `reader` as a message, and finishes the stream.
+    /// Sends each part of `reader` as a message, and finishes the stream. A long share has
+    /// `arriving_class` until all of it has arrived, and then passes the shards of its own package.
     pub(super) async fn send_parts(
         &self,
         sender: &mut SendHalf,
         mut reader: BundleReader,
+        arriving_class: TrafficClass,
     ) -> Result<(), RequestError> {
+        let is_long = is_long(&reader);
         while let Some(part) = reader.read_part().await? {
+            let is_yielding = is_long && reader.is_arriving();
+            sender.set_class(if is_yielding { arriving_class } else { TrafficClass::Critical });
             if !is_still_read(sender.send(part).await)? {
                 return Ok(());
             }
@@ -156,12 +163,7 @@ impl BundleTransfer {
             }
             match body {
                 Body::Empty => sender.finish(),
-                Body::Parts(reader) => {
-                    if is_long(&reader) {
-                        sender.set_class(TrafficClass::Bundles);
-                    }
-                    self.send_parts(&mut sender, reader).await?
-                }
+                Body::Parts(reader) => self.send_parts(&mut sender, reader, CHAIN_CLASS).await?,
                 Body::Lens(reader) => announce_lens(job, receiver, &mut sender, reader).await?,
             }
             Ok::<_, RequestError>(())
