@@ -27,7 +27,7 @@ use crate::{
 /// Chunks are verified and passed on while later ones arrive, and only late ones are asked again.
 const CHUNK_SEGMENT_COUNT: usize = 64;
 /// Requests pause while the overdue replies would occupy the downlink for this long.
-const MAX_BACKLOG: Duration = Duration::from_millis(25);
+const MAX_BACKLOG: Duration = Duration::from_millis(20);
 /// The time that a reply is expected to wait at the downlink. A holder that is later is asked last.
 const QUEUE_TIME: Duration = Duration::from_millis(15);
 /// A request that is later than this postpones all that follow, so that they do not leave together.
