@@ -15,7 +15,9 @@ Only the last option was built.
 | Trust a roster that ended recently | A key can lie from the epoch after its last. |
 | Beyond the last known record, every validator of that record must say that it has no later one | Chosen |
 
-One honest validator suffices, since it holds at least the record that replaced it. Reads that find a retained guarantee need no such
+That was not enough for `years`, whose one honest key also lost its disk, and so agreed with the other five. A record whose packages have
+all expired is now never taken for the last one. That costs nothing, since its validators would have nothing to list. Until then, one
+honest validator with its disk suffices, since it holds at least the record that replaced it. Reads that find a retained guarantee need no such
 check. The cost is that, once the schedule has really ended, one validator that is down stops listings, `NotFound` and the closing of
 slots. The tests are `simulation::retired_rosters`.
 

@@ -52,7 +52,7 @@ async def test_clock_ahead_by_more_than_retention_skips_no_package(
 async def test_listing_beyond_the_known_schedule_needs_every_validator(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6, retention_slots=10**8) as devnet:
         async with Client(devnet.network) as client, asyncio.timeout(90):
             report = (await client.submit_package(devnet.build_package(0, b"ended"))).report
             clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 365 * 86_400 * 10**9)

@@ -29,7 +29,8 @@ impl Client {
     }
 
     /// As [`Self::fetch_latest_epoch`], for a final answer or a time. Replaced validators can hide the
-    /// later records, so the schedule has ended only if every validator of its last record says so.
+    /// later records, so the schedule has ended only if every validator of its last record says so,
+    /// and only while that record's packages are retained.
     pub(crate) async fn fetch_confirmed_epoch(&self) -> Result<Arc<Epoch>, Error> {
         loop {
             let (index, epoch) = (self.get_current_epoch_index(), self.fetch_latest_epoch().await?);
@@ -38,12 +39,16 @@ impl Client {
             let Some(request) = missing.filter(|_| epoch.index() < index) else {
                 return Ok(self.schedule.get_latest_epoch(index.max(epoch.index())));
             };
+            let end_epoch = epoch.index() + 1;
+            let error = Error::UnknownEpoch { epoch: index, end_epoch };
+            if !self.parameters().has_retained_epoch(end_epoch, self.get_current_slot()) {
+                return Err(error);
+            }
             let ask = async |validator: &Validator| {
                 self.schedule_fetcher.fetch_page(&validator.to_peer(), request).await.is_ok()
             };
             let has_answered = join_all(epoch.roster().validators.iter().map(ask)).await;
             if self.schedule.find_missing(epochs) == missing {
-                let error = Error::UnknownEpoch { epoch: index, end_epoch: epoch.index() + 1 };
                 return if has_answered.contains(&false) { Err(error) } else { Ok(epoch) };
             }
         }

@@ -32,6 +32,12 @@ impl Parameters {
         slot.saturating_add(1).saturating_sub(self.get_settled_slot(0))
     }
 
+    /// Returns whether, in `slot`, a package may be retained that was anchored before `end_epoch`.
+    /// Otherwise the validators of a schedule that ends there have nothing to testify to.
+    pub fn has_retained_epoch(&self, end_epoch: crate::EpochIndex, slot: Slot) -> bool {
+        self.get_epoch_index(self.get_oldest_retained_anchor(slot)) < end_epoch
+    }
+
     /// Returns the fewest validators that must include an honest member of any quorum.
     pub fn two_thirds(&self) -> usize {
         self.quorum() - 1

@@ -58,17 +58,20 @@ async def request_node_status(connection: Connection, _: Validator) -> NodeStatu
 
 async def fetch_confirmed_validators(peers: Peers) -> Sequence[Validator]:
     """Returns the current validators, for a final answer or a time. Replaced validators can hide
-    the later records, so the schedule has ended only if every validator of its last record says so.
+    the later records, so the schedule has ended only if every validator of its last record says so,
+    and only while that record's packages are retained.
     """
     parameters = peers.network.parameters
-    local_epoch = parameters.get_epoch(parameters.get_current_slot())
+    slot = parameters.get_current_slot()
     epoch = await peers.fetch_current_epoch()
     validators = peers.network.get_record(epoch).roster.validators
-    if epoch < local_epoch:
+    if epoch >= parameters.get_epoch(slot):
+        return validators
+    if epoch >= parameters.get_epoch(parameters.get_first_retained_slot(slot)):
         statuses = [each async for each in peers.poll_validators(validators, request_node_status)]
-        if sum(each.schedule_end_epoch <= epoch + 1 for each in statuses) < len(validators):
-            raise UnavailableError(f"no known schedule record covers epoch {local_epoch}")
-    return validators
+        if sum(each.schedule_end_epoch <= epoch + 1 for each in statuses) == len(validators):
+            return validators
+    raise UnavailableError(f"no known schedule record covers slot {slot}")
 
 
 async def request_lookups(

@@ -46,13 +46,18 @@ impl Peers {
     }
 
     /// Returns whether the peers are the current validators. Replaced ones can hide the later records,
-    /// so the schedule has ended only if every validator of its last record says so.
+    /// so the schedule has ended only if every validator of its last record says so, and only
+    /// while that record's packages are retained.
     pub async fn is_roster_current(&self) -> bool {
         let chain = &self.chain;
         if chain.get_epoch_at(chain.get_current_slot()).is_some() {
             return true;
         }
         let record = chain.schedule.get_last_record();
+        let end_epoch = record.epochs().end;
+        if !chain.parameters().has_retained_epoch(end_epoch, chain.get_current_slot()) {
+            return false;
+        }
         let mut peers = Vec::from_iter(record.roster.validators.iter().map(Validator::to_peer));
         peers.retain(|peer| peer.id != self.endpoint.local_id());
         if !peers.iter().all(|peer| self.endpoint.get_peer_state(&peer.id).is_connected) {
@@ -62,7 +67,6 @@ impl Peers {
         for peer in &peers {
             queries.push(self.call::<GetNodeStatus>(peer, &()));
         }
-        let end_epoch = record.epochs().end;
         Fanout::new(queries, CONCURRENT_QUERY_COUNT)
             .all(|status| ready(status.is_ok_and(|status| status.schedule_end_epoch <= end_epoch)))
             .await

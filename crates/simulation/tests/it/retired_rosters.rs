@@ -17,8 +17,14 @@ const YEAR: Duration = Duration::from_secs(365 * 24 * 3_600);
 
 /// Replaces hosts 0 to 4, and runs `scenario` with a package of the new validators. The replaced keys
 /// claim that the schedule has ended and that their time is `lead` ahead, and [`REMAINING_HOST`] is down.
-fn run_with_retired_roster(lead: Duration, scenario: impl AsyncFnOnce(&mut Cluster, &TestPackage)) {
-    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+fn run_with_retired_roster(
+    lead: Duration,
+    retention_slots: Slot,
+    scenario: impl AsyncFnOnce(&mut Cluster, &TestPackage),
+) {
+    let mut config = ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) };
+    config.parameters.retention_slots = retention_slots;
+    run_with(config, async |cluster| {
         let first_schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
         let successors =
             Vec::from_iter((0..REMAINING_HOST).map(|index| cluster.replace_validator(index, 1)));
@@ -53,7 +59,7 @@ fn create_new_client(cluster: &Cluster) -> Client {
 
 #[test]
 fn new_client_takes_no_time_and_no_denial_from_replaced_validators() {
-    run_with_retired_roster(YEAR, async |cluster, package| {
+    run_with_retired_roster(YEAR, 10_000, async |cluster, package| {
         let (client, key) = (create_new_client(cluster), GuaranteeKey::Package(package.hash()));
         assert!(!client.sync_clock().await);
         let result = client.find_guarantee(key).await;
@@ -70,7 +76,7 @@ fn new_client_takes_no_time_and_no_denial_from_replaced_validators() {
 #[test]
 fn empty_disk_takes_no_time_and_no_history_from_replaced_validators() {
     for lead in [YEAR, Duration::ZERO] {
-        run_with_retired_roster(lead, async |cluster, package| {
+        run_with_retired_roster(lead, 10_000, async |cluster, package| {
             let host = cluster.get_holder(0, cluster.get_slot());
             cluster.wipe_disk(host);
             let others = Vec::from_iter(cluster.list_running_hosts());
@@ -93,4 +99,23 @@ fn empty_disk_takes_no_time_and_no_history_from_replaced_validators() {
             assert!(cluster.wait_until_signing(8).await);
         });
     }
+}
+
+#[test]
+fn first_record_counts_for_nothing_after_its_retention_even_if_all_its_validators_agree() {
+    run_with_retired_roster(YEAR, 40, async |cluster, package| {
+        cluster.kill(cluster.list_running_hosts());
+        cluster.wipe_disk(REMAINING_HOST);
+        cluster.restart([REMAINING_HOST]).await;
+        cluster.wait_slots(4).await;
+        cluster.wait_for_rotation().await;
+        let time_ms = cluster.get_host(REMAINING_HOST).get_status().unwrap().sync.time_ms;
+        let slot = cluster.parameters().get_slot(Duration::from_millis(time_ms));
+        assert_eq!(slot, cluster.get_slot());
+
+        let client = create_new_client(cluster);
+        assert!(!client.sync_clock().await);
+        let result = client.find_guarantee(GuaranteeKey::Package(package.hash())).await;
+        assert!(matches!(result, Err(Error::UnknownEpoch { .. })), "{result:?}");
+    });
 }
