@@ -83,3 +83,11 @@ So it has no margin. A refine took about 577 ms of CPU time at the median, and u
 systemd 252 ran as PID 1 of private PID, mount, network and cgroup namespaces, with both units of `deploy/`: the validator's
 unchanged, and five copies with other paths. A PVM publish of 12 MB and a `compute` program were certified, each guarantor had a
 worker with native code mapped, no log said that the recompiler is unavailable, and all seven services stopped cleanly.
+
+## Keeping the memory file
+The validator now keeps one memory file, of 26 MB at most, for the next package, and the worker maps its exports in groups of pages. A worker can thus see an earlier package's bundle and exports, which are public.
+
+With six validators on an 8-core machine, the kept file cut the validator's own CPU time for a maximum package from 49, 49 and 51 ms to 39, 38 and 38, in alternating runs. The p99 did not change beyond its spread:
+505, 505 and 527 ms before, and 534, 565 and 460 after. A worker with no rounds then took 35 ms, of which the kernel had 15. The gain of mapping in groups was not measured by itself.
+
+The rounds are calibrated once per run, which moves a refine's CPU time between 450 and 580 ms. That is as much as the margin of `full-size-pvm`, and a run that calibrates on a busy host passes too easily.

@@ -79,3 +79,17 @@ The last row had 84% and 89% on two CPUs, with under 100 forwards.
 
 `tickets-small.toml` passed with the fourth and fifth rows (p99 of 84 to 150 ms in slots 11 to 22). Its one
 run with the last row failed there, at 676 and 701 ms against 550, with the same number of forwards.
+
+## Packages at 1 s slots
+`taskset -c 0,1` and `tickets-starved.toml --slot-ms 1000`, on 8-core machines and without LTO. Packages alone take 18 of the 20 ms that each validator has per slot,
+so one CPU-second of anything else delays them by half a slot. Every ticket fails in every row, and its sender is told.
+
+| Each row includes those above | Packages inside the slot, by run |
+|---|---|
+| Before | 95.0%, 89% |
+| A sender probes its missing recipients only once it has a quorum. All of them used to send 19,000 requests at once. | 98.7% of all slots |
+| With the other changes of that hour, after which more tickets were forwarded | 88.8%, 94.4%, 90.6% |
+| **Single proofs and the last batches wait for an idle CPU while the node is overloaded** | 100%, 100%, 100%, 97.5% |
+| Retries are also paced by the queueing delay meanwhile. Not kept. | 100%, 97.5%, 100%, 96.9% |
+
+The late packages are still those of the window's last three slots. In the measured version, a single proof was not repeated once timers were punctual.

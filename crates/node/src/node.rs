@@ -221,6 +221,7 @@ impl Node {
             signer: signer.clone(),
             endpoint: endpoint.clone(),
             files,
+            load: load.clone(),
             events: events.clone(),
             supervisor: supervisor.clone(),
             is_generation_enabled: settings.is_ticket_generation_enabled,

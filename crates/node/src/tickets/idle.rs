@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::{Instant, sleep_until};
 
-use crate::timing::MAX_TIMER_LAG;
+use crate::{limits::LoadMonitor, timing::MAX_TIMER_LAG};
 
 /// Timers that must fire on time in a row before a job leaves [`Pool::Idle`].
 const PUNCTUAL_TIMER_COUNT: u32 = 12;
@@ -35,6 +35,19 @@ pub async fn run_when_idle<T: Send + 'static>(
     output.expect("`job` lives until a copy has ended")
 }
 
+/// Runs the pure `job` on [`Pool::Background`], or as [`run_when_idle`] while the node is overloaded.
+/// Even at a low priority, it would then take CPU time that packages are waiting for.
+pub async fn run_unless_overloaded<T: Send + 'static>(
+    load: &LoadMonitor,
+    timeout: Duration,
+    job: impl Fn() -> T + Send + Sync + 'static,
+) -> T {
+    match load.has_capacity(1) {
+        true => run_blocking(Pool::Background, job).await,
+        false => run_when_idle(timeout, job).await,
+    }
+}
+
 async fn wait_for_punctual_timers(interval: Duration) {
     let mut punctual_count = 0;
     while punctual_count < PUNCTUAL_TIMER_COUNT {
@@ -46,6 +59,7 @@ async fn wait_for_punctual_timers(interval: Duration) {
 
 #[cfg(test)]
 mod tests {
+    use coreguard_protocol::Parameters;
     use coreguard_runtime::enable_inline_execution_with_latency;
     use tokio::{task::yield_now, time::advance};
 
@@ -66,5 +80,23 @@ mod tests {
         assert!(!task.is_finished());
         let start = Instant::now();
         assert_eq!((task.await.unwrap(), start.elapsed()), (7, TIMEOUT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn urgent_job_waits_for_an_idle_cpu_only_while_the_node_is_overloaded() {
+        const IDLE_LATENCY: Duration = Duration::from_secs(1);
+        enable_inline_execution_with_latency(|pool| IDLE_LATENCY * u32::from(pool == Pool::Idle));
+        let load = Arc::new(LoadMonitor::new(&Parameters::new(6, Duration::ZERO)));
+        let task_load = load.clone();
+        tokio::spawn(async move { task_load.run().await });
+        for expected in [Duration::ZERO, IDLE_LATENCY] {
+            let start = Instant::now();
+            run_unless_overloaded(&load, TIMEOUT, || ()).await;
+            assert_eq!(start.elapsed(), expected);
+            for _ in 0..4 {
+                yield_now().await;
+                advance(TIMEOUT).await;
+            }
+        }
     }
 }

@@ -36,6 +36,7 @@ use self::session::Session;
 use crate::{
     chain::Chain,
     events::EventSender,
+    limits::LoadMonitor,
     request::{Call, Request, RequestError},
     signer::Signer,
     supervisor::Supervisor,
@@ -47,6 +48,7 @@ pub struct Handles {
     pub signer: Arc<Signer>,
     pub endpoint: Endpoint,
     pub files: Arc<StateFiles>,
+    pub load: Arc<LoadMonitor>,
     pub events: EventSender,
     pub supervisor: Supervisor,
     pub is_generation_enabled: bool,

@@ -20,7 +20,10 @@ use tokio::{
     time::sleep,
 };
 
-use super::{idle::run_when_idle, session::Session};
+use super::{
+    idle::{run_unless_overloaded, run_when_idle},
+    session::Session,
+};
 use crate::{Event, request::RequestError};
 
 /// A longer batch would save little per ticket, and delay the acknowledgements of a backlog.
@@ -173,7 +176,7 @@ impl Session {
         let is_urgent =
             (timing.retry_end() - timing.idle_timeout()..timing.window_end).contains(&self.now());
         let results = if is_urgent || batch.len() < MIN_IDLE_BATCH_LEN {
-            run_blocking(Pool::Background, verify).await
+            run_unless_overloaded(&self.handles.load, timing.idle_timeout(), verify).await
         } else {
             run_when_idle(timing.idle_timeout(), verify).await
         };

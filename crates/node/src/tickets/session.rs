@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{
     Handles,
-    idle::run_when_idle,
+    idle::{run_unless_overloaded, run_when_idle},
     proxy::Duty,
     recipient::{MAX_QUEUED_TICKETS_PER_PEER, TicketQueue, process_batches},
 };
@@ -182,20 +182,21 @@ impl Session {
         ticket: TicketEnvelope,
     ) -> Result<VerifiedTicket, RequestError> {
         let (verifier, entropy) = (self.get_verifier().await, self.lottery.entropy());
-        self.run_check(peer, move || verifier.verify(entropy, ticket)).await
+        self.run_check(peer, move || verifier.verify(entropy, ticket.clone())).await
     }
 
     /// Runs an expensive `check` of data from member `peer`, who is penalized if it returns `None`.
     pub async fn run_check<T: Send + 'static>(
         &self,
         peer: ValIndex,
-        check: impl FnOnce() -> Option<T> + Send + 'static,
+        check: impl Fn() -> Option<T> + Send + Sync + 'static,
     ) -> Result<T, RequestError> {
         let queue_check = async move || {
             let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
             let mut penalties = self.penalties.lock().await;
             penalties.check(peer, Instant::now())?;
-            run_blocking(Pool::Background, check).await.ok_or_else(|| {
+            let idle_timeout = self.lottery.timing().idle_timeout();
+            run_unless_overloaded(&self.handles.load, idle_timeout, check).await.ok_or_else(|| {
                 penalties.charge(peer, Instant::now());
                 Reason::BadTicket.into()
             })
