@@ -37,7 +37,9 @@ pub enum Error {
     RootUnavailable(SegmentTreeRoot),
     #[error("{actual} validators sent a valid assurance, but the quorum is {quorum}")]
     NoQuorum { actual: usize, quorum: usize },
-    #[error("too few validators answered the lookup; check the connection to the network")]
+    #[error(
+        "too few validators answered the lookup, so the data may exist; check the connection to the network"
+    )]
     Unreachable,
     #[error("the validators that answered the lookup have not synced the retention window")]
     NotSynced,

@@ -118,7 +118,7 @@ fn an_outage_gives_503_and_never_404() {
     let commitment = gateway.put_input(b"batch");
     get_path(gateway.address, "/ready").assert_status(200, "ready");
 
-    // The other three suffice for the library's `NotFound`, but they are no quorum.
+    // The other three suffice for a read, but not for a denial.
     workspace.kill_validators(0..3);
     gateway.assert_input(&commitment, b"batch");
     thread::scope(|scope| {
