@@ -100,7 +100,8 @@ pub async fn exceed_quota(
     let max_set_len =
         (parameters.two_thirds() - pair.len() - 1).min(parameters.confirmation_threshold() - 1);
     let set_len = cluster.rng.random_range(1..=max_set_len);
-    let mut honest_hosts = list_current_hosts(cluster);
+    let first_hosts = list_current_hosts(cluster);
+    let mut honest_hosts = first_hosts.clone();
     honest_hosts.retain(|host| !pair.contains(host));
     honest_hosts.shuffle(&mut cluster.rng);
     tracing::info!(?pair, quota, set_len, ?honest_hosts, "exceeding a quota");
@@ -120,10 +121,13 @@ pub async fn exceed_quota(
         peer.distribute(Route::Listing, &forgeries).await;
     }
     cluster.wait_for_slot(parameters.get_settled_slot(slot) + ADMISSION_SLOTS).await;
+    // A successor admits a quota of its own, with which those reports can reach two thirds.
+    let successor_count =
+        list_current_hosts(cluster).iter().filter(|host| !first_hosts.contains(host)).count();
     for host in honest_hosts {
         let count = cluster.count_stored(host, forgeries.iter().map(|forgery| &forgery.guarantee));
         // A lost push leaves room for another set's report, which can then reach two thirds.
-        if count > quota + quota / 2 {
+        if count > (1 + successor_count) * quota + quota / 2 {
             cluster.observer.report(Violation::ExceededQuota { host, count, quota });
         }
     }
