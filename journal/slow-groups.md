@@ -31,6 +31,7 @@ From 1.2 slots on, the backlog costs the next group two packages inside their sl
 - **Memory.** A signer kept 105 MB per package until its rotation ended, if no second signature came. Nine of those filled `package_memory_mib`, after which it refused everything. They now keep half of it.
 - **Updates went to a dead job.** After a cancellation, the co-guarantors' streams stayed with the old job. The new one learned neither their signatures nor that the package was available.
 - **A slow transfer kept old packages out.** A lead admitted an old package only while no other was arriving, and a share from a starved member arrives for seconds. Only transfers of less than a quarter of a slot count now.
+  Telling the builder to return after one transfer time, and not after a quarter of a slot, was reverted. In `rotation.toml`, a package then waited behind two refines of its guarantors' new core, probably resends, and the p99 was 1,608 ms.
 
 ## Measured
 24 validators on three 8-core machines, with the classes and slots of `target-double.toml`, `--mtu 8900`, for 24 slots and without LTO. Two or three of the eight groups are slow, which is far more than on 128 machines.
@@ -43,6 +44,9 @@ One run each. The first two rows lack the last of the three fixes.
 | 12 and 1 busy loops, with `refine_ms` 1,300 | 13 | 5 |
 
 The second row is beyond any order: its second members need two to three slots per package. In the other two, the traced losses are where a slow group inherits the backlog of another slow group.
+
+With one slow group, whose throttled member had 10 to 30 Mbit/s, the gain was not reproduced beyond 1.3 slots per package. `slow_refine` 3.2 took 1.35 slots, and lost three packages before and after.
+`slow_refine` 2.8 lost 5 before, and 12 after, in a run in which groups without a fault were late too. Fewer packages were inside their slot in both. With 2.6, only two packages of the last slot were lost.
 
 **Wrong guess:** that the queueing delay keeps a new group from admitting old packages. On saturated CPUs in a sample it stayed at 0 to 3.4 ms, below the 4 ms of `BACKLOG_DELAY`.
 

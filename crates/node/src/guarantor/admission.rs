@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
     ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Quota, Reason, Refusal, SEGMENT_LEN,
     Slot, WorkPackageHash,
@@ -41,7 +40,6 @@ pub struct Admission {
     scheduler: Arc<Scheduler>,
     overload: Arc<OverloadCounters>,
     denied_builders: BTreeSet<Public>,
-    link_mbit: u32,
     rate_limiter: Mutex<RateLimiter>,
 }
 
@@ -75,7 +73,6 @@ impl Admission {
             scheduler,
             overload,
             denied_builders: settings.denied_builders.iter().copied().collect(),
-            link_mbit: settings.link_mbit.get(),
             rate_limiter: Mutex::new(RateLimiter::new(handles.chain.timing.slot, Instant::now())),
         }
     }
@@ -221,8 +218,7 @@ impl Admission {
                 .collect();
             // The queue orders no transfers, so a backlog would take the link from the newest package.
             if !arrival.is_recent() && !receiving_jobs.is_empty() {
-                let len = receiving_jobs.iter().map(|job| job.package.max_bundle_len()).sum();
-                return Err(Reason::Overloaded.retry_after(get_transfer_time(len, self.link_mbit)));
+                return Err(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay));
             }
             let preceding =
                 receiving_jobs.iter().filter(|job| job.claim.anchor_slot >= anchor_slot);
