@@ -46,7 +46,10 @@ One run each. The first two rows lack the last of the three fixes.
 The second row is beyond any order: its second members need two to three slots per package. In the other two, the traced losses are where a slow group inherits the backlog of another slow group.
 
 With one slow group, whose throttled member had 10 to 30 Mbit/s, the gain was not reproduced beyond 1.3 slots per package. `slow_refine` 3.2 took 1.35 slots, and lost three packages before and after.
-`slow_refine` 2.8 lost 5 before, and 12 after, in a run in which groups without a fault were late too. Fewer packages were inside their slot in both. With 2.6, only two packages of the last slot were lost.
+`slow_refine` 2.8 lost 5 before, and 12 after, in a run in which groups without a fault were late too. Fewer packages were inside their slot in both. With 2.6, two were lost.
+
+The trace of one of those showed a fault of the builder. A second slow upload counts as proof that the builder's own link is the limit, and is then left to run. Both had gone to slow members, so the builder
+never tried the next group. A slow upload to a former group is now cancelled if some guarantor has had the whole bundle. No run above has that fix.
 
 **Wrong guess:** that the queueing delay keeps a new group from admitting old packages. On saturated CPUs in a sample it stayed at 0 to 3.4 ms, below the 4 ms of `BACKLOG_DELAY`.
 

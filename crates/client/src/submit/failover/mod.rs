@@ -83,6 +83,8 @@ pub(super) struct Failover {
     first_status_deadline: Option<Instant>,
     is_first_attempt_unanswered: bool,
     is_paused: bool,
+    /// Whether some guarantor has claimed to have all extrinsics.
+    is_uploaded: bool,
     is_guaranteed: bool,
     /// Whether the signing window has ended, by the local clock or by two guarantors' clocks.
     is_window_closed: bool,
@@ -132,6 +134,7 @@ impl Failover {
             first_status_deadline: None,
             is_first_attempt_unanswered: true,
             is_paused: false,
+            is_uploaded: false,
             is_guaranteed: false,
             is_window_closed: false,
         }
@@ -211,6 +214,11 @@ impl Failover {
             || attempt.is_refining && is_computing
         {
             (attempt.progress, attempt.last_advance_time) = (progress, now);
+        }
+        self.is_uploaded |= !is_upload;
+        if slow_rate.is_some() && self.is_uploaded && attempt.release_deadline.is_some() {
+            // A second copy for a former group must not keep the package from the current one.
+            return self.cancel_upload(now, key);
         }
         // If this upload is about as slow as the last one, the builder's own link is the limit.
         if let Some(rate) = slow_rate

@@ -129,6 +129,17 @@ fn slow_link_of_the_builder_cancels_only_one_upload() {
 }
 
 #[test]
+fn slow_second_upload_to_a_former_group_is_cancelled() {
+    let mut harness = Harness::new();
+    harness.report_progress(0, Stage::Receiving, 312_500, 2);
+    assert!(harness.report_progress(1, Stage::Signed, 0, 100).contains(&start(2)));
+    assert_eq!(harness.report_progress(2, Stage::Receiving, 300_000, 4), NO_ACTIONS);
+    assert_eq!(harness.set_group([3, 4, 5]), NO_ACTIONS);
+    let actions = harness.report_progress(2, Stage::Receiving, 1_500_000, 1);
+    assert_eq!(actions, [Action::Cancel(get_key(2)), start(3)]);
+}
+
+#[test]
 fn slow_upload_that_resumes_after_a_silence_gets_the_link_back() {
     let mut harness = Harness::new();
     harness.report_progress(0, Stage::Receiving, 312_500, 2);
