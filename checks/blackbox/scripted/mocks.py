@@ -1,6 +1,7 @@
 """Runs mock validators in place of real ones, and adds their events to the trace."""
 
 import json
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -47,8 +48,9 @@ def run_mocks(
         "builder_key_file": str(cluster.directory / "builder.key"),
         "mocks": mocks,
     }
+    # A mock sends no stateless reset, so clients would keep their connections to a killed node.
     for node in indices:
-        node.stop()
+        node.stop(signal.SIGTERM)
     path = cluster.directory / f"mocks-{cluster.get_time():.0f}.jsonl"
     log_path = path.with_suffix(".log")
     with path.open("wb") as output, log_path.open("wb") as log:
