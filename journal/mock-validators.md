@@ -50,6 +50,12 @@ passed and that there are no further records. With the sixth validator paused or
 
 The cause was one: a quorum was counted in the last known roster, although its records had ended years before the local time.
 Two retired keys beside two current ones (`liars-retired`) could do none of this, so a bound of a third on all keys hides the fault.
+`years` passes since final answers need a record that covers the local time. Its wiped validators are complete in 3 to 4 s.
+
+**Long-lived clients keep silent connections.** A real validator that restarts resets its old connections, which hid this. When mocks
+replaced killed validators, `follow` and the authority sent them no stream for 85 s. When the mocks in turn vanished, `follow` saw
+six of nine validators for over 200 s, although all were back, and in one run the authority let the schedule end. `liars-vanish` keeps
+this case. The other profiles stop a validator with SIGTERM, so that those clients do hear its mock.
 
 ## Wrong guesses
 

@@ -99,6 +99,7 @@ PROFILES = {
         Profile("liars", 9, is_scripted=True),
         Profile("liars-relays", 9, is_scripted=True, has_relays=True),
         Profile("liars-third", 9, is_scripted=True),
+        Profile("liars-vanish", 9, is_scripted=True),
         Profile("liars-retired", 9, is_scripted=True),
         Profile(
             "liars-lottery",

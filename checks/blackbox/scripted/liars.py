@@ -12,6 +12,7 @@ from .checks import FINAL_READ
 from .load import Load, poll_until
 from .mocks import run_mocks
 from .outages import kill_nodes, pause_nodes
+from .slips import wait_for_new_record
 from .turnover import HANDOVER_TIMEOUT_SECS
 
 # The streams on which a run must have sent false messages.
@@ -106,6 +107,24 @@ def lie_with_a_third(load: Load) -> None:
             )
         start_nodes(mocks)
     require_false_messages(load, REQUIRED_KINDS)
+
+
+def lie_and_vanish(load: Load) -> None:
+    """A third of the validators are killed, and later their mocks. Neither sends the other's
+    stateless resets, so followers and the authority must give up silent connections themselves."""
+    cluster = load.cluster
+    mocks, others = cluster.nodes[:3], cluster.nodes[3:]
+    for node in mocks:
+        node.stop()
+    with replace_with_mocks(load, mocks):
+        # An absent validator makes clients ask for the announced addresses.
+        for nodes in others[:2], others[2:5]:
+            cluster.sleep_slots(20)
+            with kill_nodes(nodes):
+                cluster.sleep_slots(8)
+        cluster.sleep_slots(16)
+    start_nodes(mocks)
+    wait_for_new_record(load, "after the mocks have vanished")
 
 
 def lie_with_retired_keys(load: Load) -> None:

@@ -16,6 +16,7 @@ from .clocks import (
 )
 from .liars import (
     lie_about_tickets,
+    lie_and_vanish,
     lie_with_a_quorum,
     lie_with_a_third,
     lie_with_retired_keys,
@@ -43,6 +44,7 @@ SCRIPTS = {
     "workers": disrupt_workers,
     "liars": lie_with_tolerated_count,
     "liars-relays": lie_with_tolerated_count,
+    "liars-vanish": lie_and_vanish,
     "liars-third": lie_with_a_third,
     "liars-retired": lie_with_retired_keys,
     "slips": make_mistakes,

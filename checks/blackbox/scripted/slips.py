@@ -161,7 +161,7 @@ def misconfigure_authority(load: Load) -> None:
 def wait_for_new_record(load: Load, condition: str) -> None:
     end_epoch = load.get_status().get("schedule_end_epoch", 0)
     is_extended = poll_until(lambda: load.get_status().get("schedule_end_epoch", 0) > end_epoch, 30)
-    load.record_observation("slips: the authority extends the schedule", is_extended, condition)
+    load.record_observation("liveness: the authority extends the schedule", is_extended, condition)
 
 
 def break_desired_state(load: Load) -> None:
