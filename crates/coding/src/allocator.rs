@@ -11,10 +11,7 @@ use std::{
     alloc::{GlobalAlloc, Layout, System},
     ops::Range,
     ptr::{self, NonNull},
-    sync::{
-        Mutex, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Mutex, OnceLock},
 };
 
 use linked_list_allocator::Heap;
@@ -24,8 +21,6 @@ const MIN_RETAINED_SIZE: usize = 1 << 20;
 /// Address space only. Blocks that do not fit come from [`System`].
 const ARENA_SIZE: usize = if usize::BITS > 32 { 8 << 30 } else { 1 << 30 };
 const ARENA_ALIGNMENT: usize = 4096;
-/// Other threads cannot map memory during one call of `madvise`, so each must be short.
-const PREFAULT_CHUNK_LEN: usize = 256 << 10;
 
 static ARENA: OnceLock<Arena> = OnceLock::new();
 
@@ -60,34 +55,6 @@ pub fn configure_short_lived_allocator() {
         let _ = unsafe {
             rustix::mm::madvise(heap.bottom().cast(), ARENA_SIZE, rustix::mm::Advice::LinuxHugepage)
         };
-    }
-}
-
-/// Returns whether [`Allocator`] keeps large blocks, without which [`prefault_memory`] has no effect.
-pub fn is_memory_retained() -> bool {
-    ARENA.get().is_some()
-}
-
-/// Maps the pages that a block of `len` bytes would be the first to touch, without keeping any from
-/// other threads. It does nothing without an arena, or before Linux 5.14.
-pub fn prefault_memory(len: usize) {
-    static MAPPED_END: AtomicUsize = AtomicUsize::new(0);
-    let len = len.next_multiple_of(PREFAULT_CHUNK_LEN);
-    let Ok(layout) = Layout::from_size_align(len, ARENA_ALIGNMENT) else { return };
-    let Some(block) = allocate_retained(layout) else { return };
-    // SAFETY: the block has this layout, and is not accessed afterwards.
-    unsafe { Allocator.dealloc(block.as_ptr(), layout) };
-    for offset in (0..len).step_by(PREFAULT_CHUNK_LEN) {
-        let chunk = block.as_ptr().wrapping_add(offset);
-        let end = chunk.addr() + PREFAULT_CHUNK_LEN;
-        if MAPPED_END.fetch_max(end, Relaxed) < end {
-            #[cfg(target_os = "linux")]
-            // SAFETY: the chunk is in the arena's mapping, whose contents this advice does not change.
-            let _ = unsafe {
-                let advice = rustix::mm::Advice::LinuxPopulateWrite;
-                rustix::mm::madvise(chunk.cast(), PREFAULT_CHUNK_LEN, advice)
-            };
-        }
     }
 }
 
@@ -182,19 +149,5 @@ mod tests {
         let zeros = std::hint::black_box(vec![0u8; 2 * MIN_RETAINED_SIZE]);
         assert_eq!(zeros.as_ptr().addr(), ARENA.get().unwrap().addresses.start);
         assert!(zeros.iter().all(|&byte| byte == 0));
-
-        // In this test, since another would share the arena.
-        #[cfg(target_os = "linux")]
-        {
-            let count_page_faults = || -> usize {
-                let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-                stat.rsplit_once(") ").unwrap().1.split(' ').nth(7).unwrap().parse().unwrap()
-            };
-            let len = 32 * MIN_RETAINED_SIZE;
-            prefault_memory(len);
-            let first_count = count_page_faults();
-            drop(std::hint::black_box(vec![1u8; len]));
-            assert!(count_page_faults() - first_count < 100);
-        }
     }
 }

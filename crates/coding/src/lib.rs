@@ -47,10 +47,7 @@ mod shard;
 mod simd;
 
 #[cfg(feature = "allocator")]
-pub use allocator::{
-    Allocator, configure_allocator, configure_short_lived_allocator, is_memory_retained,
-    prefault_memory,
-};
+pub use allocator::{Allocator, configure_allocator, configure_short_lived_allocator};
 pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;

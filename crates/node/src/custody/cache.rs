@@ -2,12 +2,13 @@
 
 use std::{
     collections::VecDeque,
+    hint::black_box,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
-use coreguard_coding::{Code, EncodedPackage, Exports, is_memory_retained, prefault_memory};
+use coreguard_coding::{Code, EncodedPackage, Exports};
 use coreguard_protocol::{ErasureRoot, Package, SegmentTreeRoot, Slot, WorkPackageHash};
 use coreguard_recovery::RefinedPackage;
 use coreguard_runtime::{Pool, run_blocking};
@@ -22,6 +23,7 @@ const MAX_ENCODING_COUNT: usize = 2;
 const MIN_PREFAULTED_LEN: usize = 1 << 20;
 /// Computing a package takes memory for its data, and three times as much for its shards.
 const WORKING_MEMORY_FACTOR: usize = 4;
+const PAGE_LEN: usize = 4096;
 
 pub struct PackageCache {
     capacity_bytes: usize,
@@ -109,21 +111,14 @@ impl PackageCache {
         }
     }
 
-    /// Maps the `working_len` bytes that a package needs, while its bundle arrives. That finds new
-    /// pages only if no package as large has preceded it. Returns `None` if it could save no time.
-    pub fn prefault_working_memory(working_len: usize) -> Option<impl Future<Output = ()>> {
-        (is_memory_retained() && working_len >= WORKING_MEMORY_FACTOR * MIN_PREFAULTED_LEN)
-            .then(|| run_blocking(Pool::Background, move || prefault_memory(working_len)))
-    }
-
-    /// `delay` after each large package, maps the memory that the next one will need. The
+    /// `delay` after each large package, touches the memory that the next one will need. The
     /// allocator retains it, so the page faults do not happen on that package's critical path.
     pub async fn prefault_memory(&self, delay: Duration) {
         loop {
             self.large_insertion.notified().await;
             sleep(delay).await;
             let len = self.get_prefault_len();
-            run_blocking(Pool::Background, move || prefault_memory(len)).await;
+            run_blocking(Pool::Background, move || touch_pages(len)).await;
         }
     }
 
@@ -187,6 +182,13 @@ impl PackageCache {
 
     fn find(&self, is_match: impl Fn(&CachedPackage) -> bool) -> Option<CachedPackage> {
         self.packages.lock().iter().find(|package| is_match(package)).cloned()
+    }
+}
+
+fn touch_pages(len: usize) {
+    let mut buffer = Vec::<u8>::with_capacity(len);
+    for byte in buffer.spare_capacity_mut().iter_mut().step_by(PAGE_LEN) {
+        black_box(byte.write(1));
     }
 }
 

@@ -46,18 +46,18 @@ use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
-pub use self::{
+use self::{
     cache::PackageCache,
+    ingest::Ingest,
+    seals::{Closure, Seals},
+};
+pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
     record::{AssurableShard, decode_guarantee},
     retirement::{Retirement, VerifiedHandover},
     synchronizer::Synchronizer,
     verifier::{Arrival, Origin},
-};
-use self::{
-    ingest::Ingest,
-    seals::{Closure, Seals},
 };
 use crate::{chain::Chain, events::EventSender, limits::LoadMonitor, supervisor::Supervisor};
 

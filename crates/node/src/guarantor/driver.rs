@@ -21,14 +21,8 @@ use super::{
     scheduler::{Reservation, Scheduler},
 };
 use crate::{
-    Event, Milestone,
-    chain::Chain,
-    custody::{Custody, PackageCache},
-    distribution::Distributor,
-    events::EventSender,
-    limits::LoadMonitor,
-    request::RequestError,
-    signer::Signer,
+    Event, Milestone, chain::Chain, custody::Custody, distribution::Distributor,
+    events::EventSender, limits::LoadMonitor, request::RequestError, signer::Signer,
     supervisor::Supervisor,
 };
 
@@ -73,9 +67,6 @@ impl Driver {
     }
 
     pub fn spawn_job(self: &Arc<Self>, job: Arc<Job>) {
-        if let Some(prefault) = PackageCache::prefault_working_memory(job.claim.memory_len) {
-            self.supervisor.spawn("prefault", prefault);
-        }
         self.supervisor.spawn("package", self.clone().run_job(job));
     }
 
