@@ -29,8 +29,8 @@ pub const MIN_COPY_LAG: Duration = Duration::from_millis(50);
 
 /// A healthy co-guarantor signs one round trip after the lead, which is up to this much later.
 pub const MIN_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
-/// The transfer time of the early shards that are queued at once to fill an idle uplink.
-pub const EARLY_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// The transfer time of one batch of early takeovers, which a guarantee can no longer stop.
+pub const TAKEOVER_BATCH_DURATION: Duration = Duration::from_millis(20);
 /// The time between two checks for an idle uplink. The pacer's burst covers it.
 pub const UPLINK_POLL_INTERVAL: Duration = Duration::from_millis(4);
 

@@ -7,7 +7,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     future::pending,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -27,7 +26,7 @@ use super::{
 };
 use crate::{
     limits::Urgency,
-    timing::{EARLY_BATCH_DURATION, MIN_TAKEOVER_DELAY, UPLINK_POLL_INTERVAL},
+    timing::{MIN_TAKEOVER_DELAY, TAKEOVER_BATCH_DURATION, UPLINK_POLL_INTERVAL},
 };
 
 /// Fewer bytes take less time on the wire than their extra message takes on the CPUs.
@@ -100,34 +99,12 @@ impl Distributor {
         if !is_worthwhile || task.collector.borrow().has_quorum() {
             return;
         }
-        for validator in self.list_validators(task, true) {
-            self.queue_rows(task, validator, |index| {
+        let targets = list_targets(parameters, task.header.core, task.group, task.own_index, None);
+        for target in targets.iter().filter(|target| target.duty == Duty::Own) {
+            self.queue_rows(task, target.validators.start, |index| {
                 [bundle_shards.get_row(index), segment_shards.and_then(|rows| rows.get_row(index))]
             });
         }
-    }
-
-    /// Sends the first bundle shards of the own third while the segment shards are encoded. Queueing
-    /// all of them would put them ahead of the segment shards that complete a quorum.
-    pub async fn send_during_encoding<G>(
-        &self,
-        task: &mut ScatterTask<'_, G>,
-        shards: &BundleShards,
-    ) -> Infallible {
-        let [row_len, _] = task.header.get_part_lens(self.chain.parameters()).unwrap_or_default();
-        if row_len < MIN_EARLY_LEN || task.collector.borrow().has_quorum() {
-            return pending().await;
-        }
-        let (validators, row_time) =
-            (self.list_validators(task, true), get_transfer_time(row_len, self.link_mbit));
-        self.fill_uplink(
-            task,
-            &validators,
-            row_time,
-            |_| true,
-            |index| [shards.get_row(index), None],
-        )
-        .await
     }
 
     /// Sends shards of the other thirds while this guarantor has signed and has no guarantee, so
@@ -152,56 +129,37 @@ impl Distributor {
         // The own third is leaving meanwhile, and a timely second signer makes any takeover a duplicate.
         sleep(MIN_TAKEOVER_DELAY.max(shard_time * third_count as u32 / 2)).await;
 
-        let validators: Vec<_> = (self.list_validators(task, false).into_iter())
+        let targets = list_targets(parameters, task.header.core, task.group, task.own_index, None);
+        let validators: Vec<_> = (targets.iter())
+            .filter(|target| target.duty != Duty::Own)
+            .map(|target| target.validators.start)
             // A late guarantor needs its downlink for the bundle.
             .filter(|validator| !task.group.contains(validator))
             .take(get_required_count(parameters) - third_count)
             .collect();
-        let may_send = |count| self.load.try_retry(count, Urgency::Deferrable);
-        let get_rows = |index| match shards.get_shard(index) {
-            Some(shard) => [Some(shard.bundle_shard), Some(shard.segment_shards)],
-            None => [None, None],
+        let batch_len = (TAKEOVER_BATCH_DURATION.div_duration_f64(shard_time) as usize).max(1);
+        let take_over = async {
+            for batch in validators.chunks(batch_len) {
+                while self.endpoint.has_queued_data() {
+                    sleep(UPLINK_POLL_INTERVAL).await;
+                }
+                if !self.load.try_retry(batch.len(), Urgency::Deferrable) {
+                    break;
+                }
+                for &validator in batch {
+                    self.queue_rows(task, validator, |index| {
+                        let Some(shard) = shards.get_shard(index) else { return [None, None] };
+                        [Some(shard.bundle_shard), Some(shard.segment_shards)]
+                    });
+                }
+                sleep((shard_time * batch.len() as u32).saturating_sub(UPLINK_POLL_INTERVAL)).await;
+            }
+            pending::<()>().await
         };
-        let take_over = self.fill_uplink(task, &validators, shard_time, may_send, get_rows);
         let _ = timeout(timing.early_shard_timeout, take_over).await;
         // The assurers have dropped these bytes, so completing the pushes would repeat them.
         task.early_pushes.pushes.retain(|_, push| !validators.contains(&push.validator));
         pending().await
-    }
-
-    /// Queues rows for `validators` in order, and only as fast as the uplink takes them, so that little
-    /// is queued when the caller drops this. It stops once `may_send` refuses a batch of that length.
-    async fn fill_uplink<G>(
-        &self,
-        task: &mut ScatterTask<'_, G>,
-        validators: &[ValIndex],
-        transfer_time_per_validator: Duration,
-        may_send: impl Fn(usize) -> bool,
-        get_rows: impl Fn(u16) -> [Option<Bytes>; 2],
-    ) -> Infallible {
-        let batch_len = EARLY_BATCH_DURATION.div_duration_f64(transfer_time_per_validator) as usize;
-        for batch in validators.chunks(batch_len.max(1)) {
-            while self.endpoint.has_queued_data() {
-                sleep(UPLINK_POLL_INTERVAL).await;
-            }
-            if !may_send(batch.len()) {
-                break;
-            }
-            batch.iter().for_each(|&validator| self.queue_rows(task, validator, &get_rows));
-            let batch_time = transfer_time_per_validator * batch.len() as u32;
-            sleep(batch_time.saturating_sub(UPLINK_POLL_INTERVAL)).await;
-        }
-        pending().await
-    }
-
-    /// Lists the validators of this guarantor's own third, or else of the others, in the order of pushes.
-    fn list_validators<G>(&self, task: &ScatterTask<'_, G>, is_own: bool) -> Vec<ValIndex> {
-        list_targets(self.chain.parameters(), task.header.core, task.group, task.own_index, None)
-            .into_iter()
-            .filter(|target| (target.duty == Duty::Own) == is_own)
-            .map(|target| target.validators.start)
-            .filter(|&validator| validator != task.own_index)
-            .collect()
     }
 
     /// Queues those of `get_rows(shard_index)` that the push to `validator` has not carried.
@@ -211,7 +169,7 @@ impl Distributor {
         validator: ValIndex,
         get_rows: impl FnOnce(u16) -> [Option<Bytes>; 2],
     ) {
-        if task.collector.borrow().contains(validator) {
+        if validator == task.own_index || task.collector.borrow().contains(validator) {
             return;
         }
         let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };

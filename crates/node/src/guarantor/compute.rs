@@ -7,7 +7,7 @@ use coreguard_protocol::VerifiedBundle;
 use coreguard_refine::{ComputedReport, Refiner, ReportError, refine_bundle};
 use coreguard_runtime::get_thread_cpu_time;
 use futures::FutureExt;
-use tokio::{sync::oneshot, time::sleep};
+use tokio::time::sleep;
 
 use super::{handle::Job, job::JobState, scheduler::Reservation};
 use crate::{
@@ -34,13 +34,9 @@ impl Computation<'_> {
         scatter_task: &mut ScatterTask<'_, JobState>,
     ) -> Result<ComputedReport, RequestError> {
         let (code, encoded_bundle) = (self.chain.parameters().code(), bundle.encoded().clone());
-        // On a shared CPU, hashing now would delay the end of refine, and so the first shard.
-        let should_hash = self.reservation.has_spare_cpu();
         let encode_bundle = move |_: &_| {
             let shards = BundleShards::encode(code, &encoded_bundle);
-            if should_hash {
-                shards.hash_rows();
-            }
+            shards.hash_rows();
             shards
         };
         let bundle_shards = self.reservation.run(encode_bundle).shared();
@@ -50,7 +46,11 @@ impl Computation<'_> {
                 let start = get_thread_cpu_time();
                 let refined = refine_bundle(&*refiner, &bundle, control)?;
                 job.record_refine(get_thread_cpu_time() - start + control.get_worker_cpu_time());
-                Ok::<_, ReportError>(refined)
+                control.checkpoint()?;
+                Ok::<_, ReportError>(job.measure_encoding(|| {
+                    let exports = refined.hash_exports();
+                    (refined, SegmentShards::encode(code, &exports), exports)
+                }))
             }
         });
         let send_bundle_shards = async {
@@ -63,43 +63,22 @@ impl Computation<'_> {
             self.distributor.send_early(scatter_task, shards);
             pending().await
         };
-        let refined = tokio::select! {
+        let (refined, segment_shards, exports) = tokio::select! {
             biased;
             never = send_bundle_shards => never,
             result = refine => result.map_err(RequestError::from_local)?,
         };
         let bundle_shards = bundle_shards.await;
+        let shards = EarlyShards::AfterRefine(&bundle_shards, &segment_shards);
+        self.distributor.send_early(scatter_task, shards);
 
-        let (sender, receiver) = oneshot::channel();
-        let encode = self.reservation.run({
-            let (job, bundle_shards) = (job.clone(), bundle_shards.clone());
-            move |control| {
-                let (exports, shards) = job.measure_encoding(|| {
-                    let exports = refined.hash_exports();
-                    let segment_shards = SegmentShards::encode(code, &exports);
-                    // The receiver is gone only if the job was cancelled.
-                    let _ = sender.send(segment_shards.clone());
-                    control.checkpoint()?;
-                    Ok::<_, ReportError>((
-                        exports,
-                        EncodedPackage::commit(bundle_shards, segment_shards),
-                    ))
-                })?;
-                job.record(Milestone::Encoded);
-                Ok::<_, ReportError>(refined.build_report(exports, shards))
-            }
-        });
-        let send_shards = async {
-            let segment_shards = tokio::select! {
-                biased;
-                never = self.distributor.send_during_encoding(scatter_task, &bundle_shards) => match never {},
-                segment_shards = receiver => segment_shards,
-            };
-            if let Ok(segment_shards) = segment_shards {
-                let shards = EarlyShards::AfterRefine(&bundle_shards, &segment_shards);
-                self.distributor.send_early(scatter_task, shards);
-            }
+        let job = job.clone();
+        let commit = move |_: &_| {
+            let shards =
+                job.measure_encoding(|| EncodedPackage::commit(bundle_shards, segment_shards));
+            job.record(Milestone::Encoded);
+            refined.build_report(exports, shards)
         };
-        tokio::join!(biased; encode, send_shards).0.map_err(RequestError::from_local)
+        Ok(self.reservation.run(commit).await)
     }
 }

@@ -154,21 +154,6 @@ fn waiting_signer_repeats_only_its_own_third_after_the_early_bytes_have_expired(
     });
 }
 
-#[test]
-fn short_bundle_shards_leave_after_refine_and_before_any_segment_shard() {
-    run(async |cluster| {
-        let start = Instant::now();
-        let (package, log) = prepare_slow_with_len(cluster, SHORT_INPUT_LEN);
-        certify(cluster, &package).await;
-        assert!(list_sent(&log, kind::PUSH_SHARD_EARLY, BUNDLE_SHARD).0[0] > start + REFINE_TIME);
-        let log = log.lock();
-        let pushes = log.iter().filter(|(_, sent)| sent.kind == kind::PUSH_SHARD_EARLY);
-        let indices = pushes.map(|(_, sent)| sent.message_index).filter(|&index| index > 0);
-        let expected = [BUNDLE_SHARD, BUNDLE_SHARD, SEGMENT_SHARDS, SEGMENT_SHARDS];
-        assert_eq!(Vec::from_iter(indices.take(expected.len())), expected);
-    });
-}
-
 async fn wait_for_all_shards(cluster: &mut Cluster, package: &Arc<TestPackage>, max_slots: u32) {
     let packages = [package.clone()];
     for host in cluster.list_running_hosts() {
