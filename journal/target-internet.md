@@ -39,6 +39,8 @@ Means on the second signer, in milliseconds. The roofline is for the slowest pla
 2. Have a guarantor that is still refining defer the hashing of other cores' shards, or the reverse, whichever has less slack.
 3. One push format and fewer visits per connection (`executor-profile.md`), after which early bundle shards should gain 110 ms (`takeover.md`).
 
+`waiting-signer.md` has the results of the last two.
+
 ## Twice the load
 `target-double.toml --mtu 8900` on 128 machines **fails invariant 6**: one of 5,440 packages got no receipt in five slots. Its bounds hold, with 93.6% of `data` and
 96.8% of `imports` inside the slot; `6912f48` had 33%, and 361 packages without a receipt. The p99 is 3,572 and memory 818 MB.
