@@ -92,4 +92,6 @@ so one CPU-second of anything else delays them by half a slot. Every ticket fail
 | **Single proofs and the last batches wait for an idle CPU while the node is overloaded** | 100%, 100%, 100%, 97.5% |
 | Retries are also paced by the queueing delay meanwhile. Not kept. | 100%, 97.5%, 100%, 96.9% |
 
-The late packages are still those of the window's last three slots. In the measured version, a single proof was not repeated once timers were punctual.
+In the last two rows, each run had another machine, and a single proof was not repeated once timers were punctual. The committed version does repeat it.
+On the machine of the 97.5% and of the rows above, it had 100%, 65% and 93.8%, **so 99% is not reached reliably**. Whether the repeat or the machine causes that was not established.
+With 3 s slots it passes. Packages must become cheaper before this has a margin.
