@@ -65,3 +65,14 @@ and each commit cost several milliseconds, so only the rows' order means anythin
 | `fetch file`, 12 MB | 167, 163, 165 | 154, 96, 107 | 122, 129, 103 |
 
 The fetch shows no gain above the noise. About 40% of its CPU time still clears fresh pages.
+
+Release builds under `chrt --rr 1`, which removes the wake-up delays but not the disk's, at a load average of 76:
+
+| | 6912f48 | Before | After | Target |
+|---|---|---|---|---|
+| `submit`, 1 KB | 21, 21, 22 | 23, 21, 21 | 21, 20, 19 | 15, missed |
+| `submit`, 1 MB | 75, 38, 33 | 32, 36, 34 | 33, 34, 38 | 45 |
+| `fetch file`, 12 MB | 123, 136, 125 | 128, 127, 139 | 86, 104, 105 | 60, missed |
+
+Single fetches range from 55 to 198 ms. Three threads that prefault the fetch's 24 MB with `MADV_POPULATE_WRITE` gained nothing (93, 85 and
+105 ms against 90, 94 and 102), so that was not kept.
