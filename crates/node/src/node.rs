@@ -10,7 +10,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::{AddressBook, Recovery, RecoveryConfig};
 use coreguard_runtime::{FlooredClock, Pool, run_blocking, start_validator_pools};
-use coreguard_store::{Identity, StoreConfig};
+use coreguard_store::{Identity, LockWatcher, StoreConfig};
 use rand::Rng;
 use tokio::{sync::broadcast, time::sleep};
 
@@ -18,7 +18,7 @@ use crate::{
     Environment, Event, Settings, Timeline,
     addresses::Addresses,
     chain::{Chain, ClockChecker, FloorKeeper, Peers, SavedFloor, ScheduleFollower, ScheduleLog},
-    custody::{Custody, DataDirectory, DirectoryWatcher, Retirement, Synchronizer},
+    custody::{Custody, DataDirectory, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
     guarantor::{self, Guarantor},
@@ -34,7 +34,7 @@ use crate::{
 
 /// A running validator. Dropping it stops its tasks without telling its peers, like a crash.
 pub struct Node {
-    directory: DirectoryWatcher,
+    directory: LockWatcher,
     pub(crate) server: Arc<Server>,
     pub(crate) endpoint: Endpoint,
     recovery: Recovery,
@@ -140,7 +140,7 @@ impl Node {
             let load = load.clone();
             async move { load.run().await }
         });
-        let directory_watcher = directory.watch();
+        let directory_watcher = directory.files.watch_lock();
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
@@ -363,7 +363,7 @@ impl Node {
         let directory = self.directory.clone();
         drop(self);
         // A blocking job outlives its cancelled task, and keeps the directory locked.
-        while directory.is_open() {
+        while directory.is_locked() {
             sleep(UNLOCK_POLL_INTERVAL).await;
         }
     }

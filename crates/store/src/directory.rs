@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
@@ -24,7 +24,24 @@ pub struct Directory {
     pub file_system: Arc<dyn FileSystem>,
     pub root: PathBuf,
     /// Shared by all clones, so the directory stays locked while any part of a store can write.
-    _lock: Option<Arc<FileLock>>,
+    lock: Option<Arc<DirectoryLock>>,
+}
+
+/// Fields are dropped in order, so `token` outlives the lock.
+struct DirectoryLock {
+    _lock: FileLock,
+    token: Arc<()>,
+}
+
+/// Observes the lock of a data directory without holding it.
+#[derive(Clone)]
+pub struct LockWatcher(Weak<()>);
+
+impl LockWatcher {
+    /// Returns `false` once the directory can be opened again.
+    pub fn is_locked(&self) -> bool {
+        self.0.strong_count() > 0
+    }
 }
 
 /// An open file and its path.
@@ -54,7 +71,7 @@ pub fn allow_absent<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 impl Directory {
     /// Names an existing directory, without locking it.
     pub fn new(file_system: Arc<dyn FileSystem>, root: PathBuf) -> Self {
-        Self { file_system, root, _lock: None }
+        Self { file_system, root, lock: None }
     }
 
     /// Creates the subdirectories and takes the lock.
@@ -67,8 +84,15 @@ impl Directory {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 Err(Error::Locked { directory: self.root })
             }
-            result => Ok(Self { _lock: Some(Arc::new(result.with_path(&path)?)), ..self }),
+            result => {
+                let lock = DirectoryLock { _lock: result.with_path(&path)?, token: Arc::default() };
+                Ok(Self { lock: Some(Arc::new(lock)), ..self })
+            }
         }
+    }
+
+    pub fn watch_lock(&self) -> LockWatcher {
+        LockWatcher(self.lock.as_ref().map_or_else(Weak::new, |lock| Arc::downgrade(&lock.token)))
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -25,6 +25,7 @@ mod state_files;
 mod store;
 mod types;
 
+pub use directory::LockWatcher;
 pub use error::{Error, SigningError};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{Fault, FaultKind, MemoryFileSystem};

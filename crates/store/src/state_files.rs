@@ -18,6 +18,11 @@ pub struct StateFiles {
 }
 
 impl StateFiles {
+    /// Returns an observer of the lock that every part of the store shares.
+    pub fn watch_lock(&self) -> crate::LockWatcher {
+        self.directory.watch_lock()
+    }
+
     pub(crate) fn new(directory: Directory, salt: Salt) -> Self {
         let logs = Logs::new(directory.clone(), salt);
         Self { directory, salt, state_lock: Mutex::default(), logs }

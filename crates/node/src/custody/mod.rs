@@ -33,10 +33,7 @@ mod synchronizer;
 mod transfers;
 mod verifier;
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
@@ -70,21 +67,7 @@ pub struct DataDirectory {
     closure: Closure,
 }
 
-/// Observes a [`DataDirectory`] without keeping it open. The store holds both parts.
-#[derive(Clone)]
-pub struct DirectoryWatcher(Weak<StateFiles>, Weak<SigningLog>);
-
-impl DirectoryWatcher {
-    pub fn is_open(&self) -> bool {
-        self.0.strong_count() + self.1.strong_count() > 0
-    }
-}
-
 impl DataDirectory {
-    pub fn watch(&self) -> DirectoryWatcher {
-        DirectoryWatcher(Arc::downgrade(&self.files), Arc::downgrade(&self.signing_log))
-    }
-
     /// Locks and recovers the directory. It blocks on the disk.
     pub fn open(
         file_system: Arc<dyn FileSystem>,

@@ -91,7 +91,16 @@ impl FileSystem for OsFileSystem {
     fn lock(&self, path: &Path) -> io::Result<FileLock> {
         let file = open_file(path, true)?;
         file.try_lock()?;
-        Ok(Box::new(file))
+        Ok(Box::new(LockedFile(file)))
+    }
+}
+
+/// Closing alone would leave the lock with a child process that is between `fork` and `exec`.
+struct LockedFile(fs::File);
+
+impl Drop for LockedFile {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
     }
 }
 
@@ -152,5 +161,21 @@ fn advise_range(file: &fs::File, range: std::ops::Range<u64>, advice: rustix::fs
     if let Some(len) = std::num::NonZero::new(range.end - range.start) {
         // A failure only leaves the page cache as it is.
         let _ = rustix::fs::fadvise(file, range.start, Some(len), advice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_is_released_while_a_copy_of_its_descriptor_is_open() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("lock");
+        let lock = OsFileSystem.lock(&path)?;
+        let _copy = lock.downcast_ref::<LockedFile>().expect("the lock's type").0.try_clone()?;
+        assert!(OsFileSystem.lock(&path).is_err());
+        drop(lock);
+        OsFileSystem.lock(&path).map(drop)
     }
 }

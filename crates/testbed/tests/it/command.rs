@@ -45,7 +45,7 @@ fn smoke_passes_and_leaves_only_its_report() -> anyhow::Result<()> {
         "/critical_paths/1/refine_cpu_ms",
         "/critical_paths/1/encode_cpu_ms",
         "/validator_load/cpu_ms/executor",
-        "/validator_load/cpu_ms/long",
+        "/validator_load/cpu_ms/refine",
         "/validator_load/cpu_ms/rpc",
         "/validator_load/stored_shards",
         "/validator_load/flushes",
