@@ -54,6 +54,20 @@ not received near `link_mbit` lately plans at its peak rate for 30 s. A second f
 | Planned at `link_mbit` | 1,032 / 1,823 | 1,022 / 1,653 | 13.8% |
 | Planned at the peak rate | 959 / 1,601 | 969 / 1,367 | 9.9% |
 
+## With processes
+Eight VMs, old and new alternately. The new side also has other changes of the same hours. During these runs uploads on the VMs became several
+times slower in the tail for both sides, so **they show no gain in the p99**, and only the lower loss of `slow-links` is consistent.
+
+| 30 validators, `--mtu 1452` | Before | After |
+|---|---|---|
+| `slow-links`, 12 slots: lost | 5.9%, 6.4%, 6.4% | 4.8%, 4.8%, 4.4% |
+| Its second guarantor for `imports`, mean | 1,104, 1,288, 1,260 | 1,102, 1,079, 1,080 |
+| Its p99 | 3,214, 6,614, 4,771 | 6,023, 4,652, and no receipt for one package |
+| The load of `target-internet`: second guarantor for `imports`, mean | 510, 604 | 522, 519 |
+| Its p99 | 5,013, 6,111 | 3,674, 3,248 |
+
+That package was due in the last slot, and its upload took 5 s. The other hosts had stopped their validators before its shards arrived.
+
 ## What failed
 | Tried | `data`: without, with | `imports`: without, with |
 |---|---|---|
