@@ -57,9 +57,7 @@ async def run_mocks(config: Any) -> None:
     for number, entry in enumerate(config["mocks"]):
         key = load_key(Path(entry["key_file"]))
         endpoint = Endpoint(key, coalition.alpn, partial(accept_stream, coalition, number))
-        coalition.mocks.append(
-            Mock(entry["index"], entry["address"], key, endpoint, entry["may_deny"])
-        )
+        coalition.mocks.append(Mock(entry["index"], entry["address"], key, endpoint))
         await endpoint.listen(entry["address"])
     coalition.record_event(is_listening=True)
     coalition.spawn_task(repeat_action(coalition, partial(chain.update_records, coalition)))

@@ -29,13 +29,10 @@ NOT_FOUND = 31
 
 @dataclass
 class Mock:
-    """`may_deny` is false for a mock whose denials would exceed the documented limit."""
-
     index: int
     address: str
     key: Ed25519PrivateKey
     endpoint: Endpoint
-    may_deny: bool
 
     @cached_property
     def public_key(self) -> bytes:

@@ -50,7 +50,7 @@ async def falsify_lookup(request: Request, key: bytes) -> bytes:
 async def answer_lookup(request: Request) -> None:
     message = await request.stream.read_message()
     variants = ["guarantee of another key", "invalid signatures", "repeated key", TRUTH]
-    if request.choose_variant(*variants, *["denial"] * 2 * request.mock.may_deny) == TRUTH:
+    if request.choose_variant(*variants, "denial", "denial") == TRUTH:
         return await request.forward_request(message)
     keys = [message[offset : offset + 33] for offset in range(0, len(message), 33)]
     request.send_reply(*[await falsify_lookup(request, key) for key in keys])

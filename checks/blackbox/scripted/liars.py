@@ -37,7 +37,6 @@ def replace_with_mocks(load: Load, nodes: list[Node]) -> AbstractContextManager[
     return run_mocks(
         *(load.cluster, load.trace, {node: roster.index(node) for node in nodes}, roster),
         seed=load.rng.getrandbits(32),
-        denier_count=len(nodes) if profile.is_control else len(roster) - profile.quorum,
         fixed_variants=CONTROL_VARIANTS if profile.is_control else None,
     )
 
@@ -153,7 +152,7 @@ def lie_with_retired_keys(load: Load) -> None:
     indices = {node: nodes.index(node) for node in [first, second, *retired]}
     load.exit_stack.callback(require_false_messages, load, (*REQUIRED_KINDS, 231))
     load.exit_stack.enter_context(
-        run_mocks(cluster, load.trace, indices, roster, load.rng.getrandbits(32), 4)
+        run_mocks(cluster, load.trace, indices, roster, load.rng.getrandbits(32))
     )
     with run_further_builders(load):
         disturb_real_validators(load, [node for node in roster if node not in indices], 2)

@@ -22,20 +22,18 @@ def run_mocks(
     indices: Mapping[Node, int],
     roster: Sequence[Node],
     seed: int,
-    denier_count: int,
     fixed_variants: Mapping[int, str] | None = None,
 ) -> Iterator[None]:
     """Stops each node of `indices` and gives its key and address to a mock of that index. The mocks
-    get true answers from the rest of `roster`. Only the first `denier_count` deny lookups."""
+    get true answers from the rest of `roster`."""
     history = cluster.history
     mocks = [
         {
             "index": index,
             "address": node.address,
             "key_file": str(node.directory / "validator.key"),
-            "may_deny": number < denier_count,
         }
-        for number, (node, index) in enumerate(indices.items())
+        for node, index in indices.items()
     ]
     config = {
         "profile": cluster.profile.name,

@@ -28,7 +28,7 @@ def withhold_guarantees(load: Load) -> None:
         builders.publish_interrupted_file(rng, core, MAX_WORK_SECS)
 
     seed = load.rng.getrandbits(32)
-    with run_mocks(cluster, load.trace, indices, cluster.nodes, seed, len(group) - 1, VARIANTS):
+    with run_mocks(cluster, load.trace, indices, cluster.nodes, seed, VARIANTS):
         follower = CursorFollower(cluster, load.trace)
         try:
             cluster.sleep_until(6)

@@ -106,9 +106,7 @@ def wipe_validators_beside_retired_keys(load: Load, receipts: list[OldReceipt]) 
     cluster, roster = load.cluster, load.cluster.final_nodes
     load.check_progress("after years of records")
     indices = {node: index for index, node in enumerate(cluster.nodes[:-KEPT_COUNT])}
-    run_retired_keys = partial(
-        run_mocks, cluster, load.trace, indices, roster, denier_count=len(indices)
-    )
+    run_retired_keys = partial(run_mocks, cluster, load.trace, indices, roster)
     with run_retired_keys(seed=load.rng.getrandbits(32), fixed_variants=UNANIMOUS_VARIANTS):
         check_wiped_validator(load, roster[-1])
         with pause_nodes(roster[-KEPT_COUNT:]):
