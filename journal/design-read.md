@@ -64,3 +64,23 @@ No fault was found in these:
 The store's `Record` and the schedule's `Record` keep one name, because released metric names use the first.
 
 Running the guides' commands again found one failure: the documented sample of `target.toml` ended at its crash, because a client that dials a dead validator asks for announced addresses, and stand-ins did not answer CE 224. No test had combined a sample with a fault.
+
+Each target then ran for 20 minutes on one CPU of a busy host, with debug assertions and without a sanitizer. None failed. The three that start a node, a cluster or a worker for each input are slow, so their search is shallow.
+
+| Target | Executions per run |
+|---|---|
+| `bundles` | 8,533,929 |
+| `data_directories` | 2,846,720 |
+| `disk_records` | 3,082,191 |
+| `faulty_validator` | 8,883 and 10,482 |
+| `frames` | 337,294 |
+| `messages` | 7,274,341 |
+| `network_files` | 15,702,019 |
+| `programs` | 43,141 |
+| `proofs` | 11,819,395 |
+| `reassembly` | 1,604,862 |
+| `receipts` | 6,439,795 |
+| `state_files` | 46,236 |
+| `streams` | 1,985,514 |
+| `texts` | 801,814 |
+| `tickets` | 1,410,011 |
