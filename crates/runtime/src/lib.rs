@@ -19,5 +19,6 @@ pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,
-    enable_inline_execution_with_latency, get_cpu_count, run_blocking, start_validator_pools,
+    enable_inline_execution_with_latency, get_cpu_count, release_free_memory, run_blocking,
+    start_validator_pools,
 };

@@ -91,6 +91,18 @@ pub async fn run_blocking<T: Send + 'static>(
     threads.run(matches!(pool, Pool::Short | Pool::Long), job).await
 }
 
+/// Returns the C allocator's free pages to the kernel. Each thread's arena would otherwise stay at
+/// its own peak. It does nothing under inline execution, where many nodes share one process.
+pub async fn release_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if INLINE_LATENCY.get().is_none() {
+        // It holds the arenas' locks, so it must not run at a low priority.
+        // SAFETY: `malloc_trim` has no preconditions, and changes no allocated block.
+        #[allow(unsafe_code, reason = "only libc has this call")]
+        run_blocking(Pool::Short, || unsafe { libc::malloc_trim(0) }).await;
+    }
+}
+
 /// Threads for long jobs that block while their caller has paused them. Each caller needs its own
 /// pool, since a paused job keeps its thread.
 pub struct PausablePool {

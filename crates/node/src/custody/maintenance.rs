@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{Parameters, Slot};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, release_free_memory, run_blocking};
 use coreguard_store::Store;
 use rand::Rng;
 use tokio::time::sleep;
@@ -14,6 +14,8 @@ use super::Synchronizer;
 const MAX_SCRUB_BYTES_PER_SECOND: f64 = 8e6;
 /// A small store is scrubbed no more often than this.
 const MIN_SCRUB_CYCLE_SLOTS: u64 = 64;
+/// Some released pages are needed again, and each then costs a page fault.
+const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 8;
 const SCRUB_SAVE_INTERVAL_SLOTS: u64 = 16;
 
 impl Synchronizer {
@@ -23,6 +25,9 @@ impl Synchronizer {
         for round in 1u64.. {
             sleep(slot_duration).await;
             self.custody.cache.release_encoding();
+            if round % MEMORY_RELEASE_INTERVAL_SLOTS == 0 {
+                release_free_memory().await;
+            }
             let anchor_end = self.chain.get_expired_anchor_end();
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
