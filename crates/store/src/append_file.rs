@@ -9,8 +9,12 @@ use crate::directory::NamedFile;
 /// `journal/store.md` compares this with `fallocate` and `O_DIRECT`.
 const PREFILL_LEN: usize = 256 << 10;
 
+/// The zeros cover at least this many appends of the same length. Batches grow when commits are
+/// slow, and must not become slower still by each extending the file.
+const MIN_PREFILLED_APPEND_COUNT: usize = 6;
+
 /// A larger append is not followed by zeros: that would halve the disk's usable bandwidth.
-const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN / 4;
+const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN;
 
 /// The end of a file that stays in the page cache. New data reuses the pages of older data, which
 /// is far cheaper than fresh memory on a virtual machine (`journal/fresh-memory.md`).
@@ -60,8 +64,9 @@ impl AppendFile {
             self.file.evict_range(evicted_range);
         }
         if end > self.prefilled_len && data.len() <= MAX_PREFILLED_APPEND_LEN {
+            let prefill_len = PREFILL_LEN.max(MIN_PREFILLED_APPEND_COUNT * data.len());
             // Growing with the file keeps short logs and sections small.
-            data.resize(data.len() + PREFILL_LEN.min(end as usize + (16 << 10)), 0);
+            data.resize(data.len() + prefill_len.min(end as usize + (16 << 10)), 0);
         }
         let write = self.file.write(&data, self.len);
         self.sync_append(write, end, self.len + data.len() as u64)
