@@ -91,6 +91,9 @@ pub const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 pub const MAX_SAMPLED_LAG: Duration = Duration::from_millis(100);
 /// A sample during a commit older than this counts as `MAX_SAMPLED_LAG`.
 pub const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
+/// A longer commit slows background work, by `COMMIT_TIME_PER_DELAY` for each unit of queueing delay.
+pub const HEALTHY_COMMIT_TIME: Duration = Duration::from_millis(150);
+pub const COMMIT_TIME_PER_DELAY: u32 = 20;
 /// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
 pub const HEALTHY_LAG: Duration = Duration::from_millis(3);
 /// At this queueing delay, timeouts double and a lead admits one package at a time.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coreguard_coding::{HashedBundleShard, Shard, ShardClaim, verify_shards};
+use coreguard_coding::{HashedBundleShard, Shard, ShardClaim, run_with_threads, verify_shards};
 use coreguard_protocol::{MAX_CLOCK_SKEW, Reason, ReportGuarantee, VerifiedGuarantee};
 use parking_lot::Mutex;
 
@@ -117,7 +117,9 @@ impl Verifier {
                 }
             })
             .collect();
-        let mut results = VerifiedGuarantee::verify_all(&*self.chain, unverified).into_iter();
+        // Batches are large when CPUs are contended, and would then wait for each helper thread.
+        let verify = || VerifiedGuarantee::verify_all(&*self.chain, unverified);
+        let mut results = run_with_threads(1, verify).into_iter();
         already_verified.into_iter().map_while(move |guarantee| match guarantee {
             Some(guarantee) => Some(Ok(guarantee)),
             None => Some(results.next()?.map_err(RequestError::from)),

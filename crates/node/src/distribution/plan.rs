@@ -225,7 +225,7 @@ impl ScatterPlan {
             // Those validators will pull their shards when they are back.
             Some(_) if is_served => return None,
             Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
-            None if is_served => self.start + timing.slot / 2,
+            None if is_served => self.start + self.get_expectation_timeout()? + timing.slot / 2,
             None if duty == Duty::Own => self.start,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {
@@ -414,7 +414,7 @@ mod tests {
     }
 
     #[test]
-    fn row_with_dead_members_is_not_repeated_in_the_first_half_of_a_slot() {
+    fn row_with_dead_members_is_repeated_half_a_slot_after_it_is_overdue() {
         let start = Instant::now();
         let mut plan = build_plan(GROUP[0], true, start);
         let mut model = Model { signers: GROUP.to_vec(), ..Model::default() };
@@ -422,11 +422,12 @@ mod tests {
             model.assured.extend(&push.validators[10..]);
             plan.handle_completion(start, push.target_index);
         }
-        let half_slot = start + plan.timing.slot / 2;
+        plan.poll(start + LATENCY, &model);
+        let due_instant = start + 2 * (LATENCY + TICK) + plan.timing.slot / 2;
         let mut count_own_pushes = |now| {
             plan.poll(now, &model).pushes.iter().filter(|push| push.target_index < 11).count()
         };
-        assert_eq!([count_own_pushes(half_slot - TICK), count_own_pushes(half_slot)], [0, 11]);
+        assert_eq!([count_own_pushes(due_instant - TICK), count_own_pushes(due_instant)], [0, 11]);
     }
 
     #[test]

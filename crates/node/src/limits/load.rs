@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Urgency, retry::RetryBudget};
 use crate::timing::{
-    BACKLOG_DELAY, HEALTHY_LAG, LAG_SAMPLE_INTERVAL, MAX_SAMPLED_LAG, OVERLOAD_DELAY,
-    RETRY_COST_DELAY, STALLED_COMMIT_AGE,
+    BACKLOG_DELAY, COMMIT_TIME_PER_DELAY, HEALTHY_COMMIT_TIME, HEALTHY_LAG, LAG_SAMPLE_INTERVAL,
+    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE,
 };
 
 /// The moving average forgets a sample after about this many.
@@ -25,13 +25,21 @@ pub struct LoadMonitor {
     retries: RetryBudget,
     mean_lag: Mutex<Duration>,
     commit_start: Mutex<Option<Instant>>,
+    /// The end of the last commit, and its duration.
+    last_commit: Mutex<Option<(Instant, Duration)>>,
     background_queue: tokio::sync::Mutex<()>,
 }
 
 impl LoadMonitor {
     pub fn new(parameters: &Parameters) -> Self {
-        let (mean_lag, commit_start, background_queue) = Default::default();
-        Self { retries: RetryBudget::new(parameters), mean_lag, commit_start, background_queue }
+        let (mean_lag, commit_start, last_commit, background_queue) = Default::default();
+        Self {
+            retries: RetryBudget::new(parameters),
+            mean_lag,
+            commit_start,
+            last_commit,
+            background_queue,
+        }
     }
 
     pub async fn run(&self) {
@@ -49,15 +57,27 @@ impl LoadMonitor {
 
     /// Runs one of the assurer's commits, which never overlap.
     pub async fn monitor_commit<T>(&self, commit: impl Future<Output = T>) -> T {
-        *self.commit_start.lock() = Some(Instant::now());
+        let start = Instant::now();
+        *self.commit_start.lock() = Some(start);
         let output = commit.await;
         *self.commit_start.lock() = None;
+        *self.last_commit.lock() = Some((Instant::now(), start.elapsed()));
         output
     }
 
     /// Returns how much longer a ready task waits than on a healthy node.
     pub fn get_queueing_delay(&self) -> Duration {
         self.mean_lag.lock().saturating_sub(HEALTHY_LAG)
+    }
+
+    /// Returns the delay to which work that can wait yields. A live shard waits for several commits,
+    /// so slow ones count although timers are punctual.
+    fn get_background_delay(&self) -> Duration {
+        let recent_commit =
+            self.last_commit.lock().filter(|(end, _)| end.elapsed() < STALLED_COMMIT_AGE);
+        let commit_time = recent_commit.map_or(Duration::ZERO, |(_, duration)| duration);
+        let excess_time = commit_time.min(STALLED_COMMIT_AGE).saturating_sub(HEALTHY_COMMIT_TIME);
+        self.get_queueing_delay().max(excess_time / COMMIT_TIME_PER_DELAY)
     }
 
     /// Returns whether a lead may start a package beside `package_count` others.
@@ -67,7 +87,7 @@ impl LoadMonitor {
 
     /// Returns whether a package that is already late would delay no other.
     pub fn has_spare_capacity(&self) -> bool {
-        self.get_queueing_delay() < BACKLOG_DELAY
+        self.get_background_delay() < BACKLOG_DELAY
     }
 
     /// Lengthens a timeout or a batching interval in proportion to the queueing delay.
@@ -91,7 +111,7 @@ impl LoadMonitor {
     pub async fn pace_background(&self, request_count: usize) {
         for _ in 0..request_count {
             let _turn = self.background_queue.lock().await;
-            match self.get_queueing_delay() {
+            match self.get_background_delay() {
                 Duration::ZERO => return,
                 delay => sleep(delay * BACKGROUND_INTERVAL_FACTOR).await,
             }
@@ -142,6 +162,19 @@ mod tests {
         }
         monitor.monitor_commit(sleep(3 * STALLED_COMMIT_AGE)).await;
         assert!(!monitor.has_capacity(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_commit_delays_only_work_that_can_wait() {
+        let monitor = start_monitor();
+        monitor.monitor_commit(sleep(HEALTHY_COMMIT_TIME)).await;
+        assert!(monitor.has_spare_capacity());
+        monitor.monitor_commit(sleep(Duration::from_millis(750))).await;
+        assert!(!monitor.has_spare_capacity() && monitor.has_capacity(4));
+        let start = Instant::now();
+        monitor.pace_background(100).await;
+        // Without further commits, it stops yielding after two turns.
+        assert_eq!(start.elapsed().as_millis(), 1_200);
     }
 
     #[tokio::test(start_paused = true)]
