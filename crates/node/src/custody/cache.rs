@@ -126,10 +126,10 @@ impl PackageCache {
         let packages = self.packages.lock();
         let lens = packages.iter().map(CachedPackage::get_len);
         let package_len = lens.clone().max().unwrap_or(0);
-        // The cache will take its spare capacity anyway, so touching it early costs no memory.
+        // The cache keeps the next package, unless it is full.
         let spare_len = self.capacity_bytes.saturating_sub(lens.sum());
         let working_len = WORKING_MEMORY_FACTOR * package_len;
-        working_len + spare_len.min(working_len)
+        working_len + spare_len.min(package_len)
     }
 
     pub fn get_bundle(&self, erasure_root: ErasureRoot) -> Option<Bytes> {
