@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{Settings, chain::Chain, limits::LoadMonitor, signer::Signer};
 
-/// An overloaded lead admits an old package only if no other has arrived for this long.
+/// A moderately loaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
 
 /// Who sent a package.
@@ -242,7 +242,9 @@ impl Admission {
         };
         let is_admitted = match arrival.is_recent() {
             true => self.load.has_capacity(jobs.filter(|job| job.is_in_progress()).count()),
-            false => self.load.has_spare_capacity() || jobs.all(is_idle),
+            false => {
+                self.load.has_spare_capacity() || self.load.has_capacity(2) && jobs.all(is_idle)
+            }
         };
         if !is_admitted {
             return Err(Reason::Overloaded.retry_after(timing.overload_retry_delay));

@@ -97,8 +97,12 @@ impl LoadMonitor {
 
     /// Charges the repetition of `count` shards or requests, unless the retry budget is too low.
     pub fn try_retry(&self, count: usize, urgency: Urgency) -> bool {
-        let surcharge = self.get_queueing_delay().div_duration_f64(RETRY_COST_DELAY) as usize;
-        self.retries.try_withdraw(count * (1 + surcharge), urgency)
+        self.retries.try_withdraw(count * self.get_retry_cost(), urgency)
+    }
+
+    /// Returns what the retry budget charges for one shard or request.
+    pub fn get_retry_cost(&self) -> usize {
+        1 + self.get_queueing_delay().div_duration_f64(RETRY_COST_DELAY) as usize
     }
 
     /// Refills the retry budget.
