@@ -24,7 +24,21 @@ The prefill rests on reasoning alone: a test with 640 threads on unsaturated CPU
 - Scans of all peers missed the cache at each connection, for up to 4 CPU-seconds per slot. The peer table now has the round-trip time.
 - A relay no longer decodes and encodes the shards that it forwards.
 - A relay forwards 14 times per slot instead of 20. That saves about 0.8 CPU-seconds each, and raises a light package's median from about 260 to 380 ms.
-- `malloc_trim` runs every eight slots, and prefaulting covers one package of the cache instead of four.
+- `malloc_trim` runs every eight slots in the runs below and every four since, which is not measured. Also, prefaulting covers one package of the cache instead of four.
+
+## Runs
+One host has 32 cores without AVX-512. The restart is in slot 26, and slots 34 to 43 need 99%.
+
+| State | Hardware | `outage`: light packages in slots 10-18; 34-43 | First slot with all | `full-count`: CPU-s per slot; MB |
+|---|---|---|---|---|
+| Before | One host | 79%; 0% | | |
+| Before | 4 VMs | 90%; 0% | None | |
+| Without the slow-commit changes, 18 batches per slot | One host | 100%; 71% | 38 | 100.4, as a fresh machine's first run; 83.6 |
+| With them, 14 batches, one in flight | One host | 100%; 81% | 36 | 90.3; 81.2 |
+| The same | 8 VMs | 100%; 100%: passes | 30 | 108.7; 73.7: passes |
+| Two in flight, costlier relayed retries, fewer old packages, less prefaulting | One host, whose CPUs waited 188 and 133 s for their host, not 12 and 6 | 100%; 74% | 37 | 97.0; 80.2 |
+
+So **both scenarios still fail on one host**: `outage` recovers two to three slots late, and `full-count` exceeded 80 MB. The last row's changes show no gain in recovery.
 
 ## What failed
 - **Relays that take turns** ("Experiment: let four relays of a row take turns"). A relay needs 360 ms of CPU time per slot and an assurer 90. On saturated
