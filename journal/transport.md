@@ -64,6 +64,12 @@ would reissue them, and stale packets would reach a live connection instead of d
 unreachable forever if its spare connection was promoted while the flag was set. Now any acknowledgement on the
 primary connection clears the flag. I did not confirm that this was the cause; the four later overloaded meshes completed.
 
+**Bug.** The black-box check ran another QUIC implementation under a validator's key. Its reset tokens differ, so after a
+change in either direction `follow` and the authority pinged a dead connection until the 300 s limit, and lacked a quorum.
+The mesh is not affected, because a restarted validator dials every other one. Nobody dials a client, so a connection
+outside the mesh is now closed when its streams fail, after 10 s, and the next probe dials. That costs a client one handshake
+per validator and outage. A second dial beside the silent connection would act sooner, but needs a third connection per peer.
+
 ## Decision 4: limit what outsiders buffer, not their windows
 QUIC cannot retract credit, and a small first window would cost a builder a round trip per upload. Outsiders get the full
 window. The endpoint estimates what each has buffered, and closes the largest when the total passes the limit.

@@ -3,6 +3,8 @@
 //! An idle connection sends nothing and has no timer. A peer is unreachable while traffic to it
 //! stays unacknowledged. Its connection is kept and probed, not replaced: a slow, paused or
 //! partitioned peer then returns without a handshake, and a restarted one answers with a reset.
+//! Resets are optional, though. A restarted validator also dials the mesh, but no other endpoint, so
+//! a connection outside the mesh is replaced once its streams have failed.
 
 use std::{
     collections::VecDeque,
@@ -328,10 +330,14 @@ impl Engine {
             }
             Action::FailCallers => {
                 connection.liveness.stage = Stage::CallersFailed;
+                let is_established = connection.is_established;
                 match self.get_primary_peer(key) {
                     Some(id) => {
                         self.fail_streams(key, &Error::Unreachable(id));
                         self.wake_peer_waiters(key);
+                        if is_established && !self.is_mesh_peer(&id) {
+                            self.close_connection(key, CloseReason::Unanswered, now);
+                        }
                     }
                     None => self.close_connection(key, CloseReason::Unanswered, now),
                 }

@@ -209,6 +209,11 @@ impl Engine {
         self.peers.get(&id.0).is_some_and(|peer| peer.is_validator)
     }
 
+    /// Returns whether `id` and this endpoint are validators, so that each dials after a restart.
+    pub(super) fn is_mesh_peer(&self, id: &PeerId) -> bool {
+        self.settings.get_config().role == Role::Validator && self.is_validator(id)
+    }
+
     /// Returns the peer for whose new streams the connection is used.
     pub(super) fn get_primary_peer(&self, key: ConnectionKey) -> Option<PeerId> {
         let id = self.connections[key].peer?;

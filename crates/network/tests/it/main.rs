@@ -6,6 +6,7 @@ mod echo;
 mod failures;
 mod fixtures;
 mod handshakes;
+mod missing_resets;
 mod mtu;
 mod outsiders;
 mod parity;
