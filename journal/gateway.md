@@ -56,5 +56,7 @@ At 12 MB the medians differ by 19 ms, against a target of 10 ms. On that host th
 gateway did 10.8 puts per second of 100 KB and 9.1 of 12 MB. That includes the cores' burst allowance: two packages per core and slot
 sustain 8 per second.
 
+A release build under `chrt --rr 1`, at a load average of 37, gave 7.0 and 7.8 ms, 22 and 24 ms, and 126 and 138 ms, so 12 MB still misses.
+
 A wrong measurement: the benchmark first put the input that it had just submitted. On the same core and in the same slot that is the same
 package, so a put of 100 bytes seemed four times as fast as the library.
