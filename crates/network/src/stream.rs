@@ -122,7 +122,6 @@ impl SendHalf {
     }
 
     /// Sends `bytes` without a length prefix, so that a test can send malformed frames.
-    #[cfg(feature = "simulation")]
     #[cfg(feature = "fault-injection")]
     pub async fn write_unframed(&mut self, bytes: Bytes) -> Result<()> {
         self.write_chunks([bytes]).await

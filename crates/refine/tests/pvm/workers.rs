@@ -16,6 +16,7 @@ use coreguard_refine::{
     RefineControl, RefineFailure, refine_bundle,
 };
 use jam_codec::{Compact, Decode, Encode};
+use jam_types::SEGMENT_LEN;
 use rustix::{
     process::{Pid, Signal, kill_process},
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
@@ -25,7 +26,9 @@ use seccompiler::{
     SeccompRule,
 };
 
-use crate::harness::{Item, assemble_code, assemble_parts, build_bundle, run_in_mode};
+use crate::harness::{
+    Item, assemble_code, assemble_parts, build_bundle, compare_runs, run_in_mode,
+};
 
 /// Holds the case that a test's subprocess runs.
 const CASE_VARIABLE: &str = "PVM_TEST_CASE";
@@ -256,6 +259,26 @@ fn largest_program_fits_the_memory_limit_and_takes_none_from_its_caller() {
         assert_eq!(run_in_mode(&bundle, 0, mode).0.result, Ok(vec![]), "{mode:?}");
     }
     assert!(get_peak_kib() < initial_kib + (16 << 10));
+}
+
+#[test]
+fn run_does_not_depend_on_the_package_that_used_the_memory_file_before() {
+    // No other test may take the spare file in between.
+    if std::env::var_os(CASE_VARIABLE).is_none() {
+        let output = build_subprocess("").output().unwrap();
+        return assert!(output.status.success(), "{output:?}");
+    }
+    let build_item = |byte: u8, len: usize, export_count: u16| {
+        let exports = format!("a0 = 0x10000; a1 = {len}; ecalli 8;").repeat(export_count.into());
+        let mut parts = assemble_parts(&format!("{exports} a1 = 0; ret"));
+        (parts.ro_data_size, parts.ro_data) = (len as u32, vec![byte; len].into());
+        Item { export_count: 3, imports: vec![byte; len * 9], ..Item::from_parts(&parts) }
+    };
+    let earlier = build_bundle(&[build_item(0xff, SEGMENT_LEN, 3)]);
+    assert!(run_in_mode(&earlier, 0, Recompiler).1 == [0xff; 3 * SEGMENT_LEN]);
+    // Its bundle and its segment are shorter, and it exports fewer segments than it declares.
+    let (_, exports) = compare_runs(&[build_item(7, 1, 1)]);
+    assert!(exports == [&[7][..], &[0; SEGMENT_LEN - 1]].concat());
 }
 
 #[test]
