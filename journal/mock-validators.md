@@ -55,7 +55,8 @@ Two retired keys beside two current ones (`liars-retired`) could do none of this
 **Long-lived clients keep silent connections.** A real validator that restarts resets its old connections, which hid this. When mocks
 replaced killed validators, `follow` and the authority sent them no stream for 85 s. When the mocks in turn vanished, `follow` saw
 six of nine validators for over 200 s, although all were back, and in one run the authority let the schedule end. The second fault came
-in 2 of 7 such runs, and its cause is not known: the three connections never timed out. `liars-vanish` has the steps that led to it.
+in 2 of 7 such runs: a silent connection was kept for 300 s. A client now closes it when its streams fail (4da637f).
+`liars-vanish` has the steps that led to it.
 The other profiles stop a validator with SIGTERM, so that those clients do hear its mock.
 
 ## Wrong guesses
