@@ -12,7 +12,7 @@ so few have a gain of their own.
 | After the crash, every monitor pinged every validator, and quinn retransmitted to each dead one | 1.25 million datagrams per slot on 4 VMs, against 0.27 before the crash; 0.41 afterwards | 16 pings per heartbeat at 1,023, 8 probes per 750 ms, and no quinn timers for an unreachable peer |
 | A dial gave up its permit after 25 ms, so contended hosts ran all handshakes at once and retransmitted them | Up to 1.9 million datagrams per slot after the restart; 0.8 afterwards | The permit lasts longer when timers are late |
 | A relay answered a row in 3 messages, and in more under load. Each woke three guarantors. | `strace`; 0.27 million datagrams per healthy slot, and 0.22 afterwards | It waits for three quarters of the row, and guarantors forward less often |
-| Rows with dead members were repeated through second relays, also when they were only late | 560 records stored per validator and slot, of 340 | A served row is repeated later, and a relayed retry costs more under load |
+| Rows with dead members were repeated through second relays, also when they were only late | 560 records stored per validator and slot, of 340 | A served row is repeated later. Charging its retry twice under load gained nothing, could exceed the whole budget, and was removed. |
 | Late shards made every validator copy their guarantees as well | 540 to 680 records per slot | `recent` looks up to three slots back under load |
 | Late replies made importers hedge | 20 shard requests and up to 48 survey requests per validator and slot | Hedges wait for 20 queueing delays longer |
 | Commits took a second on the saturated host, against 7 ms, while timers were 5 ms late | Commit times | Slow commits pace background work and the backlog, and batches of up to 256 KiB are prefilled |

@@ -22,7 +22,6 @@ struct View<'a, G> {
     assurances: &'a AssuranceSet,
     group: &'a G,
     load: &'a LoadMonitor,
-    is_relayed: bool,
 }
 
 impl<G: GroupView> GroupView for View<'_, G> {
@@ -41,10 +40,7 @@ impl<G: GroupView> ScatterView for View<'_, G> {
     }
 
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool {
-        // Under load a late row is almost always queued at its relay, and a second relay would make
-        // every member verify it twice.
-        let factor = if self.is_relayed { self.load.get_retry_cost() } else { 1 };
-        self.load.try_retry(shard_count * factor, urgency)
+        self.load.try_retry(shard_count, urgency)
     }
 }
 
@@ -81,7 +77,6 @@ impl Distributor {
                     assurances: &assurances.borrow_and_update(),
                     group: &*group_view.borrow_and_update(),
                     load: &self.load,
-                    is_relayed,
                 },
             );
             let (class, deadline) = match plan.quorum_instant() {
