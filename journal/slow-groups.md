@@ -16,7 +16,8 @@ The starved members are probably those that share a CPU with the machine's netwo
 | The same at once, and the builder leaves a former group's queue after a third of a slot | Chosen. The two were added together. |
 
 A package that nobody has signed also goes first after two slots, because all three members may skip the same one, and a new group inherits unsigned packages. That would delay the recovery from an overload.
-So it covers one package per anchor slot, and not the anchors at which a package of that builder ran for over 1.25 slots.
+So it does not cover the anchors at which a package of that builder ran for over 1.25 slots.
+Both rules apply only to a package that is alone in its anchor slot. At first they covered one package of each. In one of two runs, `overload.toml` then kept a backlog of three slots, and three of 32 later packages were late.
 
 Receipts of 60 in the simulation: two cores for 30 slots, with three rotations and one slow group. The columns are its members' slots per package.
 

@@ -4,11 +4,7 @@
 //! depends on the packages, the slot and coarse CPU times, and not on the order of arrival.
 //! `journal/scheduler.md` has the reasons for the rules.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Public, Reason, Refusal, Slot, WorkPackageHash};
 use coreguard_runtime::{ByteBudget, BytePermit};
@@ -109,8 +105,8 @@ struct Account {
     recent_run_time: Duration,
     /// The `run_time` of its last computed job.
     last_job_time: Duration,
-    /// The anchors of its computed jobs, within `CATCH_UP_SLOTS`.
-    computed_anchor_slots: BTreeSet<Slot>,
+    /// For each anchor within `CATCH_UP_SLOTS`, its package, while that is the only one and not computed.
+    sole_packages: BTreeMap<Slot, Option<WorkPackageHash>>,
     /// Its newest anchor when one of its jobs last ran beyond `MAX_SUSTAINABLE_QUANTA`.
     overload_anchor_slot: Option<Slot>,
 }
@@ -158,8 +154,8 @@ impl Queue {
             self.accounts.retain(|key, account| {
                 account.recent_run_time =
                     account.recent_run_time.min(slot).saturating_sub(slot / 2 * slot_count);
-                (account.computed_anchor_slots)
-                    .retain(|&anchor_slot| time.slot.abs_diff(anchor_slot) < CATCH_UP_SLOTS);
+                (account.sole_packages)
+                    .retain(|&anchor_slot, _| time.slot.abs_diff(anchor_slot) < CATCH_UP_SLOTS);
                 time.slot.abs_diff(account.last_arrival_slot) <= ACCOUNT_RETENTION_SLOTS
                     || self.entries.values().any(|entry| entry.claim.account == *key)
             });
@@ -230,7 +226,7 @@ impl Queue {
         entry.phase = Phase::Computed;
         let account = self.accounts.entry(entry.claim.account).or_default();
         account.last_job_time = entry.run_time;
-        account.computed_anchor_slots.insert(entry.claim.anchor_slot);
+        account.sole_packages.insert(entry.claim.anchor_slot, None);
     }
 
     pub fn remove(&mut self, id: EntryId) {
@@ -323,6 +319,9 @@ impl Queue {
         let account = self.accounts.entry(claim.account).or_default();
         account.newest_anchor_slot = account.newest_anchor_slot.max(claim.anchor_slot);
         account.last_arrival_slot = self.time.slot;
+        let sole =
+            account.sole_packages.entry(claim.anchor_slot).or_insert(Some(claim.package_hash));
+        sole.take_if(|hash| *hash != claim.package_hash);
     }
 
     /// A package does not state its CPU time, so its builder's last and unfinished ones predict it.
@@ -368,7 +367,7 @@ impl Queue {
     }
 
     /// Returns whether `entry` is worth the delay of its builder's newer packages: it lacks only this
-    /// signature, or spare CPU time has not sufficed for it. That holds for one of each anchor slot.
+    /// signature, or spare CPU time has not sufficed for it. It must be the only one of its anchor slot.
     fn is_overdue(&self, entry: &Entry) -> bool {
         let Claim { account: key, anchor_slot, catch_up_deadline, .. } = entry.claim;
         let account = &self.accounts[&key];
@@ -384,7 +383,7 @@ impl Queue {
             && account.overload_anchor_slot < Some(anchor_slot);
         (entry.is_cosigned || is_passed_over)
             && self.time.instant + remaining_time < catch_up_deadline
-            && !account.computed_anchor_slots.contains(&anchor_slot)
+            && account.sole_packages.get(&anchor_slot).is_some_and(Option::is_some)
     }
 
     fn get_rank(&self, entry: &Entry) -> Rank {

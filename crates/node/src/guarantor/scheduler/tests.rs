@@ -208,6 +208,16 @@ fn package_that_was_passed_over_goes_first_unless_its_builder_asks_for_too_much(
 }
 
 #[test]
+fn backlog_of_two_packages_per_slot_does_not_go_first() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(2 * SLOT_MS);
+    let backlog = [1, 2].map(|hash| harness.insert(1, 0, hash));
+    harness.queue.record_cosignature(backlog[0]);
+    let newest = harness.insert(1, 2, 1);
+    assert_eq!(harness.queue.get_phase(newest), Running);
+}
+
+#[test]
 fn packages_without_a_guarantee_keep_half_of_the_memory() {
     let mut harness = Harness::new(1);
     let ids = [0, 1, 2, 3].map(|index| {
