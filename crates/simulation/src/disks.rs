@@ -1,12 +1,13 @@
 //! Faults of the hosts' disks, and checks of their content that bypass the node.
 
 use std::{
+    collections::BTreeSet,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use coreguard_protocol::{ChainView, Slot};
+use coreguard_protocol::{ChainView, Slot, WorkReportHash};
 use coreguard_store::{
     FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Stats, Store, StoreConfig,
     locate_shards,
@@ -103,15 +104,15 @@ impl Cluster {
         self.find_missing_shards(index, packages).is_empty()
     }
 
-    /// Returns how many of `guarantees` the disk of host `index` has.
-    pub(crate) fn count_stored<'a>(
+    /// Returns those of `report_hashes` whose guarantee the disk of host `index` has.
+    pub(crate) fn select_stored(
         &self,
         index: HostIndex,
-        guarantees: impl Iterator<Item = &'a coreguard_protocol::VerifiedGuarantee>,
-    ) -> usize {
+        report_hashes: impl Iterator<Item = WorkReportHash>,
+    ) -> BTreeSet<WorkReportHash> {
         let store = self.open_disk_copy(index).expect("the node has opened the same disk");
         let find = |report_hash| store.find(Key::Report(report_hash)).unwrap_or_default();
-        guarantees.filter(|guarantee| !find(guarantee.report_hash().0).is_empty()).count()
+        report_hashes.filter(|report_hash| !find(report_hash.0).is_empty()).collect()
     }
 
     /// Reports each retained package that host `index` assured and whose shard its disk lacks.
