@@ -68,6 +68,9 @@ The other profiles stop a validator with SIGTERM, so that those clients do hear 
   required the reason.
 - `follow` printed two reports that the mocks had only listed and never pushed. They were validly signed within their window, and
   syncing validators had pulled their shards, which is a distribution. The check now counts that, and still forbids later ones.
+- In the first whole run on 0.2.0, three profiles failed their own control. The falsified history removed the receipt of the work
+  whose abandoned package it also called certified, and the two cancelled. Each falsification now has a work of its own, and the
+  three saved traces passed when they were judged again.
 
 ## Not covered
 

@@ -192,11 +192,13 @@ def falsify_trace(trace: Trace) -> tuple[Trace, list[str]]:
     """Returns a copy of `trace` with one false answer per check, and the checks that must fail."""
     trace = copy.deepcopy(trace)
     works = [work for work in trace.works if work.result and work.key_file != TEMPORARY_KEY_FILE]
-    entries = trace.followers[0].runs[0]
-    entries[:] = [entry for entry in entries if entry["report_hash"] not in trace.forgeries]
-    trace.forgeries[works[5].result["report_hash"]] = Forgery("0x", WITHHELD, False)
-    works[6].false_receipt, works[7].mappings = works[6].receipt, {"0x": "0x"}
     abandoning = next(work for work in trace.works if find_abandoned_hashes(work))
+    # Each falsification has a work of its own, so that none cancels another.
+    works = [work for work in works if work is not abandoning]
+    entries = trace.followers[0].runs[0]
+    trace.forgeries[works[5].result["report_hash"]] = Forgery("0x", WITHHELD, False)
+    entries[:] = [entry for entry in entries if entry["report_hash"] not in trace.forgeries]
+    works[6].false_receipt, works[7].mappings = works[6].receipt, {"0x": "0x"}
     abandoned_hash = min(find_abandoned_hashes(abandoning))
     entries.append({**entries[0], "package_hash": abandoned_hash})
     entries.append({**works[0].result, "package_hash": "0x"})
