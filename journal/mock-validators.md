@@ -59,6 +59,13 @@ in 2 of 7 such runs: a silent connection was kept for 300 s. A client now closes
 `liars-vanish` has the steps that led to it.
 The other profiles stop a validator with SIGTERM, so that those clients do hear its mock.
 
+No profile fails reliably without that fix: `liars-vanish` also passed on a binary that lacked it.
+
+**Open: a read by package hash can fail beside colluders.** On 0.2.0 with seed 19, `liars-retired` failed 1 of its 580 final reads with
+"too few validators answered the lookup", after 2.3 s. All seven real validators were up, and two current mocks had distributed two
+reports that repeated the hash. The manual says that such a read only takes longer. No answer was wrong. The validators logged overload
+at about that time, since twelve profiles shared the host, but no experiment shows that to be the cause. The run before it passed.
+
 ## Wrong guesses
 
 - I expected the faults in seals and listings, which had changed most. Thousands of false ones per run changed no answer.
