@@ -8,9 +8,11 @@ use coreguard_protocol::{
 use coreguard_refine::is_report_of;
 use coreguard_request::Fanout;
 use futures::StreamExt;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Error, FetchOptions, Recovery,
+    hedge::BACKOFF,
     recovery::Fetch,
     survey::{Survey, Tally},
 };
@@ -39,16 +41,36 @@ impl Recovery {
     /// Returns the guarantees that speak for `package_hash`, of which a lookup has `found` some that
     /// claim to. Two or more mean that the package's own core may have certified different reports.
     ///
-    /// It asks every validator and fetches the package, since only that names its core.
+    /// While silent validators leave that undecided, a client asks again until its timeout. A
+    /// guarantor refuses at once, since its builder retries.
     pub async fn authenticate_reports(
         &self,
         package_hash: WorkPackageHash,
         found: Vec<VerifiedGuarantee>,
         options: FetchOptions,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let (fetch, mut retry_index) = (Fetch::start(options), 0);
+        loop {
+            let result = self.survey_reports(package_hash, found.clone(), fetch).await;
+            let retry_time = Instant::now() + BACKOFF.get_delay(retry_index, package_hash.0);
+            let is_undecided = matches!(result, Err(Error::Unreachable));
+            if !is_undecided || self.inner.local.is_some() || retry_time >= fetch.deadline {
+                return result;
+            }
+            sleep_until(retry_time).await;
+            retry_index += 1;
+        }
+    }
+
+    /// Asks every validator and fetches the package, since only that names its core.
+    async fn survey_reports(
+        &self,
+        package_hash: WorkPackageHash,
+        found: Vec<VerifiedGuarantee>,
+        fetch: Fetch,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let (retained, expired): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|guarantee| self.check_retention(guarantee).is_ok());
-        let fetch = Fetch::start(options);
         let mut survey = Survey::new(self, GuaranteeKey::Package(package_hash), fetch);
         let mut candidates = Vec::new();
         while let Some(page) = survey.fetch_next_page().await? {

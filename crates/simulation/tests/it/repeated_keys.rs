@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{num::NonZero, sync::Arc};
+use std::{num::NonZero, sync::Arc, time::Duration};
 
 use coreguard_client::{Error, PackageBuilder, Source, SubmitOptions};
 use coreguard_protocol::{
@@ -14,6 +14,7 @@ use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, Pair, RepeatedKey, Route, TestPackage,
 };
 use coreguard_store::{Fault, FaultKind};
+use tokio::time::sleep;
 
 use crate::support::*;
 
@@ -185,6 +186,32 @@ fn check_second_report(delay_slots: Slot, route: Route, edit: fn(Forgery) -> For
 #[test]
 fn uncertified_report_from_its_own_guarantors_does_not_dispute_a_package() {
     check_second_report(0, Route::Announcement, Forgery::withhold_shards);
+}
+
+/// One validator holds a second report, which the silent third might hold too.
+#[test]
+fn lookup_that_silent_validators_leave_undecided_succeeds_once_they_answer() {
+    run_with(build_config(9), async |cluster| {
+        let package = cluster.prepare(0, build_publication());
+        certify(cluster, &package).await;
+        let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+        let forgery = cluster.forge(&package, RepeatedKey::PackageHash, pair, slot);
+        let others = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
+        cluster.kill(others.iter().copied());
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+        cluster.restart(others.iter().copied().chain([pair[0]])).await;
+        assert!(cluster.wait_until_signing(4).await);
+
+        let (client, key) = (cluster.create_client(), GuaranteeKey::Package(package.hash()));
+        cluster.isolate(&others[..3]);
+        let end_outage = async {
+            sleep(Duration::from_secs(8)).await;
+            cluster.isolate(&[]);
+        };
+        let (is_equal, ()) =
+            tokio::join!(package.read_by_key(&client, key, Source::Shards), end_outage);
+        assert!(is_equal.unwrap());
+    });
 }
 
 #[test]
