@@ -88,6 +88,10 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   than 1.2 million streams, 270,000 per slot with all CPUs busy, until well after slot 0. That is
   about 0.7 ms per stream between idle processes, several times my estimate. So a round now covers 768
   slots, a start runs one only if a sample shows a need, and the interval has doubled.
+- A follower let the (f + 1)th highest slot of the seals decide what had expired. Seals state wall clocks, and an honest one can be wrong:
+  with three and four of six far ahead, seeds 5584 and 3573 got a false `ExpiredCursor`, and the next cursor skipped its first slot for good.
+  A poll that would expire an unfinished position now also reads the floors, as those need two thirds. The two-thirds highest clock
+  would have let liars stop every expiry. The Python follower was not affected, because it takes the minimum with its own clock.
 
 ## What remains
 

@@ -4,11 +4,13 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use coreguard_protocol::{ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, Validator};
+use coreguard_protocol::{
+    ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Slot, Validator,
+};
 use coreguard_request::methods::GetNetworkTime;
 use coreguard_runtime::{Clock, TokioClock};
 
-use crate::{Client, RequestError};
+use crate::{Client, Error, RequestError};
 
 /// All validators are asked only if one of this many is ahead. If those are all faulty, the next
 /// call asks others.
@@ -22,9 +24,6 @@ impl Client {
     pub async fn sync_clock(&self) -> bool {
         let epoch = self.fetch_latest_epoch().await;
         let epoch = epoch.unwrap_or_else(|_| self.schedule.get_latest_epoch(EpochIndex::MAX));
-        let list_peers = |epoch: &Epoch| {
-            Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer))
-        };
         let fetch_floor = |peer| async move {
             let floor_ms = match self.call::<GetNetworkTime>(peer, &()).await {
                 Ok(time) => time.floor_ms,
@@ -50,4 +49,32 @@ impl Client {
         tracing::warn!(?offset, "following the network's time, which is ahead of the local clock");
         true
     }
+
+    /// Lowers `slot` to one that more than a third of the validators' floors have reached. Unlike
+    /// a wall clock, a floor needs the agreement of two thirds, so it can decide what has expired.
+    pub(crate) async fn limit_to_floors(&self, slot: Slot) -> Result<Slot, Error> {
+        let (parameters, epoch) = (self.parameters(), self.fetch_confirmed_epoch().await?);
+        let fetch_slot = |peer| async move {
+            match self.call::<GetNetworkTime>(peer, &()).await {
+                Ok(time) => {
+                    let floor = Duration::from_millis(time.floor_ms);
+                    Some(parameters.get_slot(floor + MAX_CLOCK_SKEW))
+                }
+                // An earlier release keeps no floor.
+                Err(RequestError::Refused(_)) => Some(slot),
+                Err(_) => None,
+            }
+        };
+        let quorum = parameters.quorum();
+        let mut slots = self.recovery.ask_sample(list_peers(&epoch), quorum, fetch_slot).await;
+        if slots.len() < quorum {
+            return Err(Error::TooFewAnswers { quorum, actual: slots.len() });
+        }
+        slots.sort_unstable_by_key(|&slot| Reverse(slot));
+        Ok(slot.min(slots[parameters.confirmation_threshold() - 1]))
+    }
+}
+
+fn list_peers(epoch: &Epoch) -> Vec<PeerDetails> {
+    Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer))
 }

@@ -166,11 +166,17 @@ impl Follower {
             client.fetch_seals(scope, quorum, |tally| is_sufficient(parameters, tally)).await?;
         let actual = tally.count_indices();
         let slot = tally.get_confirmed_slot().filter(|_| actual >= quorum);
-        let slot = slot.ok_or(Error::TooFewAnswers { quorum, actual })?;
+        let mut slot = slot.ok_or(Error::TooFewAnswers { quorum, actual })?;
         if slot > client.get_current_slot() {
             client.sync_clock().await;
         }
-        // What has expired is final, so it follows the validators' time.
+        // What has expired is final, so it follows the validators' time. Their seals state their wall
+        // clocks, more than a third of which can be ahead for a while.
+        let oldest_open =
+            self.cursor.undecided.first().map_or(first_slot, |first| first.anchor_slot);
+        if first_slot.min(oldest_open) < get_expired_end(parameters, slot) {
+            slot = client.limit_to_floors(slot).await?;
+        }
         let oldest_retained = parameters.get_oldest_retained_anchor(slot);
         self.clock_lead_slots = local_slot.saturating_sub(slot);
         if self.cursor.has_advanced && first_slot < oldest_retained {
@@ -181,9 +187,7 @@ impl Follower {
             return Ok(());
         }
 
-        // With a very short retention, anchor slots expire before they are closed.
-        let later_slot = slot.saturating_add(2 * COMPLETE_POLL_INTERVAL_SLOTS);
-        let expired_end = parameters.get_oldest_retained_anchor(later_slot);
+        let expired_end = get_expired_end(parameters, slot);
         let (mut closed_end, mut attested, mut doubtful) =
             (start, BTreeSet::new(), BTreeSet::new());
         for anchor_slot in tally.anchor_slots() {
@@ -307,6 +311,12 @@ impl Follower {
         confirmed.iter().for_each(|position| _ = self.candidates.remove(position));
         Ok(())
     }
+}
+
+/// Returns the end of the anchor slots that expire within two complete polls of `slot`. With a very
+/// short retention, they expire before they are closed.
+fn get_expired_end(parameters: &Parameters, slot: Slot) -> Slot {
+    parameters.get_oldest_retained_anchor(slot.saturating_add(2 * COMPLETE_POLL_INTERVAL_SLOTS))
 }
 
 /// Returns whether a quorum has answered for each slot of `tally`, and more answers would exclude

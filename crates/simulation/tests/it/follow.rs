@@ -187,3 +187,28 @@ fn cursor_drops_the_reports_of_liars_once_a_quorum_has_excluded_them() {
         assert_eq!(follower.cursor().to_string().len(), initial_len);
     });
 }
+
+#[test]
+fn wrong_clocks_of_most_validators_expire_no_cursor_and_skip_no_package() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 1_000;
+    run_with(config, async |cluster| {
+        cluster.wait_slots(30).await;
+        let mut old_follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut old_follower, 1).await, []);
+        let filter = old_follower.cursor().filter().clone();
+        let cursor = Cursor::new(cluster.schedule.network(), filter, cluster.get_slot());
+        let mut new_follower = resume_from(cluster, &cursor);
+        let package = prepare_small(cluster, 0);
+        (0..4).for_each(|host| cluster.get_host(host).set_clock_offset(100_000_000 << host));
+        assert_eq!(collect_hashes(cluster, &mut new_follower, 1).await, []);
+        assert_eq!(collect_hashes(cluster, &mut old_follower, 4).await, []);
+
+        (0..4).for_each(|host| cluster.get_host(host).set_clock_offset(0));
+        assert!(cluster.wait_until_signing(4).await);
+        certify(cluster, &package).await;
+        for follower in [&mut old_follower, &mut new_follower] {
+            assert_eq!(collect_hashes(cluster, follower, 5).await, [package.hash()]);
+        }
+    });
+}
