@@ -64,3 +64,11 @@ certificate in time, so it no longer counts against a complete history.
 Liars can leave a report with more than f shard holders and more than f exclusions. It then stays undecided, also after they stop lying:
 the holders and f liars could form a certificate, and the excluders cannot know that no client has been told `Expired`. A disk that is lost
 during a repair, or an old one that returns, can cause the same split.
+
+A group that exceeds its quota can leave a report with more than f but fewer than 2f holders, and at most f exclusions. Seed 5329 ended with
+four holders, two exclusions and three validators at their quota. Those three stay unsure, and so incomplete, until the slot expires. The
+holders and f liars could have certified the report, so a complete history could be a false claim. Storing it would let one honest holder
+and f liars lift the quota. The simulation expected no unsynced slot at all. It now permits only those slots for which the disks show this state.
+
+Seed 4095 was also a fault of that check. An unreadable block held the heads of three withdrawn records, which the node rightly counts as
+unrecoverable and never repairs. The check opened a copy of the disk, which did not find them. It now also lists the copy with its blocks restored.

@@ -2,15 +2,13 @@
 
 use std::{
     collections::BTreeSet,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use coreguard_protocol::{ChainView, Slot, WorkReportHash};
+use coreguard_protocol::{ChainView, WorkReportHash};
 use coreguard_store::{
-    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Stats, Store, StoreConfig,
-    locate_shards,
+    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig, locate_shards,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -18,13 +16,6 @@ use crate::{Cluster, HostIndex, TestPackage, Violation};
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 const BLOCK_LEN: u64 = 4_096;
-
-pub(crate) struct DiskContent {
-    pub stats: Stats,
-    /// Retained guarantees without a shard, from none to all damaged shards counted: the node may
-    /// not have scrubbed those yet.
-    pub missing_shard_counts: RangeInclusive<u64>,
-}
 
 impl Cluster {
     /// Kills host `index`, drops or tears its unsynced writes, and checks its assurances.
@@ -125,32 +116,17 @@ impl Cluster {
         }
     }
 
-    /// Returns what the gauges of host `index` must show.
-    pub(crate) fn measure_disk(&self, index: HostIndex) -> DiskContent {
-        let store = self.open_disk_copy(index).expect("the node has opened the same disk");
-        let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_slot());
-        let summaries = store.list(oldest_anchor..Slot::MAX, None, None, usize::MAX);
-        let (stats, mut absent_count, mut unreadable_count) = (store.get_stats(), 0, 0);
-        for summary in summaries.expect("the index is readable") {
-            let records = store.find(Key::Report(summary.report_hash)).unwrap_or_default();
-            absent_count += u64::from(!summary.has_shard);
-            unreadable_count +=
-                u64::from(records.iter().all(|record| store.read_shard(record).is_err()));
-        }
-        DiskContent { stats, missing_shard_counts: absent_count..=unreadable_count }
-    }
-
     /// Opens the disk of host `index`, which must have no process.
     pub fn open_store(&self, index: HostIndex) -> Store {
         self.open_disk(index, self.get_host(index).disk.clone()).expect("the disk is usable")
     }
 
     /// Opens a copy of the disk as a starting node would.
-    fn open_disk_copy(&self, index: HostIndex) -> Result<Store, coreguard_store::Error> {
+    pub(crate) fn open_disk_copy(&self, index: HostIndex) -> Result<Store, coreguard_store::Error> {
         self.open_disk(index, self.get_host(index).disk.snapshot())
     }
 
-    fn open_disk(
+    pub(crate) fn open_disk(
         &self,
         index: HostIndex,
         disk: MemoryFileSystem,

@@ -9,6 +9,7 @@ mod disks;
 mod executor;
 mod faulty_peer;
 mod forgery;
+mod gauges;
 mod host;
 mod observer;
 mod package;

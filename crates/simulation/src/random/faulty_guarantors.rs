@@ -16,7 +16,9 @@ use rand::{
 use super::{
     collusion::draw_pair, episodes::build_share, faults::FaultInjector, workload::Workload,
 };
-use crate::{Cluster, FaultyPeer, HostIndex, RepeatedKey, Route, Violation};
+use crate::{
+    Cluster, FaultyPeer, HostIndex, RepeatedKey, Route, Violation, gauges::get_group_quota,
+};
 
 /// A healthy scatter takes a fraction of a slot.
 const MAX_SCATTER_SLOTS: Slot = 4;
@@ -94,8 +96,7 @@ pub async fn exceed_quota(
     let Some(pair) = pair else { return };
     *workload.counters.entry("attempts to exceed a quota").or_default() += 1;
     let (parameters, slot) = (cluster.parameters().clone(), cluster.get_slot());
-    // The limit in `custody/quota.rs`.
-    let quota = 6 * parameters.get_rotation(slot).len() + 24;
+    let quota = get_group_quota(&parameters, slot);
     // Two thirds of holders lift the quota, and more than a third keep a report from being excluded.
     let max_set_len =
         (parameters.two_thirds() - pair.len() - 1).min(parameters.confirmation_threshold() - 1);

@@ -25,6 +25,9 @@ use rand::Rng;
 
 use crate::{faulty_third::push_shard, support::*, sync::look_up};
 
+/// `MAX_REPORTS_PER_SLOT * rotation_slots + MAX_REPORT_BURST`.
+const QUOTA: usize = 6 * 4 + 24;
+
 /// Makes `host` never reply on streams of `kinds`.
 pub fn stall_replies(cluster: &Cluster, host: HostIndex, kinds: &'static [u8]) {
     cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
@@ -80,8 +83,6 @@ fn three_retired_keys_cannot_confirm_a_late_guarantee() {
 /// With its own two confirmations, each report has V / 3 + 1.
 #[test]
 fn confirmation_does_not_multiply_the_quota_of_a_guarantor_group() {
-    /// `MAX_REPORTS_PER_SLOT * rotation_slots + MAX_REPORT_BURST`.
-    const QUOTA: usize = 6 * 4 + 24;
     run(async |cluster| {
         let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
         let template = prepare_small(cluster, 0);
@@ -287,6 +288,32 @@ fn report_that_splits_the_validators_stays_unsure_and_keeps_no_history_incomplet
         let key = codec::encode(&GuaranteeKey::Report(forgery.guarantee.report_hash()));
         assert_eq!(look_up(cluster, 8, &key).await, GuaranteeLookup::NotSynced);
         assert_eq!(cluster.get_host(8).get_status().unwrap().custody.unsynced_slot_count, 0);
+    });
+}
+
+/// Four of nine hold the report, which three liars could have certified, and four are at its quota.
+#[test]
+fn report_beyond_the_quota_that_may_be_certified_keeps_the_history_incomplete() {
+    run(async |cluster| {
+        let (template, pair, slot) =
+            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+        let forgeries = Vec::from_iter(
+            (0..=QUOTA).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+        );
+        let peer = FaultyPeer::start(cluster, 8);
+        let pushes = (0..8).flat_map(|host| {
+            let batch = if host < 4 { &forgeries[..1] } else { &forgeries[1..] };
+            batch.iter().map(move |forgery| (host, forgery))
+        });
+        join_all(pushes.map(|(host, forgery)| push_shard(cluster, &peer, host, forgery))).await;
+        drop(peer);
+        cluster.restart([8]).await;
+        cluster.wait_slots(40).await;
+
+        let key = codec::encode(&GuaranteeKey::Report(forgeries[0].guarantee.report_hash()));
+        assert_eq!(look_up(cluster, 4, &key).await, GuaranteeLookup::NotSynced);
+        let custody = cluster.get_host(4).get_status().unwrap().custody;
+        assert_eq!((custody.unsynced_slot_count, custody.complete_anchor_end), (1, slot));
     });
 }
 

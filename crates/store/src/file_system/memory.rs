@@ -148,6 +148,11 @@ impl MemoryFileSystem {
         snapshot
     }
 
+    /// Makes every unreadable block readable again, with its former content.
+    pub fn restore_unreadable_blocks(&self) {
+        self.0.lock().files.values().for_each(|inode| inode.lock().unreadable_blocks.clear());
+    }
+
     /// Returns the number of mutating operations attempted so far, syncs included.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count

@@ -1,0 +1,117 @@
+//! Derives from the hosts' disks the values that a node's gauges may have.
+
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use coreguard_protocol::{
+    Decision, Parameters, Slot, Statement, Votes, codec, messages::ListPosition,
+};
+use coreguard_store::{Key, Stats, Store, Summary};
+
+use crate::{Cluster, HostIndex};
+
+pub(crate) struct DiskContent {
+    pub stats: Stats,
+    /// Retained guarantees without a shard, from none to all damaged shards counted: the node may
+    /// not have scrubbed those yet.
+    pub missing_shard_counts: RangeInclusive<u64>,
+    /// Retained anchor slots with an unsure report that only its group's quota keeps off the disk.
+    pub over_quota_slot_count: u64,
+}
+
+/// The content of the state file `closed-slots`.
+#[derive(Default)]
+struct Closure {
+    closed_end: Slot,
+    unsure: BTreeSet<ListPosition>,
+    withdrawn: BTreeSet<ListPosition>,
+}
+
+impl Closure {
+    fn load(store: &Store) -> Self {
+        let saved = store.files().read_state("closed-slots").ok().flatten();
+        let (closed_end, unsure, withdrawn) =
+            saved.and_then(|saved| codec::decode(&saved).ok()).unwrap_or_default();
+        Self { closed_end, unsure, withdrawn }
+    }
+}
+
+/// Returns the limit in `custody/quota.rs` for the rotation of `slot`.
+pub(crate) fn get_group_quota(parameters: &Parameters, slot: Slot) -> usize {
+    6 * parameters.get_rotation(slot).len() + 24
+}
+
+impl Cluster {
+    /// Returns what the gauges of host `index` must show.
+    pub(crate) fn measure_disk(&self, index: HostIndex) -> DiskContent {
+        let host = self.get_host(index);
+        let disk = host.disk.snapshot();
+        let intact_disk = host.has_unreadable_block.then(|| disk.snapshot());
+        let store = self.open_disk(index, disk).expect("the node has opened the same disk");
+        let stats = store.get_stats();
+        let summaries = self.list_retained_reports(&store);
+        let absent_count = summaries.iter().filter(|summary| !summary.has_shard).count() as u64;
+
+        // The node's index still has a report whose unreadable head a new start does not find.
+        let mut reports = BTreeSet::from_iter(summaries.iter().map(|summary| summary.report_hash));
+        if let Some(disk) = intact_disk {
+            disk.restore_unreadable_blocks();
+            let store = self.open_disk(index, disk).expect("the node has opened the same disk");
+            reports.extend(self.list_retained_reports(&store).iter().map(|each| each.report_hash));
+        }
+        reports.retain(|&report_hash| {
+            let records = store.find(Key::Report(report_hash)).unwrap_or_default();
+            records.iter().all(|record| store.read_shard(record).is_err())
+        });
+        DiskContent {
+            stats,
+            missing_shard_counts: absent_count..=reports.len() as u64,
+            over_quota_slot_count: self.count_over_quota_slots(&store),
+        }
+    }
+
+    fn list_retained_reports(&self, store: &Store) -> Vec<Summary> {
+        let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_slot());
+        store.list(oldest_anchor..Slot::MAX, None, None, usize::MAX).expect("the index is readable")
+    }
+
+    /// Counts the slots with an unsure report that the disks of the current validators admit within
+    /// the quota, which `store` has used up. Liars may have completed its certificate.
+    fn count_over_quota_slots(&self, store: &Store) -> u64 {
+        let (parameters, slot) = (self.parameters(), self.get_slot());
+        let mut unsure = Closure::load(store).unsure;
+        unsure.retain(|each| each.anchor_slot >= parameters.get_oldest_retained_anchor(slot));
+        if unsure.is_empty() {
+            return 0;
+        }
+        let disks = Vec::from_iter((0..parameters.validator_count).map(|validator| {
+            let store = self.open_disk_copy(self.get_holder(validator, slot));
+            let store = store.expect("the node has opened the same disk");
+            (Closure::load(&store), store)
+        }));
+        unsure.retain(|position| {
+            let (mut votes, mut core) = (Votes::default(), None);
+            for (closure, store) in &disks {
+                let records = store.find(Key::Report(position.report_hash.0)).unwrap_or_default();
+                core = core.or(records.first().map(|record| record.entry.core));
+                let statement = if closure.withdrawn.contains(position) {
+                    Statement::Excluded
+                } else if !records.is_empty() {
+                    Statement::Held
+                } else if position.anchor_slot < closure.closed_end
+                    && !closure.unsure.contains(position)
+                {
+                    Statement::Excluded
+                } else {
+                    Statement::Absent
+                };
+                votes.add(statement, 1);
+            }
+            let rotation = parameters.get_rotation(position.anchor_slot);
+            let stored = store.list(rotation, core, None, usize::MAX);
+            votes.decide(parameters, false) == Decision::AdmitWithinQuota
+                && stored.expect("the index is readable").len()
+                    >= get_group_quota(parameters, position.anchor_slot)
+        });
+        BTreeSet::from_iter(unsure.iter().map(|position| position.anchor_slot)).len() as u64
+    }
+}
