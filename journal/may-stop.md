@@ -26,3 +26,18 @@ it. The predecessor drops such a shard from its statement once it has read the e
 If the validators are split, so that neither two thirds hold the report nor a quorum excludes it, the predecessor is needed
 until that report expires (random seed 271, with two lying validators of six). Its assurance could still complete a
 certificate, so releasing it on weaker evidence would cost P2 one holder.
+
+## Shards that the successor never asked for
+
+Five random seeds (2854, 6536, 7386, 7995 and 8002) left a predecessor running until expiry. It named a shard, the successor
+had the guarantee, and nothing copied it. Repair hides this for every report that can be reconstructed.
+
+- A predecessor stores shards for one epoch after its last, but the handover ended with its tenure. It now covers that epoch too,
+  once the anchor slot has settled, so that it does not compete with pushes. Refusing those shards was no option, because a
+  certificate accepts that predecessor.
+- A shard whose reconstruction showed an invalid encoding did not start a handover, although the predecessor can supply it.
+
+The first guess was a report that liars had split. The successor's reply, `ShardMissing`, ruled that out.
+
+With several successors, a signature of one renewed the last pass for all. A pass now sends one page to each in turn, and the last
+result counts only if every successor has signed since the request.

@@ -1,6 +1,6 @@
 //! Which keys have held a validator index, and so may hold its shards.
 
-use crate::{ChainView, Slot, ValIndex, Validator};
+use crate::{ChainView, MAX_CLOCK_SKEW, Parameters, Slot, ValIndex, Validator};
 
 /// One key's time at a validator index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -9,6 +9,16 @@ pub struct Tenure {
     pub holder: Validator,
     /// The end of its last epoch so far. It was an assurer only of packages anchored earlier.
     pub end_slot: Slot,
+}
+
+impl Tenure {
+    /// Returns the first anchor slot of which `holder` can store no shard. It accepts pushes and
+    /// repairs shards for one epoch after `end_slot`, also from signers whose clocks are ahead.
+    pub fn get_stored_anchor_end(&self, parameters: &Parameters) -> Slot {
+        let end_time =
+            parameters.get_slot_start(self.end_slot.saturating_add(parameters.epoch_slots));
+        parameters.get_slot(end_time + 2 * MAX_CLOCK_SKEW).saturating_add(1)
+    }
 }
 
 /// Returns each key that has held index `validator` since the oldest anchor that is retained in

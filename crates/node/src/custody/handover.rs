@@ -47,15 +47,15 @@ impl Synchronizer {
         loop {
             let mut pause = self.chain.parameters().slot_duration() / ROUNDS_PER_SLOT;
             let mut copied_count = 0;
-            for Tenure { holder, end_slot } in self.list_predecessors() {
-                let peer = holder.to_peer();
+            for tenure in self.list_predecessors() {
+                let (peer, anchor_end) = (tenure.holder.to_peer(), self.get_handover_end(&tenure));
                 // The empty request keeps a holder that is down from claiming shards.
-                if !self.inventory.has_missing_before(end_slot)
+                if !self.inventory.has_missing_before(anchor_end)
                     || self.check_shards(&peer, &[]).await.is_err()
                 {
                     continue;
                 }
-                let (start, mut results) = (Instant::now(), self.copy_missing(&peer, end_slot));
+                let (start, mut results) = (Instant::now(), self.copy_missing(&peer, anchor_end));
                 let log_error = |error| {
                     tracing::warn!(peer = %peer.id, %error, "a handover was interrupted");
                     None
@@ -69,6 +69,13 @@ impl Synchronizer {
                 sleep(pause).await;
             }
         }
+    }
+
+    /// Returns the first anchor slot whose shards the holder of `tenure` is not asked for. Those
+    /// anchored after its tenure wait until they have settled, because pushes usually deliver them.
+    fn get_handover_end(&self, tenure: &Tenure) -> Slot {
+        let settled_end = self.get_settled_limit(self.chain.get_current_slot());
+        tenure.get_stored_anchor_end(self.chain.parameters()).min(settled_end).max(tenure.end_slot)
     }
 
     /// Asks `peer` once for each missing shard anchored before `anchor_end`, and yields the number

@@ -73,6 +73,8 @@ struct Summary {
     missing_count: usize,
     unrecoverable_count: usize,
     first_missing_anchor: Slot,
+    /// The first anchor slot with a missing shard that a predecessor may supply.
+    first_handover_anchor: Slot,
 }
 
 impl State {
@@ -98,13 +100,18 @@ impl State {
 
     fn summarize(&self, verdicts: &Verdicts) -> Summary {
         let unrecoverable_count = verdicts.count_matching(0..Slot::MAX, Verdict::is_unrecoverable);
-        let first_missing = (self.missing_counts.iter()).find(|&(&slot, &count)| {
-            count > verdicts.count_matching(slot..slot + 1, Verdict::is_proven_unrecoverable)
-        });
+        let find_first_anchor = |is_ignored| {
+            (self.missing_counts.iter())
+                .find(|&(&slot, &count)| {
+                    count > verdicts.count_matching(slot..slot + 1, is_ignored)
+                })
+                .map_or(Slot::MAX, |(&slot, _)| slot)
+        };
         Summary {
             missing_count: self.total_count.saturating_sub(unrecoverable_count),
             unrecoverable_count,
-            first_missing_anchor: first_missing.map_or(Slot::MAX, |(&slot, _)| slot),
+            first_missing_anchor: find_first_anchor(Verdict::is_proven_unrecoverable),
+            first_handover_anchor: find_first_anchor(Verdict::rules_out_handover),
         }
     }
 }
@@ -122,9 +129,9 @@ impl Inventory {
         self.verdicts.lock().new_slots.extend(slots);
     }
 
-    /// Returns whether a shard anchored before `slot` is missing and not proven unrecoverable.
+    /// Returns whether a shard anchored before `slot` is missing and a predecessor may supply it.
     pub(super) fn has_missing_before(&self, slot: Slot) -> bool {
-        self.state.lock().summary.is_some_and(|summary| summary.first_missing_anchor < slot)
+        self.state.lock().summary.is_some_and(|summary| summary.first_handover_anchor < slot)
     }
 
     fn expire(&self, anchor_end: Slot) {

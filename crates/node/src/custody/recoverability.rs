@@ -61,7 +61,13 @@ impl Verdict {
 
     /// Returns whether the shard stays unrecoverable even if every former holder returns.
     pub fn is_proven_unrecoverable(self) -> bool {
-        matches!(self, Self::TooFewHolders | Self::InvalidEncoding | Self::Withdrawn)
+        self == Self::InvalidEncoding || self.rules_out_handover()
+    }
+
+    /// Returns whether no predecessor is asked for the shard. One that cannot be reconstructed can
+    /// still be copied, and its holder may not stop until it is.
+    pub fn rules_out_handover(self) -> bool {
+        matches!(self, Self::TooFewHolders | Self::Withdrawn)
     }
 }
 
@@ -231,8 +237,7 @@ impl Synchronizer {
             }
             let peer = tenure.holder.to_peer();
             let reply = self.check_shards(&peer, positions).await;
-            // A certificate accepts a replaced validator for one more epoch.
-            let anchor_end = tenure.end_slot.saturating_add(self.chain.parameters().epoch_slots);
+            let anchor_end = tenure.get_stored_anchor_end(self.chain.parameters());
             let may_have_stopped = tenure.end_slot <= slot
                 && !self.peers.endpoint.get_peer_state(&peer.id).is_connected;
             for (column, presence) in presences.iter_mut().enumerate() {

@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// CE 236 waits this long for the result of a new pass, and then answers with the last one,
-/// provided that the running pass has obtained a signature meanwhile.
+/// provided that the running pass has obtained a signature of every successor meanwhile.
 const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pass fails after this many unanswered requests in a row.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -108,7 +108,8 @@ pub struct Retirement {
     pass_requested: Notify,
     /// When the last finished pass started, and its successors if they confirmed every shard.
     last_pass: watch::Sender<(Instant, Option<Vec<Successor>>)>,
-    last_signature_time: Mutex<Option<Instant>>,
+    /// Every successor has signed a page at or after this time.
+    last_round_time: Mutex<Option<Instant>>,
 }
 
 impl Retirement {
@@ -120,7 +121,7 @@ impl Retirement {
             excluded: Mutex::default(),
             pass_requested: Notify::new(),
             last_pass: watch::Sender::new((Instant::now(), None)),
-            last_signature_time: Mutex::default(),
+            last_round_time: Mutex::default(),
         });
         supervisor.spawn_service("retirement", this.clone().run_passes());
         this
@@ -137,7 +138,7 @@ impl Retirement {
         self.pass_requested.notify_one();
         let new_pass = last_pass.wait_for(|&(start_time, _)| start_time >= request_time);
         let is_finished = timeout(PASS_TIMEOUT, new_pass).await.is_ok();
-        let is_current = is_finished || *self.last_signature_time.lock() >= Some(request_time);
+        let is_current = is_finished || *self.last_round_time.lock() >= Some(request_time);
         let confirmed = last_pass.borrow().1.clone();
         let may_stop = is_current && confirmed.is_some() && confirmed == self.list_successors();
         call.reply(&may_stop).await
@@ -157,25 +158,40 @@ impl Retirement {
 
     async fn confirm_all_shards(&self) -> Result<Vec<Successor>, RequestError> {
         let successors = self.list_successors().ok_or(Reason::Forbidden)?;
-        for &Successor { index: validator, ref holder, .. } in &successors {
-            // A successor copies the oldest shards last, so an early pass ends at its first page.
-            let mut after = None;
-            loop {
-                let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
-                let list = move || {
-                    let limit = MAX_REQUESTED_POSITIONS;
-                    catalog.list_held(chain.parameters(), validator, 0..Slot::MAX, after, limit)
-                };
-                let positions = run_blocking(Pool::Background, list).await?;
-                let is_last = positions.len() < MAX_REQUESTED_POSITIONS;
-                after = positions.last().copied();
-                self.confirm_page(holder, HandoverStatement { validator, positions }).await?;
-                if is_last {
-                    break;
+        // A successor copies the oldest shards last, so an early pass ends at its first page.
+        let mut cursors = vec![None; successors.len()];
+        let mut unfinished = BTreeSet::from_iter(successors.iter().map(|each| each.index));
+        // Each round has one page per successor. One that has finished starts again, so that a long
+        // pass notices if it loses its disk.
+        while !unfinished.is_empty() {
+            let mut first_signature_time = None;
+            for (successor, cursor) in successors.iter().zip(&mut cursors) {
+                *cursor = self.confirm_next_page(successor, *cursor).await?;
+                first_signature_time.get_or_insert_with(Instant::now);
+                if cursor.is_none() {
+                    unfinished.remove(&successor.index);
                 }
             }
+            *self.last_round_time.lock() = first_signature_time;
         }
         Ok(successors)
+    }
+
+    /// Confirms the page after `after`, and returns its last position unless it is the last page.
+    async fn confirm_next_page(
+        &self,
+        &Successor { index: validator, ref holder, .. }: &Successor,
+        after: Option<ListPosition>,
+    ) -> Result<Option<ListPosition>, RequestError> {
+        let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
+        let list = move || {
+            let limit = MAX_REQUESTED_POSITIONS;
+            catalog.list_held(chain.parameters(), validator, 0..Slot::MAX, after, limit)
+        };
+        let positions = run_blocking(Pool::Background, list).await?;
+        let cursor = positions.get(MAX_REQUESTED_POSITIONS - 1).copied();
+        self.confirm_page(holder, HandoverStatement { validator, positions }).await?;
+        Ok(cursor)
     }
 
     /// Returns the current holder of each index that this validator has held during retention, or
@@ -215,7 +231,6 @@ impl Retirement {
                         signature,
                     ) =>
                 {
-                    *self.last_signature_time.lock() = Some(Instant::now());
                     return Ok(());
                 }
                 HandoverReply::GuaranteeMissing(position)

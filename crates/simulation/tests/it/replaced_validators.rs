@@ -6,7 +6,7 @@ use std::slice::from_ref;
 
 use coreguard_client::Source;
 use coreguard_protocol::{
-    AddressAnnouncement, ChainView, Signature, Slot, codec,
+    AddressAnnouncement, ChainView, EpochIndex, Signature, Slot, codec,
     messages::{HandoverReply, kind},
 };
 use coreguard_simulation::{
@@ -162,6 +162,49 @@ fn shard_of_a_report_that_a_quorum_has_excluded_does_not_keep_a_replaced_validat
     });
 }
 
+/// A pair pushes a report in `epoch` whose shards are not one encoding, so that only the predecessor
+/// can supply the successor's. The predecessor is down for the successor's first `outage_slots`.
+fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = cluster.replace_validator(PREDECESSOR, 100);
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch) + 1).await;
+        let pair = [0, 1].map(|core| cluster.get_pair(core)).into_iter();
+        let pair = pair
+            .min_by_key(|pair| pair.iter().any(|host| [PREDECESSOR, successor].contains(host)))
+            .unwrap();
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        for host in (0..6).filter(|&host| host != pair[0]) {
+            peer.push_shard(host, &forgery).await.unwrap();
+        }
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        cluster.kill([PREDECESSOR]);
+        cluster.restart([successor]).await;
+        cluster.wait_slots(outage_slots).await;
+        cluster.restart([PREDECESSOR]).await;
+        cluster.wait_slots(10).await;
+
+        let client = cluster.create_client();
+        assert!(cluster.list_assurers(&client, &forgery.guarantee).await.contains(&successor));
+        assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
+    });
+}
+
+/// Found by seed 6536 of the random simulation.
+#[test]
+fn successor_copies_a_shard_that_its_predecessor_stored_after_its_last_epoch() {
+    check_handover_of_invalid_encoding(2, 0);
+}
+
+#[test]
+fn successor_copies_a_shard_whose_reconstruction_has_failed() {
+    check_handover_of_invalid_encoding(1, 10);
+}
+
 /// Found by seed 743 of the random simulation. The successor, the two empty disks and host 5 are two
 /// thirds, and none of them has heard of the package.
 #[test]
@@ -194,6 +237,31 @@ fn earlier_pass_does_not_release_a_validator_whose_successor_is_down() {
         cluster.wipe_disk(successor);
         assert!(!may_stop().await);
         cluster.restart([successor]).await;
+    });
+}
+
+#[test]
+fn signature_of_one_successor_does_not_renew_the_earlier_pass_of_another() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        // `PREDECESSOR` holds index 2, and then index 3.
+        let entry = cluster.schedule.get_last_record().roster.validators[2].clone();
+        let first_successor = cluster.replace_validator(2, 1);
+        cluster.append_record(1, |roster| roster.validators[3] = entry);
+        let second_successor = cluster.replace_validator(3, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([first_successor, second_successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(6)).await;
+        let (client, key) =
+            (cluster.create_client(), cluster.get_host(PREDECESSOR).get_key().public());
+        let may_stop = async || {
+            let replaced = client.fetch_network_status().await.unwrap().replaced_validators;
+            replaced.iter().any(|each| each.tenure.holder.ed25519 == key && each.may_stop)
+        };
+        assert!(may_stop().await);
+
+        cluster.kill([second_successor]);
+        cluster.wipe_disk(second_successor);
+        assert!(!may_stop().await);
     });
 }
 
