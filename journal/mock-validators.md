@@ -66,6 +66,9 @@ No profile fails reliably without that fix: `liars-vanish` also passed on a bina
 reports that repeated the hash. The manual says that such a read only takes longer. No answer was wrong. The validators logged overload
 at about that time, since twelve profiles shared the host, but no experiment shows that to be the cause. The run before it passed.
 
+One cause of that error was then reproduced in the simulation: a second report that few validators hold, beside silent validators that
+might hold it. The client gave up after one survey. It now repeats an undecided survey until its timeout. The trace does not show whether that was this run's cause.
+
 ## Wrong guesses
 
 - I expected the faults in seals and listings, which had changed most. Thousands of false ones per run changed no answer.

@@ -48,3 +48,23 @@ Means on the second signer, in milliseconds. The roofline is for the slowest pla
 That package's lead signed after 1.6 s. One co-guarantor needed 2.4 s to send a first status and never had the bundle. The other kept the job
 queued, cancelled it after two slots, and did so again. One rollup missed ten slots in a row, so a group with a starved member and a backlog does not catch up
 within its rotation. Why that member was slow was not established.
+
+## Twice the load again, at `b59e624`
+One run on another 128 machines **fails both its bounds and invariant 6**: 6% of `data` and 10% of `imports` were inside the slot, and 226 of 5,440
+packages got no receipt. Invariants 1 to 5 held. Slot 0, which has no backlog, already had a median of 2,770 ms. A validator's threads used 2.06 s of each 3 s slot
+(refine and coding 1,215 ms, executor 460, assurer 179, background 163), and the machine's tunnel shares the same eight CPUs.
+
+I suspected the changes since `a5cf562`, above all the waiting signer's duplicates and the catch-up order. So `bb048cc`, which has that commit's data path, and `b59e624`
+ran in turn on 32 of the same machines, with 255 validators, 85 rollups and no tickets. Each cell is one run.
+
+| | `bb048cc` | `b59e624` |
+|---|---|---|
+| 3 s slots: inside the slot, `data`; `imports` | 100%; 98.0% | 99.9%; 98.8% |
+| 3 s slots: p99 less refine | 2,077 | 1,998 |
+| 2 s slots: packages without a receipt, of 1,360 | 179 | 112 |
+| 2 s slots: MB sent per validator and slot | 41.8 | 43.9 |
+
+The later commit is no worse there. Both saturate once the validators' threads use about 70% of the slot, which is where the 128 machines were.
+That suggests slower machines, but does not show it: the two commits did not alternate at 1,023 validators, and the earlier run's CPU times were not kept.
+Either way twice the load has no slack at eight validators per machine. Coding (125 ms at 1,023 validators, 48 at 255), the executor (460 against 280)
+and the lottery (about 300 ms in slots 1 and 2) are what 1,023 validators add, and a backlog that starts in those slots never drains.
