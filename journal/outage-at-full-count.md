@@ -55,3 +55,17 @@ So **both scenarios still fail on one host**: `outage` recovers two to three slo
 - The restart's 290,000 handshakes and 350,000 time requests take four to five slots of the whole host.
 - 4 VMs do not recover in time, and with a slow one among them `full-count.toml` fell into the same overload. Those runs precede the last three rows above.
 - A validator that is saturated for good repairs six times more slowly than before.
+
+## Against 6912f48 on one host
+`1c1347c` and `6912f48` ran in turn on a steady 32-core host.
+
+| | `6912f48` | `1c1347c` |
+|---|---|---|
+| `full-count`, light packages inside the slot | 0% three times (`--slots 9`) | 100% three times (32 slots) |
+| Its CPU-seconds per slot | 177, 162, 164 | 91.7, 104.3, 92.0 |
+| Its memory in MB, bound 80 | 81 after nine slots | 80.4, 80.9, 80.6 |
+| `outage`, light packages in slots 10-18; 34-43, one run | 0%; 0%, and 253 validators exited | 100%; 69% |
+| The same on a tmpfs, one run | | 100%; 100%, but 15 of 18 `heavy` |
+
+So the disk delays the recovery on one host, where 1,023 validators share one journal. The trim every four slots did not bring memory under its bound.
+Memory grows by about 15 MB between slots 9 and 32, or 2 KB per stored report, and no heap profile has been taken of that.

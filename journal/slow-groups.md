@@ -71,3 +71,9 @@ For packages that are marked `overloaded`, they now finish the share that the re
 Beyond five times the curve still falls. At six times a lead signs about 29 packages and builders get 21: the members choose different ones, or finish after the five slots. A member learns what another has signed, but not what it runs.
 
 With 3 s slots and 2.5 packages per slot in slots 4 to 11, all eight packages from slot 14 on were inside their slot, in three runs.
+
+## `rotation.toml` misses its healthy p99
+At `b59e624`, on a host that was also copying files, the fault slots were all inside the slot, and the healthy p99 was 1,754 ms against 1,500. The slowest
+packages were due in the last tenth of a slot, had their bundles within 510 ms, and then took 1.2 to 2.0 s for a refine of 0.57 s, on all three guarantors. Their
+processes spent 1.3 s in refine meanwhile, so other packages ran first. The likely cause is the trial that a builder's newer package gets, which lasts a quarter
+of a slot and so outlasts a whole refine here. A running job that is predicted to end within that time should probably keep the CPU. That is not built.
