@@ -91,7 +91,8 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
 - A follower let the (f + 1)th highest slot of the seals decide what had expired. Seals state wall clocks, and an honest one can be wrong:
   with three and four of six far ahead, seeds 5584 and 3573 got a false `ExpiredCursor`, and the next cursor skipped its first slot for good.
   A poll that would expire an unfinished position now also reads the floors, as those need two thirds. The two-thirds highest clock
-  would have let liars stop every expiry. The Python follower was not affected, because it takes the minimum with its own clock.
+  would have let liars stop every expiry. I thought the Python follower safe, because it takes the minimum with its own clock, but that can be
+  ahead too. It now reads floors in place of wall clocks.
 
 ## What remains
 

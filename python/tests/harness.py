@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 import subprocess
+from collections.abc import Callable
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -16,7 +17,7 @@ from tempfile import TemporaryDirectory
 from aioquic.asyncio.server import serve
 from aioquic.quic.configuration import QuicConfiguration
 
-from coreguard import Network, build_package, load_key
+from coreguard import Cursor, Follower, Network, build_package, load_key
 from coreguard.codec import encode_int
 from coreguard.crypto import compute_hash
 from coreguard.transport import Connection, build_certificate, get_alpn
@@ -75,6 +76,16 @@ def write_desired_state(directory, validator_count):
             text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
     (directory / "desired-state.toml").write_text(text)
     return text
+
+
+async def assert_idle_until(follower: Follower, is_reached: Callable[[Cursor], bool]) -> None:
+    """Runs `follower` until `is_reached(cursor)`, and cancels it. It must return no package."""
+    task = asyncio.ensure_future(anext(follower))
+    async with asyncio.timeout(30):
+        while not is_reached(follower.cursor) and not task.done():
+            await asyncio.sleep(0.05)
+    assert task.cancel(), task.result()
+    await asyncio.wait([task])
 
 
 def generate_data(size, seed=0):

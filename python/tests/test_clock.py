@@ -2,13 +2,15 @@
 
 import asyncio
 import time
+from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from harness import Deployment, start_devnet
+from harness import Deployment, assert_idle_until, start_devnet
 
 from coreguard import Client, Cursor, Journal, Receipt, UnavailableError
+from coreguard.codec import encode_int
 
 
 def set_clock_behind(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -47,6 +49,27 @@ async def test_clock_ahead_by_more_than_retention_skips_no_package(
             assert [each.guarantee.report for each in await client.list_packages(0)] == [report]
             follower = client.follow_packages(Cursor.create(devnet.network, [0]))
             assert (await anext(follower)).report == report
+
+
+async def test_clocks_of_the_client_and_most_of_the_validators_ahead_skip_no_package(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6, retention_slots=600) as devnet:
+        async with Client(devnet.network) as client, asyncio.timeout(30):
+            report = (await client.submit_package(devnet.build_package(0, b"ahead"))).report
+            clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 400 * 10**9)
+            monkeypatch.setattr("coreguard.network.time", clock)
+            time_ms, floor_ms = (encode_int(each.time_ns() // 10**6, 8) for each in (clock, time))
+            replies = {209: [time_ms + bytes(9)], 234: [time_ms + floor_ms], 208: [], 232: []}
+            replies |= {205: [], 214: []}
+            cursor = replace(Cursor.create(devnet.network, [0]), has_advanced=True)
+            async with (
+                devnet.mock_validators(range(4), replies) as (network, kinds),
+                Client(network) as other_client,
+            ):
+                follower = other_client.follow_packages(cursor)
+                await assert_idle_until(follower, lambda _: 214 in kinds)
+            assert (await anext(client.follow_packages(follower.cursor))).report == report
 
 
 async def test_listing_beyond_the_known_schedule_needs_every_validator(

@@ -5,7 +5,7 @@ import json
 from dataclasses import replace
 
 import pytest
-from harness import run_cli, start_cli, start_devnet
+from harness import assert_idle_until, run_cli, start_cli, start_devnet
 
 from coreguard import Client, Cursor, ExpiredCursorError, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
@@ -23,16 +23,6 @@ async def submit_blocks(devnet, client, cores, label):
 async def read_hashes(follower, count):
     async with asyncio.timeout(30):
         return [(await anext(follower)).report.hash for _ in range(count)]
-
-
-async def assert_idle_until(follower, is_reached):
-    """Runs `follower` until `is_reached(cursor)`, and cancels it. It must return no package."""
-    task = asyncio.ensure_future(anext(follower))
-    async with asyncio.timeout(30):
-        while not is_reached(follower.cursor) and not task.done():
-            await asyncio.sleep(0.05)
-    assert task.cancel(), task.result()
-    await asyncio.wait([task])
 
 
 async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_path):
@@ -65,7 +55,7 @@ async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_p
                 assert [each.is_certified for each in await client.list_packages(0)] == [True] * 3
 
                 # Validator 2 completes the quorum of clocks and seals, but confirms no shard.
-                replies = {209: [encode_int(1 << 60, 8) + bytes(9)], 208: [], 232: []}
+                replies = {234: [2 * encode_int(1 << 60, 8)], 208: [], 232: []}
                 replies[214] = [bytes(4) + 8 * b"\xff" + b"\1\0"]
                 async with (
                     devnet.mock_validators([0, 2], replies) as (mock_network, _),

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from contextlib import aclosing
 
 from .codec import decode_exact
-from .errors import UnavailableError
+from .errors import Reason, RefusedError, UnavailableError
 from .lookup import fetch_confirmed_validators, request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms
 from .peers import Peers
@@ -42,18 +42,22 @@ async def sync_clock(peers: Peers) -> bool:
 
 
 async def fetch_confirmed_slot(peers: Peers) -> int:
-    """Returns a slot that an honest validator and the local clock have both reached."""
+    """Returns a slot that an honest validator's floor and the local clock have both reached.
+
+    Unlike a wall clock, a floor needs the agreement of two thirds, so it decides what has expired.
+    """
     parameters, times_ms = peers.network.parameters, []
     validators = await fetch_confirmed_validators(peers)
-    statuses = peers.poll_pooled(validators, request_node_status, parameters.quorum)
-    async with aclosing(statuses):
-        async for status in statuses:
-            times_ms.append(status.time_ms)
+    replies = peers.poll_pooled(validators, _request_confirmed_time, parameters.quorum)
+    async with aclosing(replies):
+        async for time_ms in replies:
+            times_ms.append(time_ms)
             if len(times_ms) == parameters.quorum:
-                time_ms = sorted(times_ms, reverse=True)[parameters.max_faulty_count]
-                if parameters.get_slot(time_ms) > parameters.get_current_slot():
+                times_ms.sort(reverse=True)
+                slot = parameters.get_slot(times_ms[parameters.max_faulty_count])
+                if slot > parameters.get_current_slot():
                     await sync_clock(peers)
-                return min(parameters.get_slot(time_ms), parameters.get_current_slot())
+                return min(slot, parameters.get_current_slot())
     raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
 
 
@@ -64,7 +68,21 @@ async def _is_roster_confirmed(peers: Peers, validators: Sequence[Validator]) ->
         return False
 
 
-async def _request_floor_offset(connection: Connection, _: Validator) -> int:
+async def _request_floor(connection: Connection) -> int:
     [reply] = await connection.send_request(234, [], 1, _NETWORK_TIME_SIZE)
     _time_ms, floor_ms = decode_exact(reply, lambda each: (each.read_int(8), each.read_int(8)))
-    return floor_ms - get_monotonic_ms()
+    return floor_ms
+
+
+async def _request_floor_offset(connection: Connection, _: Validator) -> int:
+    return await _request_floor(connection) - get_monotonic_ms()
+
+
+async def _request_confirmed_time(connection: Connection, validator: Validator) -> int:
+    """Returns the validator's floor, or its wall clock if its release keeps no floor."""
+    try:
+        return await _request_floor(connection)
+    except RefusedError as error:
+        if error.reason != Reason.UNSUPPORTED:
+            raise
+        return (await request_node_status(connection, validator)).time_ms

@@ -128,7 +128,7 @@ class Follower:
             self._cursor = self._cursor.advance_boundary(min(end_slot, closed_end_slot))
 
     async def _apply_retention(self) -> int:
-        """Drops what has expired by a quorum's clocks, and returns the slot of those clocks."""
+        """Drops what has expired by a quorum's floors, and returns the slot of those floors."""
         confirmed_slot = await fetch_confirmed_slot(self._peers)
         if self._has_expired(confirmed_slot):
             raise ExpiredCursorError(self._cursor.boundary.anchor_slot)
