@@ -21,6 +21,10 @@ honest validator with its disk suffices, since it holds at least the record that
 check. The cost is that, once the schedule has really ended, one validator that is down stops listings, `NotFound` and the closing of
 slots. The tests are `simulation::retired_rosters`.
 
+The agreement of two thirds with the local clock lacked that check. A validator that had missed the replacements, and whose clock was
+a year ahead, took the retired keys' word and deleted its shards. It needs the check too now. A validator that starts after the last
+record's retention has ended therefore deletes nothing until the schedule continues.
+
 ## Unknown after a third of denials
 
 A client called a key unknown once V/3 + 1 validators denied it, and the promise had a condition to match. One random seed broke it with

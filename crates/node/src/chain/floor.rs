@@ -85,7 +85,7 @@ struct Poll {
     /// `start_time`, advanced by the monotonic clock.
     clock: TokioClock,
     readings: BTreeMap<Public, Reading>,
-    /// Whether the readings are those of the current validators. Other peers' floors prove nothing.
+    /// Whether the readings are those of the current validators. Other peers confirm no time.
     is_roster_current: bool,
 }
 
@@ -234,10 +234,10 @@ impl FloorKeeper {
     async fn apply_readings(&self, poll: &mut Poll) -> bool {
         let (chain, parameters) = (&self.chain, self.chain.parameters());
         let is_ahead = |reading: &Reading| reading.min_lead_ms > MAX_CLOCK_SKEW.as_millis() as i64;
+        if !poll.is_roster_current {
+            return false;
+        }
         if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
-            if !poll.is_roster_current {
-                return false;
-            }
             self.adopt_floor(poll);
         } else if !chain.agreement.is_confirmed() {
             if poll.count_peers(|reading| reading.time_order.is_eq()) + 1 < parameters.two_thirds()
@@ -247,9 +247,7 @@ impl FloorKeeper {
             self.save_floor(poll.clock.now()).await;
             self.set_floor(poll.clock.now());
             chain.agreement.confirm_expiry_time(poll.clock);
-        } else if poll.is_roster_current
-            && poll.count_peers(|reading| reading.is_floor_equal) + 1 >= parameters.quorum()
-        {
+        } else if poll.count_peers(|reading| reading.is_floor_equal) + 1 >= parameters.quorum() {
             // No earlier run can have signed a later anchor. Its clock was at most one skew ahead of
             // the peers' floors, and the second skew covers the time that their replies took.
             let time = poll.start_time

@@ -119,3 +119,30 @@ fn first_record_counts_for_nothing_after_its_retention_even_if_all_its_validator
         assert!(matches!(result, Err(Error::UnknownEpoch { .. })), "{result:?}");
     });
 }
+
+/// The host was down while all others were replaced, so it knows only the first record.
+#[test]
+fn replaced_validators_that_confirm_a_wrong_clock_expire_no_shard() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let first_schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
+        let packages = [certify_small(cluster, 0).await];
+        wait_for_shards(cluster, REMAINING_HOST, &packages, 1).await;
+        cluster.kill(cluster.list_hosts());
+        (0..REMAINING_HOST).for_each(|index| _ = cluster.replace_validator(index, 1));
+        cluster.append_record(100, |_| {});
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(9)).await;
+
+        cluster.schedule = first_schedule;
+        cluster.hosts.iter().for_each(|host| host.set_clock_offset(YEAR.as_millis() as i64));
+        let _peers =
+            Vec::from_iter((0..REMAINING_HOST).map(|host| FaultyPeer::start(cluster, host)));
+        cluster.restart([REMAINING_HOST]).await;
+        cluster.wait_slots(8).await;
+        assert!(cluster.has_shards(REMAINING_HOST, &packages));
+
+        cluster.get_host(REMAINING_HOST).set_clock_offset(0);
+        let time_ms = cluster.get_host(REMAINING_HOST).get_status().unwrap().sync.time_ms;
+        let slot = cluster.parameters().get_slot(Duration::from_millis(time_ms));
+        assert_eq!(slot, cluster.get_slot());
+    });
+}
