@@ -18,6 +18,10 @@ Records, `network.json` and receipts are unchanged, and no caller of the transpo
 | When a client asks | Once a dial has had no answer for 300 ms, of three validators that it prefers to be connected to | Before each first call, which costs every healthy command a round trip |
 | DNS | The announcement has the name, and a reader resolves it while the validator does not answer. The authority resolves the desired state's names into records. | Names in records would change a released format. |
 
+A client first asked only after a dial. The transport probes a silent address for 300 s without dialing again, so an announcement
+that came after that one question was missed for as long. The client now asks again, at intervals that grow to 10 s, while the
+validator is silent. Asking whenever a caller fails would cost three requests per second and client for as long as one validator is down.
+
 ## Limits
 
 - Earlier releases use only the schedule.

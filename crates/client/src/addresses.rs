@@ -1,4 +1,4 @@
-//! Fetches announced addresses, but only once a dial has gone unanswered.
+//! Fetches announced addresses, but only while a validator that was dialed does not answer.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,15 +6,17 @@ use coreguard_network::Endpoint;
 use coreguard_protocol::{ChainView, PeerDetails, Schedule, Validator};
 use coreguard_recovery::AddressBook;
 use coreguard_request::Fanout;
-use coreguard_runtime::Clock;
+use coreguard_runtime::{Backoff, Clock};
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// The transport fails a dial's callers after 1.2 s, which leaves time to fetch and dial again.
 const DIAL_ANSWER_DELAY: Duration = Duration::from_millis(300);
 const MIN_FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The transport probes a silent address without a new dial, and an announcement can come later.
+const REFETCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
 /// One validator may lack or withhold an announcement.
 const ANSWER_COUNT: usize = 3;
 
@@ -30,17 +32,22 @@ impl AddressFetcher {
     pub async fn run(self) {
         let Self { endpoint, schedule, clock, bootstrap_peers, mut rng } = self;
         let book = AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone());
-        let parameters = schedule.parameters();
+        let (parameters, mut fetch_count) = (schedule.parameters(), 0_u32);
         loop {
-            endpoint.wait_for_dial().await;
+            let delay = fetch_count.checked_sub(1).map_or(Duration::MAX, |retry_index| {
+                REFETCH_BACKOFF.get_delay(retry_index, endpoint.local_id().0)
+            });
+            let _ = timeout(delay, endpoint.wait_for_dial()).await;
             sleep(DIAL_ANSWER_DELAY).await;
             let epoch = schedule
                 .get_latest_epoch(parameters.get_epoch_index(parameters.get_slot(clock.now())));
             let mut peers =
                 Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
             if !peers.iter().any(|peer| endpoint.is_awaiting_answer(&peer.id)) {
+                fetch_count = 0;
                 continue;
             }
+            fetch_count = fetch_count.saturating_add(1);
             peers.retain(|peer| bootstrap_peers.iter().all(|other| other.id != peer.id));
             peers.shuffle(&mut rng);
             peers.splice(..0, bootstrap_peers.iter().cloned());

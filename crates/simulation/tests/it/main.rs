@@ -1,5 +1,6 @@
 //! The node's behaviour, seen from outside. All tests but `threads` run in virtual time.
 
+mod addresses;
 mod audits;
 mod authority;
 mod bad_input;
