@@ -92,7 +92,7 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   with three and four of six far ahead, seeds 5584 and 3573 got a false `ExpiredCursor`, and the next cursor skipped its first slot for good.
   A poll that would expire an unfinished position now also reads the floors, as those need two thirds. The two-thirds highest clock
   would have let liars stop every expiry. I thought the Python follower safe, because it takes the minimum with its own clock, but that can be
-  ahead too. It now reads floors in place of wall clocks.
+  ahead too. It now reads floors in place of wall clocks. The Rust `list` used only its own clock, and now reads them too.
 
 ## What remains
 

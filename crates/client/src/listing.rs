@@ -38,11 +38,10 @@ impl Listing<'_> {
         let (parameters, epoch) = (client.parameters(), client.fetch_confirmed_epoch().await?);
         let (slot, max_slots) =
             (client.get_current_slot(), ListRequest::get_max_core_slots(parameters));
-        let oldest_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
         // More than a third include an honest validator, and a holder of every certified package.
         let lister_count = parameters.confirmation_threshold().min(self.max_lister_count);
         let (mut listers, mut guarantees) = (client.shuffle_validators(), Vec::new());
-        let mut first_slot = oldest_slot;
+        let mut first_slot = anchor_slots.start;
         // A guarantor's clock may already be in the next slot.
         while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
             let range = first_slot..anchor_slots.end.min(first_slot.saturating_add(max_slots));
@@ -113,7 +112,11 @@ impl Client {
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.sync_clock().await;
         self.check_core(core)?;
-        let (parameters, slot) = (self.parameters(), self.get_current_slot());
+        let (parameters, mut slot) = (self.parameters(), self.get_current_slot());
+        // The local clock can be ahead. Without a quorum, there is no better time.
+        if anchor_slots.start < parameters.get_oldest_retained_anchor(slot) {
+            slot = self.limit_to_floors(slot).await.unwrap_or(slot);
+        }
         let mut first_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
         let (settled_end, mut guarantees) = (parameters.get_settled_anchor_end(slot), Vec::new());
         loop {

@@ -53,6 +53,8 @@ pub struct Follower {
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
     /// A poll runs only while this is empty.
     certified: OrderedPackages,
+    /// The pause before each sampled poll.
+    poll_interval: Duration,
     next_complete_poll: Instant,
     /// Until then, a candidate may be in the middle of its scatter, so every poll counts holders.
     scatter_deadline: Instant,
@@ -74,6 +76,7 @@ impl Client {
             cursor,
             candidates: BTreeMap::new(),
             certified: OrderedPackages::default(),
+            poll_interval: self.parameters().slot_duration() / POLLS_PER_SLOT,
             next_complete_poll: Instant::now(),
             scatter_deadline: Instant::now(),
         })
@@ -81,6 +84,12 @@ impl Client {
 }
 
 impl Follower {
+    /// Sets the pause between two searches for live packages, each of which sends three requests per
+    /// core. The default is a 24th of a slot, and the minimum is 50 ms.
+    pub fn set_poll_interval(&mut self, poll_interval: Duration) {
+        self.poll_interval = poll_interval;
+    }
+
     /// Returns the position after the last package that was returned. To apply each package exactly
     /// once, save it atomically with the effects of that package.
     pub fn cursor(&self) -> &Cursor {
@@ -110,7 +119,7 @@ impl Follower {
             }
             let slot_duration = self.client.parameters().slot_duration();
             if Instant::now() < self.next_complete_poll {
-                sleep(MIN_POLL_INTERVAL.max(slot_duration / POLLS_PER_SLOT)).await;
+                sleep(self.poll_interval.max(MIN_POLL_INTERVAL)).await;
                 // The next complete poll reports an error that persists.
                 let _ = self.run_sampled_poll().await;
                 continue;
@@ -138,11 +147,13 @@ impl Follower {
 
     async fn run_sampled_poll(&mut self) -> Result<(), Error> {
         let (client, is_known) = (&self.client, &|position: &_| self.is_known(position));
+        let oldest_slot = client.parameters().get_oldest_retained_anchor(client.get_current_slot());
+        let first_slot = self.listed_end.max(self.settled_end).max(oldest_slot);
         let mut listings = Vec::new();
         for &core in &self.cursor.filter().cores {
             let listing =
                 Listing { client, core, max_lister_count: SAMPLED_LISTER_COUNT, is_known };
-            listings.push(listing.run(self.listed_end.max(self.settled_end)..Slot::MAX));
+            listings.push(listing.run(first_slot..Slot::MAX));
         }
         let guarantees =
             stream::iter(listings).buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().await?;

@@ -210,3 +210,16 @@ fn follower_whose_clock_is_ahead_skips_no_retained_package() {
         assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [first.hash()]);
     });
 }
+
+#[test]
+fn listing_of_a_client_whose_clock_is_ahead_omits_no_retained_package() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 120;
+    run_with(config, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(60).await;
+        let listed = create_client_ahead(cluster, 100).list_guarantees(0, 0..Slot::MAX).await;
+        let hashes = Vec::from_iter(listed.unwrap().iter().map(|each| each.package_hash()));
+        assert_eq!(hashes, [package.hash()]);
+    });
+}
