@@ -94,7 +94,7 @@ pub struct Cluster {
     pub link: Link,
     clock: TokioClock,
     /// Ahead of `clock` by the largest error that all hosts have shared.
-    network_clock: Arc<SkewedClock>,
+    pub(crate) network_clock: Arc<SkewedClock>,
     /// The wall clock of all clients.
     client_clock: Arc<SkewedClock>,
     next_client_index: HostIndex,

@@ -32,6 +32,8 @@ pub enum Violation {
     ExceededQuota { host: HostIndex, count: usize, quota: usize },
     #[error("follow is wrong about report {}: {cause}", to_hex(.report))]
     FalseFollow { report: WorkReportHash, cause: &'static str },
+    #[error("follow failed before slot {slot}, although its cursor has not expired: {cause}")]
+    FalseCursorExpiry { slot: Slot, cause: String },
     #[error("the audit of honest package {} failed: {cause}", to_hex(.package))]
     FailedAudit { package: WorkPackageHash, cause: String },
     #[error("host {host} has a false gauge: {cause}")]

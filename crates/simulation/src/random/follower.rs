@@ -1,10 +1,12 @@
 //! A follower that stays up for the whole run.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use coreguard_client::{Client, Cursor, PackageFilter};
+use coreguard_client::{Client, Cursor, Error, PackageFilter};
 use coreguard_protocol::{ChainView, Slot, WorkReportHash};
+use coreguard_runtime::Clock;
 use parking_lot::Mutex;
+use rand::Rng;
 use tokio::task::JoinSet;
 
 use super::workload::Workload;
@@ -17,9 +19,10 @@ const RESUME_INTERVAL: usize = 7;
 
 #[derive(Default)]
 struct State {
+    /// The reports that the current cursor has returned.
     returned: BTreeSet<WorkReportHash>,
-    /// Earlier anchors were given up with an expired cursor.
-    first_slot: Slot,
+    /// Those that the expired cursors returned.
+    earlier_returned: BTreeSet<WorkReportHash>,
 }
 
 pub struct Follower {
@@ -30,57 +33,90 @@ pub struct Follower {
 impl Follower {
     pub fn start(cluster: &mut Cluster) -> Self {
         let (state, mut task) = (Arc::<Mutex<State>>::default(), JoinSet::new());
-        task.spawn(follow_cores(cluster.create_client(), cluster.observer.clone(), state.clone()));
+        // At the default interval, the follower sends more requests than all other hosts together.
+        let poll_interval = (!cluster.rng.random_ratio(1, 32)).then(|| {
+            cluster.parameters().slot_duration().mul_f64(cluster.rng.random_range(0.5..2.0))
+        });
+        let driver = Driver {
+            client: cluster.create_client(),
+            observer: cluster.observer.clone(),
+            network_clock: cluster.network_clock.clone(),
+            poll_interval,
+            state: state.clone(),
+        };
+        task.spawn(driver.follow_cores());
         Self { state, _task: task }
     }
 
     pub fn has_returned(&self, package: &TestPackage) -> bool {
-        self.state.lock().returned.contains(&package.report.hash())
+        let (state, report) = (self.state.lock(), package.report.hash());
+        state.returned.contains(&report) || state.earlier_returned.contains(&report)
     }
 
     /// Requires that every retained, certified package is returned, and returns the number so far.
     pub async fn check_complete(&self, cluster: &Cluster, workload: &Workload) -> usize {
         let list_skipped = |cluster: &Cluster| {
-            let (mut packages, first_slot) =
-                (workload.list_retained(cluster, 0), self.state.lock().first_slot);
-            packages.retain(|package| {
-                package.signed.anchor_slot >= first_slot && !self.has_returned(package)
-            });
-            packages
+            let (packages, state) = (workload.list_retained(cluster, 0), self.state.lock());
+            let reports = packages.into_iter().map(|package| package.report.hash());
+            Vec::from_iter(reports.filter(|report| !state.returned.contains(report)))
         };
         if !cluster.wait_until(MAX_DELAY_SLOTS, |cluster| list_skipped(cluster).is_empty()).await {
-            for package in list_skipped(cluster) {
-                let (report, cause) = (package.report.hash(), "it is certified and was skipped");
+            for report in list_skipped(cluster) {
+                let cause = "it is certified and was skipped";
                 cluster.observer.report(Violation::FalseFollow { report, cause });
             }
         }
-        self.state.lock().returned.len()
+        let state = self.state.lock();
+        state.returned.union(&state.earlier_returned).count()
     }
 }
 
-async fn follow_cores(client: Client, observer: Arc<Observer>, state: Arc<Mutex<State>>) {
-    let cores = (0..client.parameters().core_count()).collect();
-    let filter = PackageFilter { cores, builder: None };
-    let create_cursor =
-        |first_slot| Cursor::new(client.schedule().network(), filter.clone(), first_slot);
-    let mut cursor = create_cursor(0);
-    loop {
-        let mut follower = client.follow(cursor).expect("the cursor is of this network");
-        let mut is_expired = false;
-        for _ in 0..RESUME_INTERVAL {
-            let Ok(guarantee) = follower.next_package().await else {
-                is_expired = true;
-                break;
-            };
-            let report = guarantee.report_hash();
-            if !state.lock().returned.insert(report) {
-                observer.report(Violation::FalseFollow { report, cause: "it was returned twice" });
+struct Driver {
+    client: Client,
+    observer: Arc<Observer>,
+    network_clock: Arc<dyn Clock>,
+    poll_interval: Option<Duration>,
+    state: Arc<Mutex<State>>,
+}
+
+impl Driver {
+    /// Replaces each cursor that expires with a new one, which must return every retained package.
+    async fn follow_cores(self) {
+        let parameters = self.client.parameters();
+        let filter = PackageFilter { cores: (0..parameters.core_count()).collect(), builder: None };
+        loop {
+            let cursor = Cursor::new(self.client.schedule().network(), filter.clone(), 0);
+            let error = self.follow_cursor(cursor).await;
+            // A floor can be ahead by the allowed skew.
+            let slot = parameters.get_slot(self.network_clock.now()) + 1;
+            let has_expired = matches!(error, Error::ExpiredCursor { first_slot, .. }
+                if first_slot < parameters.get_oldest_retained_anchor(slot));
+            if !has_expired {
+                self.observer
+                    .report(Violation::FalseCursorExpiry { slot, cause: error.to_string() });
             }
+            let State { returned, earlier_returned } = &mut *self.state.lock();
+            earlier_returned.append(returned);
         }
-        cursor = follower.cursor().clone();
-        if is_expired {
-            state.lock().first_slot = client.get_current_slot() + 1;
-            cursor = create_cursor(state.lock().first_slot);
+    }
+
+    async fn follow_cursor(&self, mut cursor: Cursor) -> Error {
+        loop {
+            let mut follower = self.client.follow(cursor).expect("the cursor is of this network");
+            if let Some(poll_interval) = self.poll_interval {
+                follower.set_poll_interval(poll_interval);
+            }
+            for _ in 0..RESUME_INTERVAL {
+                let report = match follower.next_package().await {
+                    Ok(guarantee) => guarantee.report_hash(),
+                    Err(error) => return error,
+                };
+                if !self.state.lock().returned.insert(report) {
+                    let cause = "it was returned twice";
+                    self.observer.report(Violation::FalseFollow { report, cause });
+                }
+            }
+            cursor = follower.cursor().clone();
         }
     }
 }
