@@ -14,6 +14,7 @@ use crate::{
     Public, Signature,
     batch::is_valid_batch,
     hex::{HexError, parse_hex, to_hex},
+    memo::{Memo, is_memoizing},
 };
 
 /// The secret from which JIP-5 derives all keys of a validator, builder or authority.
@@ -125,9 +126,13 @@ pub struct SignedMessage {
 impl SignedMessage {
     /// Checks the signature.
     pub fn is_valid(&self) -> bool {
-        let signature = self.signature.to_bytes().into();
-        VerificationKey::try_from(self.signer.to_bytes())
-            .is_ok_and(|key| key.verify(&signature, &self.message).is_ok())
+        static VALIDITY: Memo<bool> = Memo::new(1 << 16);
+        let (signer, signature) = (self.signer.to_bytes(), self.signature.to_bytes());
+        let verify = || {
+            VerificationKey::try_from(signer)
+                .is_ok_and(|key| key.verify(&signature.into(), &self.message).is_ok())
+        };
+        VALIDITY.get_pure(|| hash_raw_concat([&signer[..], &signature, &self.message]), verify)
     }
 }
 
@@ -152,7 +157,7 @@ pub fn verify_signatures(claims: &[SignedMessage]) -> Vec<bool> {
         claims.chunks(batch_len).zip(validity.chunks_mut(batch_len)),
         |batches| {
             for (claims, validity) in batches {
-                if claims.len() == 1 || !is_valid_batch(claims) {
+                if claims.len() == 1 || is_memoizing() || !is_valid_batch(claims) {
                     validity
                         .iter_mut()
                         .zip(claims)

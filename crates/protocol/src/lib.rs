@@ -18,6 +18,8 @@ pub mod development;
 mod distribution;
 mod guarantee;
 pub mod hex;
+#[doc(hidden)]
+pub mod memo;
 pub mod messages;
 mod network;
 mod package;

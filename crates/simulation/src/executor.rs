@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use coreguard_protocol::memo::start_memoized_run;
 use coreguard_runtime::{Pool, enable_inline_execution_with_latency};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -49,6 +50,7 @@ pub fn simulate<T>(
 ) -> Outcome<T> {
     LATENCY_RNG.set(ChaCha8Rng::seed_from_u64(config.seed));
     enable_inline_execution_with_latency(draw_latency);
+    start_memoized_run();
     let mut builder = Builder::new_current_thread();
     builder.enable_time().start_paused(true);
     #[cfg(tokio_unstable)]

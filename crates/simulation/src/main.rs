@@ -18,6 +18,9 @@ use tracing_subscriber::{
     fmt::{format::Writer, time::FormatTime},
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates validators under random faults. Set RUST_LOG=info or debug to follow a run.
 #[derive(Parser)]
 struct Arguments {

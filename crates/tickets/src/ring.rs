@@ -7,19 +7,25 @@
 //! `ark-vrf`'s batch verifier is not used either: it derives a ring proof's weight from that proof
 //! alone, so a forger knows each weight before choosing the rest of the batch.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use ark_vrf::suites::bandersnatch::{self as suite, AffinePoint, RingProofParams};
 use coreguard_protocol::{
     Hash,
+    memo::Memo,
     messages::{TicketBody, TicketEnvelope},
 };
-use jam_std_common::bandersnatch::{Message, Public, Secret, ring_vrf::RingContext};
+use jam_std_common::{
+    bandersnatch::{Message, Public, Secret, ring_vrf::RingContext},
+    hash_encoded,
+};
 
 use crate::{
     kzg::{self, MembershipDecoder, Opening},
     pedersen::{self, Equation},
 };
+
+const MAX_MEMOIZED_RINGS: usize = 16;
 
 /// A ticket whose proof has been checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +52,7 @@ impl VerifiedTicket {
 }
 
 /// Checks tickets against one ring.
-pub struct RingVerifier(MembershipDecoder);
+pub struct RingVerifier(Arc<MembershipDecoder>);
 
 /// What remains to check of a ticket whose points are all in their prime-order subgroups.
 struct Claim {
@@ -59,7 +65,9 @@ struct Claim {
 impl RingVerifier {
     /// Commits to `ring`, which takes as long as dozens of single verifications.
     pub fn new(ring: &[Public]) -> Self {
-        Self(MembershipDecoder::new(build_parameters(ring.len()), &decode_ring(ring)))
+        static DECODERS: Memo<Arc<MembershipDecoder>> = Memo::new(MAX_MEMOIZED_RINGS);
+        let commit = || MembershipDecoder::new(build_parameters(ring.len()), &decode_ring(ring));
+        Self(DECODERS.get_pure(|| hash_encoded(&ring), || commit().into()))
     }
 
     /// Returns the ticket if a member of the ring made it for `entropy`.
@@ -109,15 +117,22 @@ fn find_valid_indices(claims: &[Claim]) -> Vec<usize> {
 
 /// Makes tickets for one ring. It holds several megabytes, so drop it after use.
 pub struct RingProver {
-    parameters: RingProofParams,
-    key: suite::RingProverKey,
+    ring_hash: Hash,
+    setup: Arc<(RingProofParams, suite::RingProverKey)>,
 }
 
 impl RingProver {
     /// Commits to `ring`.
     pub fn new(ring: &[Public]) -> Self {
-        let parameters = build_parameters(ring.len());
-        Self { key: parameters.prover_key(&decode_ring(ring)), parameters }
+        static SETUPS: Memo<Arc<(RingProofParams, suite::RingProverKey)>> =
+            Memo::new(MAX_MEMOIZED_RINGS);
+        let commit = || {
+            let parameters = build_parameters(ring.len());
+            let key = parameters.prover_key(&decode_ring(ring));
+            Arc::new((parameters, key))
+        };
+        let ring_hash = hash_encoded(&ring);
+        Self { ring_hash, setup: SETUPS.get_pure(|| ring_hash, commit) }
     }
 
     /// Makes the ticket of the member at `index`, whose key must be `secret`.
@@ -128,9 +143,15 @@ impl RingProver {
         entropy: Hash,
         attempt: u8,
     ) -> TicketEnvelope {
-        let prover = self.parameters.prover(self.key.clone(), index);
-        let signature = secret.ring_vrf_sign(&get_seal_message(entropy, attempt), &[], &prover);
-        TicketEnvelope { attempt, signature }
+        static TICKETS: Memo<TicketEnvelope> = Memo::new(1 << 14);
+        let inputs = || (self.ring_hash, index as u64, secret.public(), entropy, attempt);
+        let prove = || {
+            let (parameters, key) = &*self.setup;
+            let prover = parameters.prover(key.clone(), index);
+            let signature = secret.ring_vrf_sign(&get_seal_message(entropy, attempt), &[], &prover);
+            TicketEnvelope { attempt, signature }
+        };
+        TICKETS.get_randomized(|| hash_encoded(&inputs()), prove)
     }
 }
 
