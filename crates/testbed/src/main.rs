@@ -12,8 +12,9 @@ use coreguard_client::files::check_writable;
 use coreguard_coding::{Allocator, configure_allocator};
 use coreguard_testbed::{
     NotRunnable, RunOptions,
+    checker::MergedRun,
     cluster::Deployment,
-    report::Report,
+    report::{LatencyPlot, Report},
     run_scenario,
     scenario::{Overrides, ScenarioError},
     summary::Summary,
@@ -45,6 +46,15 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
     },
+    /// Draws the latency of each package of one run, with its faults and the slot length
+    Plot {
+        /// One file per host, written by `run`
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+        /// The SVG file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
     #[command(hide = true)]
     Validator(validator::Arguments),
 }
@@ -75,11 +85,10 @@ fn main() -> ExitCode {
     configure_allocator();
     let result = match Command::parse() {
         Command::Run(arguments) => run(arguments),
-        Command::Report { summaries, report } => (summaries.iter())
-            .map(|path| read_summary(path))
-            .collect::<anyhow::Result<_>>()
+        Command::Report { summaries, report } => read_summaries(&summaries)
             .and_then(Report::new)
             .and_then(|merged| publish_report(&merged, report.as_deref())),
+        Command::Plot { summaries, output } => write_plot(&summaries, &output).map(|()| true),
         Command::Validator(arguments) => validator::run(arguments).map(|()| true),
     };
     match result {
@@ -172,12 +181,23 @@ fn publish_report(report: &Report, json_path: Option<&Path>) -> anyhow::Result<b
     Ok(report.is_passed)
 }
 
-fn read_summary(path: &Path) -> anyhow::Result<Summary> {
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
-    read().with_context(|| format!("cannot read the summary {}", path.display()))
+fn write_plot(summary_paths: &[PathBuf], output_path: &Path) -> anyhow::Result<()> {
+    let run = MergedRun::new(read_summaries(summary_paths)?)?;
+    write_file(output_path, LatencyPlot::new(&run).to_string())
+}
+
+fn read_summaries(paths: &[PathBuf]) -> anyhow::Result<Vec<Summary>> {
+    let read_summary = |path: &PathBuf| {
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+        read().with_context(|| format!("cannot read the summary {}", path.display()))
+    };
+    paths.iter().map(read_summary).collect()
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    fs::write(path, serde_json::to_vec(value)?)
-        .with_context(|| format!("cannot write {}", path.display()))
+    write_file(path, serde_json::to_vec(value)?)
+}
+
+fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
 }

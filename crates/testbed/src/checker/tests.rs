@@ -1,9 +1,9 @@
 //! The merged checks, on summaries made by hand.
 
-use super::packages::check_rejection;
+use super::{MergedRun, packages::check_rejection};
 use crate::{
     faults::Injection,
-    report::Report,
+    report::{LatencyPlot, Report},
     scenario::{FaultKind, Overrides, SlotRange, tests::HEADER},
     summary::{
         Computation, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture, Summary,
@@ -84,6 +84,21 @@ fn bounds_count_a_missing_receipt_as_infinite_latency() {
     assert!(!evaluate_check(&summaries, "invariant 6").0);
     let text = Report::new(summaries.into()).unwrap().to_string();
     assert!(text.contains("slowest packages: [3, 4,") && text.ends_with("\np99_ms=inf"), "{text}");
+}
+
+#[test]
+fn plot_shows_each_offered_package_and_the_faults_of_all_hosts() {
+    let mut summaries = create_summaries("slots = [0, 10]");
+    summaries[0].packages[3].receipt_ms = None;
+    summaries[0].packages[4].receipt_ms = Some(2_000.0);
+    for (index, summary) in (0..).zip(&mut summaries) {
+        summary.injections.push(create_injection(index, FaultKind::Crash, [3.0, 5.0]));
+    }
+    let svg = LatencyPlot::new(&MergedRun::new(summaries.into()).unwrap()).to_string();
+    assert!(svg.contains("8 of 10 packages inside") && svg.contains("Crash of 2 validators"));
+    // Each symbol occurs once more in the legend.
+    assert_eq!(["h0", "m-3-3"].map(|symbol| svg.matches(symbol).count()), [10, 2]);
+    assert!(!svg.contains("inf") && !svg.contains("NaN"), "{svg}");
 }
 
 #[test]

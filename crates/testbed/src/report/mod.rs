@@ -1,6 +1,7 @@
 //! The report of a run. It serializes to JSON, in which an infinite or absent figure is `null`,
 //! and displays as text.
 
+mod plot;
 mod tail;
 mod text;
 
@@ -9,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use self::tail::CriticalPaths;
-pub use self::tail::PathBreakdown;
+pub use self::{plot::LatencyPlot, tail::PathBreakdown};
 use crate::{
     checker::{Check, MergedRun, check_expectations, check_invariants, get_percentile},
     scenario::{Expectation, Overrides, SlotRange},
