@@ -23,8 +23,9 @@ impl Client {
     pub async fn confirm_absence(&self, key: GuaranteeKey) -> Result<(), Error> {
         let (epoch, quorum) = (self.fetch_confirmed_epoch().await?, self.parameters().quorum());
         let validators = epoch.roster().validators.iter();
-        let answers = Fanout::all(validators.map(|validator| self.is_denied_by(validator, key)));
-        let actual = answers.filter(|&is_denied| ready(is_denied)).take(quorum).count().await;
+        let ask =
+            |validator| self.is_denied_by(validator, key).map(|is_denied| is_denied.then_some(()));
+        let actual = Fanout::all(validators.map(ask)).collect_answers(quorum).await.len();
         if actual == quorum { Ok(()) } else { Err(Error::TooFewDenials { key, quorum, actual }) }
     }
 

@@ -5,9 +5,8 @@ use std::{sync::Arc, time::Duration};
 use coreguard_network::Endpoint;
 use coreguard_protocol::{ChainView, PeerDetails, Schedule, Validator};
 use coreguard_recovery::AddressBook;
-use coreguard_request::Fanout;
 use coreguard_runtime::{Backoff, Clock};
-use futures::StreamExt;
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
@@ -58,8 +57,9 @@ impl AddressFetcher {
                 )
             });
             peers.truncate(ANSWER_COUNT);
-            let mut answers =
-                Fanout::all(peers.iter().map(|peer| book.exchange_with(peer, None, true)));
+            let mut answers = FuturesUnordered::from_iter(
+                peers.iter().map(|peer| book.exchange_with(peer, None, true)),
+            );
             while answers.next().await.is_some() {
                 book.resolve_names().await;
             }

@@ -8,13 +8,16 @@ use coreguard_protocol::{
     SEGMENT_LEN, VerifiedGuarantee,
     messages::{MAX_JUSTIFICATION_LEN, ShardRequest},
 };
-use coreguard_request::methods::{GetBundle, GetBundleShard, GetShard};
+use coreguard_request::{
+    gather::Failure,
+    methods::{GetBundle, GetBundleShard, GetShard},
+};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::try_join;
 use tokio::time::sleep;
 
 use crate::{
-    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
+    Error, FetchOptions, Recovery, Source, peers::Holder, recovery::Fetch,
     sources::MAX_GUARANTOR_SLOWDOWN,
 };
 

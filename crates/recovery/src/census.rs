@@ -3,17 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{Epoch, PeerDetails, ValIndex, VerifiedGuarantee};
+use coreguard_request::gather::{Collector, Failure, Policy};
 use futures::FutureExt;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use crate::{
-    Recovery,
-    gather::{Collector, Failure},
-    hedge::Policy,
-    peers::Holder,
-    recovery::MAX_TIMEOUT,
-};
+use crate::{Recovery, peers::Holder, recovery::MAX_TIMEOUT};
 
 /// The validators that a client dials before a read, besides the package's guarantors.
 pub(crate) const DIALED_SAMPLE_SIZE: usize = 12;
@@ -120,7 +115,7 @@ struct Census<T, W, R> {
     request: R,
 }
 
-impl<T, W, R, F> Collector for Census<T, W, R>
+impl<T, W, R, F> Collector<Holder> for Census<T, W, R>
 where
     W: Fn(usize, Duration) -> Option<Duration>,
     R: Fn(Holder) -> F,

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Assurance, Certificate, VerifiedGuarantee};
-use coreguard_request::{call, methods::GetAssurance};
+use coreguard_request::{call, gather::Failure, methods::GetAssurance};
 use coreguard_runtime::{Pool, run_blocking};
 
-use crate::{
-    Error, FetchOptions, Recovery, Source, gather::Failure, peers::Holder, recovery::Fetch,
-};
+use crate::{Error, FetchOptions, Recovery, Source, peers::Holder, recovery::Fetch};
 
 impl Recovery {
     /// Returns a verified certificate from the validators that now hold the shards of `guarantee`.

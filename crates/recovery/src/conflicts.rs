@@ -6,13 +6,11 @@ use coreguard_protocol::{
     Parameters, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
 };
 use coreguard_refine::is_report_of;
-use coreguard_request::Fanout;
-use futures::StreamExt;
+use coreguard_request::gather::{BACKOFF, Decision, Fanout};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Error, FetchOptions, Recovery,
-    hedge::BACKOFF,
     recovery::Fetch,
     survey::{Survey, Tally},
 };
@@ -145,17 +143,18 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
     candidates: Vec<VerifiedGuarantee>,
     attempt: impl Fn(VerifiedGuarantee) -> F,
 ) -> Result<T, Error> {
-    let mut attempts =
-        Fanout::new(candidates.into_iter().map(attempt), 1).widen_every(ATTEMPT_INTERVAL);
-    let mut failure = Error::NoGuarantee;
-    while let Some(result) = attempts.next().await {
-        match (result, &failure) {
-            (Ok(value), _) => return Ok(value),
-            (Err(error), Error::NoGuarantee | Error::InvalidEncoding { .. }) => failure = error,
-            (Err(_), _) => {}
+    let attempts = Fanout::new(candidates.into_iter().map(attempt), 1);
+    let mut outcome = Err(Error::NoGuarantee);
+    let add_result = |result: Result<T, Error>| {
+        if result.is_ok()
+            || matches!(outcome, Err(Error::NoGuarantee | Error::InvalidEncoding { .. }))
+        {
+            outcome = result;
         }
-    }
-    Err(failure)
+        Decision::stop_if(outcome.is_ok())
+    };
+    attempts.widen_every(ATTEMPT_INTERVAL).run(add_result).await;
+    outcome
 }
 
 /// Keeps the candidates that may be certified, or all if none may. A certified report can be down to

@@ -1,111 +1,16 @@
-//! The one loop that asks peers until enough have answered. A [`Hedge`] decides whom and when.
-//!
-//! A peer that does not answer has said nothing. A fetch therefore gives up only at its deadline, or
-//! once so many peers have given a definite answer that the others cannot complete it.
+//! Runs [`gather()`] on ranked holders, and keeps what it shows about each of them.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use coreguard_protocol::{Reason, ValIndex, codec::DecodeError};
-use coreguard_request::{CallError, observe_progress};
-use futures::{
-    FutureExt, StreamExt,
-    future::{AbortHandle, Either, abortable},
-    stream::FuturesUnordered,
-};
-use tokio::{
-    task::yield_now,
-    time::{Instant, sleep_until},
-};
+use coreguard_protocol::ValIndex;
+use coreguard_request::gather::{Collector, Failure, Hedge, Plan, Policy, gather};
+use tokio::time::Instant;
 
-use crate::{
-    Recovery,
-    hedge::{Hedge, Plan, Policy},
-    peers::Holder,
-};
+use crate::{Recovery, peers::Holder};
 
 /// Below these lengths, of all replies and of each, duplicates cost less than measuring the link.
 const MIN_MEASURED_TOTAL_LEN: usize = 32 << 10;
 const MIN_MEASURED_REPLY_LEN: usize = 512;
-
-/// Why a request gave no usable reply.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Failure {
-    /// The peer could not be reached, or cannot tell yet. It may be asked again after `retry_delay`.
-    Unanswered { retry_delay: Duration },
-    /// The peer refused because it is overloaded.
-    Busy { retry_delay: Duration },
-    /// The peer could not be reached, and the caller can do without it.
-    Skipped,
-    /// The peer says that it lacks the data.
-    Denied,
-    /// The peer sent something that no honest validator sends.
-    Invalid,
-}
-
-impl Failure {
-    pub const UNANSWERED: Self = Self::Unanswered { retry_delay: Duration::ZERO };
-}
-
-impl From<CallError> for Failure {
-    fn from(error: CallError) -> Self {
-        use coreguard_network::Error::{MessageTooLarge, UnexpectedData, UnexpectedEnd};
-        match error {
-            CallError::Transport(MessageTooLarge { .. } | UnexpectedData | UnexpectedEnd)
-            | CallError::Decode(_) => Self::Invalid,
-            CallError::Refused(refusal) => {
-                let retry_delay = Duration::from_millis(refusal.retry_after_ms.into());
-                match refusal.reason {
-                    Reason::Overloaded => Self::Busy { retry_delay },
-                    Reason::NotSynced | Reason::Timeout | Reason::LocalFailure => {
-                        Self::Unanswered { retry_delay }
-                    }
-                    _ => Self::Denied,
-                }
-            }
-            CallError::Transport(_) | CallError::Timeout => Self::UNANSWERED,
-        }
-    }
-}
-
-impl From<coreguard_network::Error> for Failure {
-    fn from(error: coreguard_network::Error) -> Self {
-        CallError::from(error).into()
-    }
-}
-
-impl From<coreguard_coding::Error> for Failure {
-    fn from(_: coreguard_coding::Error) -> Self {
-        Self::Invalid
-    }
-}
-
-impl From<DecodeError> for Failure {
-    fn from(_: DecodeError) -> Self {
-        Self::Invalid
-    }
-}
-
-/// What a fetch asks each peer for, and what it has received.
-pub(crate) trait Collector {
-    type Reply;
-    type Request: Future<Output = Result<Self::Reply, Failure>>;
-
-    /// Returns the number of complete replies that are still required.
-    fn get_deficit(&self) -> usize;
-
-    /// Notes that the first `len` candidates are all going to be asked.
-    fn set_wave_len(&mut self, _len: usize) {}
-
-    /// Returns the time from which the replies so far are enough, despite the deficit.
-    fn get_settle_time(&self) -> Option<Instant> {
-        None
-    }
-
-    fn start_request(&mut self, holder: Holder) -> Self::Request;
-
-    /// Keeps `reply`, and fails unless it had everything that was asked for.
-    async fn add_reply(&mut self, holder: Holder, reply: Self::Reply) -> Result<(), Failure>;
-}
 
 /// Ranked peers, and the plan for asking them.
 pub(crate) struct Candidates {
@@ -175,7 +80,7 @@ impl Recovery {
     pub(crate) async fn gather(
         &self,
         Candidates { holders, mut plan, measured_len }: Candidates,
-        collector: &mut impl Collector,
+        collector: &mut impl Collector<Holder>,
         deadline: Instant,
     ) {
         plan.round_trip += self.get_load_allowance();
@@ -184,51 +89,21 @@ impl Recovery {
             hedge.follow_downlink(downlink, reply_len);
         }
         let mut run = Run { recovery: self, holders, hedge };
-        let (mut requests, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
-        loop {
-            let (now, deficit) = (Instant::now(), collector.get_deficit());
-            let deadline = run.hedge.extend_deadline(deadline);
-            let deadline = collector.get_settle_time().map_or(deadline, |time| time.min(deadline));
-            if deficit == 0 || now >= deadline || run.hedge.is_exhausted(deficit) {
-                return;
-            }
-            for candidate in run.hedge.cancel_surplus(now, deficit) {
-                AbortHandle::abort(&abort_handles[&candidate]);
-            }
-            let batch = run.hedge.start_requests(now, deficit);
-            collector.set_wave_len(run.hedge.get_wave_len());
-            for &candidate in &batch {
-                let request = collector.start_request(run.holders[candidate]);
-                let request = request.map(move |result| (candidate, result));
-                requests.push(match run.hedge.create_observer(candidate) {
-                    Some(observer) => {
-                        let (request, handle) = abortable(observe_progress(request, observer));
-                        abort_handles.insert(candidate, handle);
-                        Either::Left(request.map(Result::ok))
-                    }
-                    None => Either::Right(request.map(Some)),
-                });
-            }
-            self.update_stats(|stats| stats.request_count += batch.len() as u64);
-            let wake_time = run.hedge.get_wake_time(now).unwrap_or(deadline).min(deadline);
-            let mut next = tokio::select! {
-                biased;
-                Some(outcome) = requests.next() => Some(outcome),
-                // The endpoint's task transmits the batch and receives before the next decision.
-                () = yield_now(), if !batch.is_empty() => None,
-                () = sleep_until(wake_time) => None,
-            };
-            // Every reply that has arrived is counted before any request is judged overdue.
-            while let Some(outcome) = next {
-                if let Some((candidate, result)) = outcome {
-                    let result = match result {
-                        Ok(reply) => collector.add_reply(run.holders[candidate], reply).await,
-                        Err(failure) => Err(failure),
-                    };
-                    run.record_result(candidate, result);
-                }
-                next = requests.next().now_or_never().flatten();
-            }
+        let record_result = |holder, result| self.record_result(holder, result);
+        gather(&mut run.hedge, &run.holders, collector, deadline, record_result).await;
+    }
+
+    fn record_result(&self, holder: Holder, result: Result<(), Failure>) {
+        let (now, peer) = (Instant::now(), holder.id);
+        if !holder.is_connected
+            && let Some(rtt) = self.inner.endpoint.get_peer_state(&peer).rtt
+        {
+            self.inner.state.lock().history.record_connection(rtt);
+        }
+        match result {
+            Err(Failure::Invalid) => self.record_bad_reply(peer),
+            Err(Failure::Busy { .. }) => self.inner.state.lock().history.record_busy(now, peer),
+            Ok(()) | Err(Failure::Unanswered { .. } | Failure::Skipped | Failure::Denied) => {}
         }
     }
 
@@ -259,29 +134,13 @@ struct Run<'a> {
     hedge: Hedge,
 }
 
-impl Run<'_> {
-    fn record_result(&mut self, candidate: usize, result: Result<(), Failure>) {
-        let (now, Holder { id: peer, is_connected, .. }) =
-            (Instant::now(), self.holders[candidate]);
-        if !is_connected && let Some(rtt) = self.recovery.inner.endpoint.get_peer_state(&peer).rtt {
-            self.recovery.inner.state.lock().history.record_connection(rtt);
-        }
-        let Err(failure) = result else { return self.hedge.record_success(now, candidate) };
-        match failure {
-            Failure::Invalid => self.recovery.record_bad_reply(peer),
-            Failure::Busy { .. } => self.recovery.inner.state.lock().history.record_busy(now, peer),
-            Failure::Unanswered { .. } | Failure::Skipped | Failure::Denied => {}
-        }
-        self.hedge.record_failure(now, candidate, failure);
-    }
-}
-
 impl Drop for Run<'_> {
     fn drop(&mut self) {
         let now = Instant::now();
-        let history = &mut self.recovery.inner.state.lock().history;
+        let state = &mut *self.recovery.inner.state.lock();
+        state.stats.request_count += self.hedge.get_request_count() as u64;
         for (candidate, delay) in self.hedge.get_delays(now) {
-            history.record_delay(now, self.holders[candidate].id, delay);
+            state.history.record_delay(now, self.holders[candidate].id, delay);
         }
     }
 }
@@ -292,7 +151,9 @@ struct ReplySet<T, R> {
     replies: BTreeMap<ValIndex, T>,
 }
 
-impl<T, R: Fn(Holder) -> F, F: Future<Output = Result<T, Failure>>> Collector for ReplySet<T, R> {
+impl<T, R: Fn(Holder) -> F, F: Future<Output = Result<T, Failure>>> Collector<Holder>
+    for ReplySet<T, R>
+{
     type Reply = T;
     type Request = F;
 

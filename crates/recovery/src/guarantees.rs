@@ -8,6 +8,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, MAX_GUARANTEE_KEYS},
 };
 use coreguard_refine::is_report_of;
+use coreguard_request::gather::BACKOFF;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
@@ -15,7 +16,6 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     Error, FetchOptions, Recovery, Source,
-    hedge::BACKOFF,
     lookup::PollOptions,
     peers::Holder,
     recovery::Fetch,

@@ -9,7 +9,11 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{GuaranteeKey, GuaranteeLookup, MAX_GUARANTEES_PER_KEY},
 };
-use coreguard_request::{methods::FindGuarantees, start_call};
+use coreguard_request::{
+    gather::{Collector, Failure, Policy},
+    methods::FindGuarantees,
+    start_call,
+};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::time::Instant;
@@ -17,8 +21,7 @@ use tokio::time::Instant;
 use crate::{
     Recovery,
     census::DIALED_SAMPLE_SIZE,
-    gather::{Collector, Failure, get_round_trip_percentile},
-    hedge::Policy,
+    gather::get_round_trip_percentile,
     peers::Holder,
     sample::count_required_answers,
     search::{MIN_ROOT_SAMPLE_SIZE, Search, Thresholds, get_unresolved_keys},
@@ -203,7 +206,7 @@ impl Poll<'_> {
     }
 }
 
-impl<'a> Collector for Poll<'a> {
+impl<'a> Collector<Holder> for Poll<'a> {
     type Reply = Lookups;
     type Request = BoxFuture<'a, Result<Lookups, Failure>>;
 

@@ -1,10 +1,10 @@
 //! Work packages without their extrinsics and imports (CE 247), verified against their hash.
 
 use coreguard_protocol::{Package, VerifiedGuarantee, messages::PackageRequest};
-use coreguard_request::methods::GetPackage;
+use coreguard_request::{gather::Failure, methods::GetPackage};
 use tokio::time::sleep;
 
-use crate::{Error, FetchOptions, Recovery, gather::Failure, race_with_fallback, recovery::Fetch};
+use crate::{Error, FetchOptions, Recovery, race_with_fallback, recovery::Fetch};
 
 impl Recovery {
     /// Returns the work package that `guarantee` names, without its extrinsics and imported data.

@@ -6,7 +6,7 @@ use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
     ChainView, EpochIndex, Package, Parameters, PeerId, Slot, VerifiedGuarantee, WorkPackageHash,
 };
-use coreguard_request::{CallError, Method, ReplyOf, RequestOf, start_call};
+use coreguard_request::{CallError, Method, ReplyOf, RequestOf, gather::Downlink, start_call};
 use coreguard_runtime::{ByteBudget, BytePermit, Clock, Pool};
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -16,7 +16,6 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     Error, FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, ScheduleFetcher, Source,
     Stats,
-    downlink::Downlink,
     peers::{Holder, PeerHistory},
     segments::SharedDownloads,
 };
@@ -121,7 +120,7 @@ impl Recovery {
 
     /// Makes large fetches follow the bytes that arrive, instead of `link_mbit`.
     pub fn with_measured_downlink(self) -> Self {
-        Self { downlink: Some(Arc::new(Downlink::new())), ..self }
+        Self { downlink: Some(Arc::default()), ..self }
     }
 
     /// Returns the counters, the bad responders and the slowest peers.

@@ -7,11 +7,11 @@ use coreguard_protocol::{
     ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot,
     messages::{GuaranteeLookup, ScheduleRequest},
 };
-use coreguard_request::{CallError, call, methods::GetScheduleRange};
+use coreguard_request::{CallError, call, gather::Failure, methods::GetScheduleRange};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::{Instant, timeout};
 
-use crate::{Recovery, gather::Failure, peers::Holder};
+use crate::{Recovery, peers::Holder};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first peers in the order of latency have just answered a lookup.

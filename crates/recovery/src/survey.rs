@@ -15,9 +15,9 @@ use coreguard_protocol::{
     Parameters, ValIndex, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, SurveyRequest},
 };
-use coreguard_request::methods::SurveyKey;
+use coreguard_request::{gather::Failure, methods::SurveyKey};
 
-use crate::{Error, Recovery, gather::Failure, peers::Holder, recovery::Fetch};
+use crate::{Error, Recovery, peers::Holder, recovery::Fetch};
 
 /// How long a page waits for the remaining validators once R have answered.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);

@@ -6,8 +6,7 @@ use coreguard_protocol::{
     VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition},
 };
-use coreguard_request::Fanout;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 
 use crate::Client;
 
@@ -45,7 +44,8 @@ impl OrderedPackages {
                 (ListPosition::from(&guarantee), (guarantee, keys))
             }
         });
-        Self(Fanout::new(entries, MAX_CONCURRENT_FETCHES).collect().await)
+        let entries = stream::iter(Vec::from_iter(entries));
+        Self(entries.buffer_unordered(MAX_CONCURRENT_FETCHES).collect().await)
     }
 
     pub fn contains(&self, position: &ListPosition) -> bool {

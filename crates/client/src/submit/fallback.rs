@@ -1,10 +1,9 @@
 //! Decides when work moves to another core, and to which. `journal/fallback.md` has the reasons.
 
-use std::{future::ready, time::Duration};
+use std::time::Duration;
 
 use coreguard_protocol::{CoreIndex, Public, messages::GuarantorLoad};
-use coreguard_request::Fanout;
-use futures::StreamExt;
+use coreguard_request::{Decision, Fanout};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{failover::Phase, guarantors::PROBE_INTERVAL, observer::Observer};
@@ -91,14 +90,17 @@ impl CoreSelector<'_> {
         cores: &[CoreIndex],
     ) -> Option<Candidate> {
         let others = cores.iter().copied().filter(|&core| core != failed_core);
-        let (probes, probe_start) =
-            (Fanout::all(others.map(|core| self.probe_candidate(core))), Instant::now());
-        let mut candidates = (probes.filter_map(ready).enumerate())
-            .map(|(answer_index, candidate)| Candidate { answer_index, ..candidate });
-        let first = candidates.next().await?;
-        let stragglers =
-            candidates.take_until(sleep(probe_start.elapsed() + MIN_STRAGGLER_TIMEOUT));
-        Some(stragglers.fold(first, |best, candidate| ready(best.min(candidate))).await)
+        let (probe_start, mut deadline, mut candidates) = (Instant::now(), None, Vec::new());
+        let add_candidate = |candidate: Option<Candidate>| {
+            if let Some(candidate) = candidate {
+                candidates.push(Candidate { answer_index: candidates.len(), ..candidate });
+                deadline
+                    .get_or_insert(Instant::now() + probe_start.elapsed() + MIN_STRAGGLER_TIMEOUT);
+            }
+            deadline.map_or(Decision::Continue, Decision::StopAt)
+        };
+        Fanout::all(others.map(|core| self.probe_candidate(core))).run(add_candidate).await;
+        candidates.into_iter().min()
     }
 
     async fn probe_candidate(&self, core: CoreIndex) -> Option<Candidate> {

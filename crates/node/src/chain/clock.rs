@@ -3,11 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{ChainView, MAX_CLOCK_SKEW, PeerDetails, Public};
-use coreguard_request::{Fanout, methods::GetNodeStatus};
+use coreguard_request::{Decision, Fanout, methods::GetNodeStatus};
 use coreguard_runtime::{Backoff, TokioClock};
-use futures::StreamExt;
 use rand::Rng;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::{Chain, Peers, ScheduleFollower, agreement::has_jumped};
 use crate::{
@@ -73,22 +72,17 @@ impl ClockChecker {
             let comparisons = peers
                 .into_iter()
                 .map(|peer| async move { (peer.id.0, self.compare_with(&peer).await) });
-            let mut comparisons = Fanout::new(comparisons, CONCURRENT_QUERY_COUNT);
             let mut disagreeing_count = 0;
             let earliest_end = Instant::now() + MIN_CLOCK_POLL_DURATION;
-            loop {
+            let add_comparison = |(key, comparison): (Public, Option<bool>)| {
+                agreeing.extend((comparison == Some(true)).then_some(key));
+                disagreeing_count += usize::from(comparison == Some(false));
                 // A shared time source can mislead R peers, so each disagreement widens the poll.
                 let is_decided = agreeing.len() >= required_count + disagreeing_count
                     || disagreeing_count >= parameters.quorum();
-                let reply = match is_decided {
-                    true => timeout_at(earliest_end, comparisons.next()).await.unwrap_or(None),
-                    false => comparisons.next().await,
-                };
-                let Some((key, comparison)) = reply else { break };
-                agreeing.extend((comparison == Some(true)).then_some(key));
-                disagreeing_count += usize::from(comparison == Some(false));
-            }
-            drop(comparisons);
+                if is_decided { Decision::StopAt(earliest_end) } else { Decision::Continue }
+            };
+            Fanout::new(comparisons, CONCURRENT_QUERY_COUNT).run(add_comparison).await;
 
             if has_jumped(&self.chain.clock, reading) {
                 // The clock jumped, so the peers so far agreed with another one.

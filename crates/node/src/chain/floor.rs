@@ -15,15 +15,14 @@ use coreguard_protocol::{
     MAX_CLOCK_SKEW, Parameters, PeerDetails, Public, Reason, codec, messages::NetworkTime,
 };
 use coreguard_request::{
-    Fanout,
+    Decision, Fanout,
     methods::{GetNetworkTime, GetNodeStatus},
 };
 use coreguard_runtime::{Clock, Pool, TokioClock, run_blocking};
 use coreguard_store::{SigningLog, StateFiles};
-use futures::StreamExt;
 use parking_lot::Mutex;
 use rand::Rng;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{
     Chain, Peers,
@@ -113,6 +112,18 @@ impl Poll {
     }
 }
 
+/// What a [`Poll`] can justify.
+enum Step {
+    /// The local clock has jumped.
+    RestartPoll,
+    /// More than a third of the floors are ahead of the local clock.
+    AdoptFloor,
+    /// Two thirds agree with the local clock, which becomes the floor.
+    ConfirmTime,
+    /// A quorum has the local clock as its floor, so reports may be signed.
+    ConfirmFloor,
+}
+
 pub struct FloorKeeper {
     chain: Arc<Chain>,
     peers: Peers,
@@ -177,21 +188,22 @@ impl FloorKeeper {
         };
         let requests = (self.peers.sample(rng).filter(is_pending))
             .map(|peer| async move { (peer.id.0, self.fetch_reading(&peer).await) });
-        let mut replies = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
+        let requests = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
         // A silent peer must not delay the next question to those that have answered.
         let idle_timeout = MIN_CLOCK_POLL_DURATION * retry_index.saturating_add(1);
-        loop {
-            if has_jumped(&chain.clock, poll.clock) {
-                *poll = Poll::new(chain);
-                return true;
-            }
-            if self.apply_readings(poll).await {
-                return true;
-            }
-            let Ok(Some((key, reading))) = timeout(idle_timeout, replies.next()).await else {
-                break;
-            };
+        let decide = |poll: &Poll| match self.select_step(poll) {
+            Some(_) => Decision::Stop,
+            None => Decision::StopAt(Instant::now() + idle_timeout),
+        };
+        let requests = requests.with_first_decision(decide(poll));
+        let add_reading = |(key, reading): (Public, Option<Reading>)| {
             poll.readings.extend(reading.map(|reading| (key, reading)));
+            decide(poll)
+        };
+        requests.run(add_reading).await;
+        if let Some(step) = self.select_step(poll) {
+            self.take_step(poll, step).await;
+            return true;
         }
         self.give_up_floor(poll);
         if is_expired && !has_jumped(&chain.clock, poll.clock) {
@@ -230,41 +242,44 @@ impl FloorKeeper {
         self.chain.clock.set_floor(floor);
     }
 
-    /// Takes the next step that the readings justify, and returns whether there was one.
-    async fn apply_readings(&self, poll: &mut Poll) -> bool {
+    /// Returns the next step that the readings justify.
+    fn select_step(&self, poll: &Poll) -> Option<Step> {
         let (chain, parameters) = (&self.chain, self.chain.parameters());
         let is_ahead = |reading: &Reading| reading.min_lead_ms > MAX_CLOCK_SKEW.as_millis() as i64;
-        if !poll.is_roster_current {
-            return false;
-        }
-        if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
-            self.adopt_floor(poll);
+        if has_jumped(&chain.clock, poll.clock) {
+            Some(Step::RestartPoll)
+        } else if !poll.is_roster_current {
+            None
+        } else if poll.count_peers(is_ahead) >= parameters.confirmation_threshold() {
+            Some(Step::AdoptFloor)
         } else if !chain.agreement.is_confirmed() {
-            if poll.count_peers(|reading| reading.time_order.is_eq()) + 1 < parameters.two_thirds()
-            {
-                return false;
-            }
-            self.save_floor(poll.clock.now()).await;
-            self.set_floor(poll.clock.now());
-            chain.agreement.confirm_expiry_time(poll.clock);
-        } else if poll.count_peers(|reading| reading.is_floor_equal) + 1 >= parameters.quorum() {
-            // No earlier run can have signed a later anchor. Its clock was at most one skew ahead of
-            // the peers' floors, and the second skew covers the time that their replies took.
-            let time = poll.start_time
-                + Duration::from_millis(
-                    poll.select_reached(parameters, |reading| reading.min_lead_ms).max(0) as u64,
-                );
-            let last_signed_slot = parameters.get_slot(time + 2 * MAX_CLOCK_SKEW);
-            chain.agreement.confirm_floor(last_signed_slot.saturating_add(1));
+            let agreeing_count = poll.count_peers(|reading| reading.time_order.is_eq()) + 1;
+            (agreeing_count >= parameters.two_thirds()).then_some(Step::ConfirmTime)
         } else {
-            return false;
+            let agreeing_count = poll.count_peers(|reading| reading.is_floor_equal) + 1;
+            (agreeing_count >= parameters.quorum()).then_some(Step::ConfirmFloor)
         }
-        true
     }
 
-    fn adopt_floor(&self, poll: &mut Poll) {
-        let lead_ms = poll.select_reached(self.chain.parameters(), |reading| reading.min_lead_ms);
-        self.shift_floor(poll, lead_ms);
+    async fn take_step(&self, poll: &mut Poll, step: Step) {
+        let (chain, parameters) = (&self.chain, self.chain.parameters());
+        let get_lead_ms = || poll.select_reached(parameters, |reading| reading.min_lead_ms);
+        match step {
+            Step::RestartPoll => *poll = Poll::new(chain),
+            Step::AdoptFloor => self.shift_floor(poll, get_lead_ms()),
+            Step::ConfirmTime => {
+                self.save_floor(poll.clock.now()).await;
+                self.set_floor(poll.clock.now());
+                chain.agreement.confirm_expiry_time(poll.clock);
+            }
+            Step::ConfirmFloor => {
+                // No earlier run can have signed a later anchor. Its clock was at most one skew ahead
+                // of the peers' floors, and the second skew covers the time that their replies took.
+                let time = poll.start_time + Duration::from_millis(get_lead_ms().max(0) as u64);
+                let last_signed_slot = parameters.get_slot(time + 2 * MAX_CLOCK_SKEW);
+                chain.agreement.confirm_floor(last_signed_slot.saturating_add(1));
+            }
+        }
     }
 
     /// Removes a small, provable difference from the peers' floors. No time source keeps floors

@@ -4,8 +4,8 @@ use std::{future::ready, sync::Arc};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{ChainView, PeerDetails, Validator};
-use coreguard_request::{Fanout, Method, ReplyOf, RequestOf, call, methods::GetNodeStatus};
-use futures::StreamExt;
+use coreguard_request::{Method, ReplyOf, RequestOf, call, methods::GetNodeStatus};
+use futures::{StreamExt, stream};
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
@@ -67,7 +67,8 @@ impl Peers {
         for peer in &peers {
             queries.push(self.call::<GetNodeStatus>(peer, &()));
         }
-        Fanout::new(queries, CONCURRENT_QUERY_COUNT)
+        stream::iter(queries)
+            .buffer_unordered(CONCURRENT_QUERY_COUNT)
             .all(|status| ready(status.is_ok_and(|status| status.schedule_end_epoch <= end_epoch)))
             .await
     }

@@ -9,9 +9,8 @@ use coreguard_protocol::{
     DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
     messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES, SealScope},
 };
-use coreguard_request::{Fanout, methods::ListGuarantees};
+use coreguard_request::{Decision, Fanout, methods::ListGuarantees};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
 use super::{Origin, Synchronizer, admission::COPY_BATCH_SIZE};
@@ -108,17 +107,29 @@ impl Synchronizer {
             (&tokio::sync::Mutex::default(), self.chain.create_rng("recent"));
         let comparisons = (self.peers.sample(&mut rng))
             .map(|peer| self.compare_listing(peer, anchors.clone(), copy_turn));
-        let mut listings = Fanout::new(comparisons, SYNCED_LISTER_COUNT)
+        let listings = Fanout::new(comparisons, SYNCED_LISTER_COUNT)
             .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY));
         let max_count = MAX_LISTER_COUNT.min(self.chain.parameters().recovery_threshold());
         let (mut count, mut synced_count, mut has_late_entries) = (0, 0, false);
-        while synced_count < SYNCED_LISTER_COUNT && count < max_count {
-            let Some(listing) = listings.next().await.ok_or(Reason::NotSynced)?? else { continue };
-            count += 1;
-            synced_count += usize::from(listing.is_synced);
-            has_late_entries |= listing.has_late_entries;
-        }
-        Ok(has_late_entries)
+        let mut outcome = Err(Reason::NotSynced.into());
+        let add_listing = |listing: Result<Option<Listing>, RequestError>| {
+            match listing {
+                Ok(None) => return Decision::Continue,
+                Ok(Some(listing)) => {
+                    count += 1;
+                    synced_count += usize::from(listing.is_synced);
+                    has_late_entries |= listing.has_late_entries;
+                    if synced_count < SYNCED_LISTER_COUNT && count < max_count {
+                        return Decision::Continue;
+                    }
+                    outcome = Ok(has_late_entries);
+                }
+                Err(error) => outcome = Err(error),
+            }
+            Decision::Stop
+        };
+        listings.run(add_listing).await;
+        outcome
     }
 
     /// Returns `None` if `peer` fails to supply what it lists. Only a local failure is an error.

@@ -16,8 +16,8 @@ use coreguard_protocol::{
     PeerDetails, Slot, ValIndex, VerifiedGuarantee, list_tenures,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::{Fanout, methods::CheckShards};
-use futures::StreamExt;
+use coreguard_request::methods::CheckShards;
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::{Synchronizer, seals::Closure};
@@ -200,7 +200,8 @@ impl Synchronizer {
         let parameters = self.chain.parameters();
         let polls = (0..parameters.validator_count)
             .map(|index| async move { (index, self.poll_index(index, positions, slot).await) });
-        let presences: BTreeMap<_, _> = Fanout::new(polls, CONCURRENT_QUERY_COUNT).collect().await;
+        let presences: BTreeMap<_, _> =
+            stream::iter(polls).buffer_unordered(CONCURRENT_QUERY_COUNT).collect().await;
         let mut verdicts = self.inventory.verdicts.lock();
         for (column, &position) in positions.iter().enumerate() {
             let reaches_threshold = |least: Presence| {

@@ -19,9 +19,9 @@ use coreguard_protocol::{
     ChainView, Decision, Parameters, Slot,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::{Fanout, seals::SealTally};
+use coreguard_request::seals::SealTally;
 use coreguard_runtime::{Pool, run_blocking};
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::{
@@ -145,7 +145,7 @@ impl Synchronizer {
                 listed.into_iter().zip(is_stored)
             });
         }
-        let mut replies = Fanout::new(queries, CONCURRENT_QUERY_COUNT);
+        let mut replies = stream::iter(queries).buffer_unordered(CONCURRENT_QUERY_COUNT);
         let mut counts = BTreeMap::<ListPosition, usize>::new();
         while let Some(reply) = replies.next().await {
             for (position, is_stored) in reply {

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use coreguard_protocol::{Parameters, ValIndex};
+use coreguard_request::gather::Failure;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
@@ -16,7 +17,7 @@ use super::{
     decoding::{Query, Rows},
     round::Round,
 };
-use crate::{Error, gather::Failure, peers::Holder};
+use crate::{Error, peers::Holder};
 
 /// Among fewer rows, the share of altered ones varies too much, and a new round is cheap.
 const MIN_RECOVERY_THRESHOLD: usize = 32;

@@ -9,7 +9,11 @@ use coreguard_protocol::{
     ProvenSegment, Reason, SEGMENT_LEN, SegmentId, SegmentTreeRoot, Slot, ValIndex,
     VerifiedGuarantee, messages::SegmentsRequest,
 };
-use coreguard_request::{CallError, methods::GetSegments};
+use coreguard_request::{
+    CallError,
+    gather::{BURST, Failure},
+    methods::GetSegments,
+};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -19,10 +23,7 @@ use super::{
     SegmentSink, Selections,
     arrivals::{Arrival, plan_arrivals},
 };
-use crate::{
-    Recovery, gather::Failure, pacer::BURST, peers::Holder, recovery::Fetch,
-    sources::MAX_GUARANTOR_SLOWDOWN,
-};
+use crate::{Recovery, peers::Holder, recovery::Fetch, sources::MAX_GUARANTOR_SLOWDOWN};
 
 /// Chunks are verified and passed on while later ones arrive, and only late ones are asked again.
 const CHUNK_SEGMENT_COUNT: usize = 64;

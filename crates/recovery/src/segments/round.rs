@@ -9,6 +9,7 @@ use coreguard_protocol::{
     messages::{MAX_JUSTIFICATION_LEN, SegmentShardsRequest, ShardRequest},
 };
 use coreguard_request::{
+    gather::{Collector, Failure},
     methods::{GetHeldSegmentShards, GetJustifiedSegmentShards},
     start_call,
 };
@@ -20,12 +21,7 @@ use super::{
     Segments,
     decoding::{Query, Rows, decode_queries},
 };
-use crate::{
-    Error, Recovery,
-    gather::{Collector, Failure},
-    peers::Holder,
-    recovery::Fetch,
-};
+use crate::{Error, Recovery, peers::Holder, recovery::Fetch};
 
 /// The usual length of a CE 140 justification at 1,023 validators.
 const PROOF_LEN: usize = 700;
@@ -93,7 +89,7 @@ impl<'a> Round<'a> {
     }
 }
 
-impl<'a> Collector for Round<'a> {
+impl<'a> Collector<Holder> for Round<'a> {
     type Reply = Reply;
     type Request = BoxFuture<'a, Result<Reply, Failure>>;
 

@@ -11,7 +11,6 @@ use coreguard_protocol::{
         Seal, SealBounds, SealRequest, SealScope, SlotList, SlotListsRequest, compute_slot_digests,
     },
 };
-use futures::StreamExt;
 use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
@@ -20,7 +19,7 @@ use tokio::{
 use self::tally::{IndexSeal, KeySeal};
 pub use self::tally::{SealTally, SlotVotes};
 use crate::{
-    Fanout, Method, ReplyOf, RequestOf, call,
+    Decision, Fanout, Method, ReplyOf, RequestOf, call,
     methods::{GetSeal, GetSlotLists},
 };
 
@@ -83,18 +82,16 @@ impl<'a> SealReader<'a> {
         is_sufficient: impl Fn(&SealTally) -> bool,
     ) {
         let step = self.parameters.confirmation_threshold().div_ceil(MAX_RECOUNT_COUNT);
-        let mut queries =
-            Fanout::new(queries, INITIAL_QUERY_COUNT.min(min_count.saturating_mul(2)))
-                .widen_every(HEDGE_DELAY);
-        while queries.next().await.is_some() {
+        let queries = Fanout::new(queries, INITIAL_QUERY_COUNT.min(min_count.saturating_mul(2)));
+        let decide = |()| {
             let tally = &self.state.borrow().tally;
-            if tally.count_indices() >= min_count {
-                if is_sufficient(tally) {
-                    return;
-                }
-                min_count = tally.count_indices() + step;
+            if tally.count_indices() < min_count {
+                return Decision::Continue;
             }
-        }
+            min_count = tally.count_indices() + step;
+            Decision::stop_if(is_sufficient(tally))
+        };
+        queries.widen_every(HEDGE_DELAY).run(decide).await;
     }
 
     /// Returns the answers so far.

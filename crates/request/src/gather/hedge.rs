@@ -9,9 +9,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
-use crate::{
+use super::{
+    Failure,
     downlink::{Downlink, Transfers},
-    gather::Failure,
     pacer::{BURST, Pacer},
 };
 
@@ -31,13 +31,14 @@ const EXTRA_TRANSFER_TIME: Duration = Duration::from_millis(16);
 const MARGIN: f64 = 17.0 / 16.0;
 const HARD_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);
-pub(crate) const BACKOFF: Backoff = Backoff::new(FIRST_RETRY_DELAY, HARD_TIMEOUT);
+/// The delays before a peer is asked again.
+pub const BACKOFF: Backoff = Backoff::new(FIRST_RETRY_DELAY, HARD_TIMEOUT);
 /// Five denials span 1.5 s, in which a package guaranteed moments ago reaches its assurers.
 const MAX_DENIAL_COUNT: u32 = 5;
 
 /// How many requests beyond the deficit are sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Policy {
+pub enum Policy {
     /// Enough for a third of the peers to be silent, as far as that is cheap, and more when
     /// requests are overdue.
     Adaptive,
@@ -45,11 +46,17 @@ pub(crate) enum Policy {
     Staggered,
     /// None. A request is replaced only after a failure or a hard timeout.
     Exact,
+    /// `required_count` requests are in flight, whatever the deficit.
+    Window {
+        /// That number doubles at this interval, so that any number of peers that are silent, or
+        /// fail slowly, costs a logarithmic number of intervals.
+        widening_interval: Option<Duration>,
+    },
 }
 
 /// What is known about a fetch before it starts.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Plan {
+pub struct Plan {
     /// How many requests beyond the deficit are sent.
     pub policy: Policy,
     /// The number of replies that complete the fetch.
@@ -81,7 +88,7 @@ fn get_surplus_count(reply_count: usize) -> f64 {
 
 /// The requests of one fetch. Candidates are identified by rank, best first.
 #[derive(Debug)]
-pub(crate) struct Hedge {
+pub struct Hedge {
     plan: Plan,
     /// The candidates that are asked without further evidence of a fault, unless the fetch ends first.
     wave_len: usize,
@@ -97,6 +104,7 @@ pub(crate) struct Hedge {
     /// The time from the start of the fetch to each reply, in ascending order.
     reply_offsets: Vec<Duration>,
     started_at: Instant,
+    request_count: usize,
     failure_count: usize,
     pacer: Pacer,
     /// The failed and overdue requests whose share of the link was given to others.
@@ -120,7 +128,7 @@ impl Hedge {
                 + get_surplus_count(plan.required_count) as usize)
                 .min(candidate_count),
             Policy::Staggered => plan.required_count,
-            Policy::Exact => 0,
+            Policy::Exact | Policy::Window { .. } => 0,
         };
         Self {
             plan,
@@ -132,6 +140,7 @@ impl Hedge {
             replies: Vec::new(),
             reply_offsets: Vec::new(),
             started_at: now,
+            request_count: 0,
             failure_count: 0,
             pacer: Pacer::new(),
             refunded_count: 0,
@@ -151,6 +160,11 @@ impl Hedge {
     /// Returns how many candidates are asked whatever the deficit.
     pub fn get_wave_len(&self) -> usize {
         self.wave_len
+    }
+
+    /// Returns the number of requests that have started.
+    pub fn get_request_count(&self) -> usize {
+        self.request_count
     }
 
     /// Returns `deadline`, or a later time while measured transfers advance.
@@ -191,9 +205,9 @@ impl Hedge {
         let target = match &self.transfers {
             Some(transfers) => transfers.get_target(deficit),
             None if self.get_flow_end().is_some_and(|end| now < end) => {
-                self.get_target(deficit, 0).saturating_sub(overdue_count)
+                self.get_target(now, deficit, 0).saturating_sub(overdue_count)
             }
-            None => self.get_target(deficit, overdue_count),
+            None => self.get_target(now, deficit, overdue_count),
         };
         let mut candidates = Vec::new();
         for timely_count in (self.pending.len() - overdue_count..).take(BATCH_LEN) {
@@ -209,6 +223,7 @@ impl Hedge {
             self.pending.push((now, candidate));
             candidates.push(candidate);
         }
+        self.request_count += candidates.len();
         candidates
     }
 
@@ -247,6 +262,9 @@ impl Hedge {
 
     /// Returns when [`Self::start_requests`] may next return a candidate, if nothing arrives first.
     pub fn get_wake_time(&self, now: Instant) -> Option<Instant> {
+        if let Policy::Window { widening_interval } = self.plan.policy {
+            return Some(self.started_at + widening_interval? * (self.count_widenings(now) + 1));
+        }
         let oldest_timely = self.pending.get(self.count_overdue(now));
         let expiry = oldest_timely.map(|(started_at, _)| *started_at + self.get_soft_timeout());
         let retry_time = self.retries.iter().map(|(time, _)| *time).find(|time| *time > now);
@@ -259,11 +277,14 @@ impl Hedge {
     }
 
     /// Returns whether the candidates without a definite answer are too few for `deficit` replies.
-    /// With [`Policy::Staggered`] every reply is of use by itself, so it takes all of them.
+    /// With `Staggered` and `Window`, every reply is of use by itself, so it takes all of them.
     pub fn is_exhausted(&self, deficit: usize) -> bool {
         let undecided_count =
             self.attempts.len() - self.next_candidate + self.retries.len() + self.pending.len();
-        undecided_count < if self.plan.policy == Policy::Staggered { 1 } else { deficit }
+        match self.plan.policy {
+            Policy::Adaptive | Policy::Exact => undecided_count < deficit,
+            Policy::Staggered | Policy::Window { .. } => undecided_count == 0,
+        }
     }
 
     /// Returns by how much each candidate was slower than the median reply. An unanswered request
@@ -276,12 +297,25 @@ impl Hedge {
     }
 
     /// Returns the number of timely requests to keep in flight.
-    fn get_target(&self, deficit: usize, overdue_count: usize) -> usize {
-        if self.plan.policy != Policy::Adaptive {
-            return deficit;
+    fn get_target(&self, now: Instant, deficit: usize, overdue_count: usize) -> usize {
+        match self.plan.policy {
+            Policy::Adaptive => {
+                let observed = deficit as f64 / self.estimate_success_rate(overdue_count) * MARGIN;
+                self.plan.get_tolerant_count(deficit).max(observed.ceil() as usize)
+            }
+            Policy::Staggered | Policy::Exact => deficit,
+            Policy::Window { .. } => {
+                let factor = 2usize.saturating_pow(self.count_widenings(now));
+                self.plan.required_count.saturating_mul(factor).saturating_sub(overdue_count)
+            }
         }
-        let observed_target = deficit as f64 / self.estimate_success_rate(overdue_count) * MARGIN;
-        self.plan.get_tolerant_count(deficit).max(observed_target.ceil() as usize)
+    }
+
+    fn count_widenings(&self, now: Instant) -> u32 {
+        let Policy::Window { widening_interval: Some(interval) } = self.plan.policy else {
+            return 0;
+        };
+        ((now - self.started_at).as_nanos() / interval.as_nanos()) as u32
     }
 
     /// Returns when replies stop flowing, unless another arrives.

@@ -38,15 +38,17 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// When the transfers of a client last received bytes, and how many they have received in all.
 #[derive(Debug)]
-pub(crate) struct Downlink(Mutex<Sample>);
+pub struct Downlink(Mutex<Sample>);
 
 type Sample = (Instant, usize);
 
-impl Downlink {
-    pub fn new() -> Self {
+impl Default for Downlink {
+    fn default() -> Self {
         Self(Mutex::new((Instant::now(), 0)))
     }
+}
 
+impl Downlink {
     /// Returns once nothing has arrived for `duration`, counted from the call at the earliest.
     pub async fn wait_until_idle(&self, duration: Duration) {
         let mut idle_time = Instant::now() + duration;
@@ -63,7 +65,7 @@ impl Downlink {
 
 /// The transfers of one fetch, by candidate.
 #[derive(Debug)]
-pub(crate) struct Transfers {
+pub(super) struct Transfers {
     downlink: Arc<Downlink>,
     reply_len: usize,
     surplus_count: usize,

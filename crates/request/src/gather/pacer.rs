@@ -9,11 +9,11 @@ use coreguard_runtime::RateLimiter;
 use tokio::time::Instant;
 
 /// The replies that may be queued at the downlink, as the time that they take to pass it.
-pub(crate) const BURST: Duration = Duration::from_millis(20);
+pub const BURST: Duration = Duration::from_millis(20);
 
 /// A token bucket over the replies that have been asked for.
 #[derive(Debug)]
-pub(crate) struct Pacer(RateLimiter);
+pub(super) struct Pacer(RateLimiter);
 
 impl Pacer {
     pub fn new() -> Self {

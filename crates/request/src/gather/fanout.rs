@@ -1,0 +1,181 @@
+//! The collector for small queries, which are asked once and in order.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::Map};
+use tokio::time::Instant;
+
+use super::{Collector, Failure, Hedge, Plan, Policy, gather};
+
+/// [`gather`] needs a deadline, but each request of a [`Fanout`] has a timeout of its own.
+const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
+
+/// What the replies so far mean for the remaining requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// More replies are needed.
+    Continue,
+    /// The requests are cancelled at this time, unless another reply changes the decision.
+    StopAt(Instant),
+    /// The requests are cancelled.
+    Stop,
+}
+
+impl Decision {
+    /// Returns `Stop` if `is_enough`, and otherwise `Continue`.
+    pub fn stop_if(is_enough: bool) -> Self {
+        if is_enough { Self::Stop } else { Self::Continue }
+    }
+}
+
+/// Requests that [`gather`] starts in order, by [`Policy::Window`].
+#[must_use]
+pub struct Fanout<F> {
+    requests: Vec<F>,
+    width: usize,
+    widening_interval: Option<Duration>,
+    first_decision: Decision,
+}
+
+impl<F: Future> Fanout<F> {
+    /// Keeps `width` of `requests` in flight.
+    pub fn new(requests: impl IntoIterator<Item = F>, width: usize) -> Self {
+        Self {
+            requests: Vec::from_iter(requests),
+            width: width.max(1),
+            widening_interval: None,
+            first_decision: Decision::Continue,
+        }
+    }
+
+    /// Starts all `requests` at once.
+    pub fn all(requests: impl IntoIterator<Item = F>) -> Self {
+        let requests = Vec::from_iter(requests);
+        let width = requests.len();
+        Self::new(requests, width)
+    }
+
+    /// Doubles the width at each `interval`, which must not be zero.
+    pub fn widen_every(self, interval: Duration) -> Self {
+        Self { widening_interval: Some(interval), ..self }
+    }
+
+    /// Sets the decision that holds until the first reply.
+    pub fn with_first_decision(self, first_decision: Decision) -> Self {
+        Self { first_decision, ..self }
+    }
+
+    /// Passes each reply to `decide`, until that stops the requests or none is left.
+    pub async fn run(self, decide: impl FnMut(F::Output) -> Decision) {
+        let Self { requests, width, widening_interval, first_decision } = self;
+        let plan = Plan {
+            policy: Policy::Window { widening_interval },
+            required_count: width,
+            transfer_time: Duration::ZERO,
+            round_trip: Duration::ZERO,
+            is_retried: false,
+        };
+        let (now, peers) = (Instant::now(), vec![(); requests.len()]);
+        let mut hedge = Hedge::new(now, plan, peers.len());
+        let mut run = Run { requests: requests.into_iter(), decide, decision: first_decision };
+        gather(&mut hedge, &peers, &mut run, now + MAX_DURATION, |(), _| {}).await;
+    }
+}
+
+impl<F: Future<Output = Option<T>>, T> Fanout<F> {
+    /// Returns the first `count` results that are `Some`, or fewer if the requests run out.
+    pub async fn collect_answers(self, count: usize) -> Vec<T> {
+        let mut answers = Vec::new();
+        let add_answer = |answer: Option<T>| {
+            answers.extend(answer);
+            Decision::stop_if(answers.len() == count)
+        };
+        self.with_first_decision(Decision::stop_if(count == 0)).run(add_answer).await;
+        answers
+    }
+}
+
+struct Run<F, D> {
+    requests: std::vec::IntoIter<F>,
+    decide: D,
+    decision: Decision,
+}
+
+impl<F: Future, D: FnMut(F::Output) -> Decision> Collector<()> for Run<F, D> {
+    type Reply = F::Output;
+    type Request = Map<F, fn(F::Output) -> Result<F::Output, Failure>>;
+
+    fn get_deficit(&self) -> usize {
+        usize::from(self.decision != Decision::Stop)
+    }
+
+    fn get_settle_time(&self) -> Option<Instant> {
+        if let Decision::StopAt(time) = self.decision { Some(time) } else { None }
+    }
+
+    fn start_request(&mut self, (): ()) -> Self::Request {
+        self.requests.next().expect("no candidate is retried").map(Ok)
+    }
+
+    async fn add_reply(&mut self, (): (), reply: F::Output) -> Result<(), Failure> {
+        if self.decision != Decision::Stop {
+            self.decision = (self.decide)(reply);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending};
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_peers_cost_a_logarithmic_number_of_intervals() {
+        let start = Instant::now();
+        let requests =
+            (0..1_000).map(async |peer| if peer < 100 { pending().await } else { Some(peer) });
+        let answers = Fanout::new(requests, 1).widen_every(INTERVAL).collect_answers(2).await;
+        assert_eq!((answers, start.elapsed()), (vec![100, 101], 7 * INTERVAL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failures_are_replaced_and_later_peers_are_not_asked() {
+        let request_count = Cell::new(0);
+        let requests = (0..1_000).map(async |peer| {
+            request_count.set(request_count.get() + 1);
+            (peer % 2 == 1).then_some(peer)
+        });
+        assert_eq!(Fanout::new(requests, 1).collect_answers(3).await, [1, 3, 5]);
+        assert_eq!(request_count.get(), 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn width_is_kept_however_late_the_replies_are() {
+        let start = Instant::now();
+        let requests = (0..6).map(async |peer| {
+            sleep(60 * INTERVAL).await;
+            Some(peer)
+        });
+        assert_eq!(Fanout::new(requests, 2).collect_answers(7).await.len(), 6);
+        assert_eq!(start.elapsed(), 180 * INTERVAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_reply_replaces_the_stop_time() {
+        let (start, mut reply_count) = (Instant::now(), 0);
+        let decide = || Decision::StopAt(Instant::now() + 2 * INTERVAL);
+        let fanout = Fanout::all([1, 2, 3, 10].map(|count| sleep(count * INTERVAL)));
+        let count_reply = |()| {
+            reply_count += 1;
+            decide()
+        };
+        fanout.with_first_decision(decide()).run(count_reply).await;
+        assert_eq!((reply_count, start.elapsed()), (3, 5 * INTERVAL));
+    }
+}
