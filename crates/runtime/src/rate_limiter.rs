@@ -52,6 +52,11 @@ impl RateLimiter {
         self.backlog_end = Some(now + self.get_backlog(now).saturating_sub(cost));
     }
 
+    /// Returns when the operations so far would end at the allowed rate, if there were any.
+    pub fn get_backlog_end(&self) -> Option<Instant> {
+        self.backlog_end
+    }
+
     fn get_backlog(&self, now: Instant) -> Duration {
         self.backlog_end.map_or(Duration::ZERO, |end| end.saturating_duration_since(now))
     }

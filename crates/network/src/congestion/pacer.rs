@@ -9,6 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use coreguard_runtime::RateLimiter;
+
 use super::{
     Feedback,
     round::{ROUND_SPAN, Round},
@@ -38,27 +40,27 @@ const DELIVERY_MARGIN: f64 = 0.9;
 /// 1 Mbit/s.
 pub(super) const MIN_RATE: f64 = 125_000.0;
 
-/// A token bucket that holds `BURST` of sending time.
-pub(super) struct TokenBucket {
-    /// When the bucket has no tokens left, or had none.
-    empty_at: Instant,
-}
+/// A [`RateLimiter`] that saves up `BURST` of sending time, on quinn's clock.
+pub(super) struct TokenBucket(RateLimiter);
 
 impl TokenBucket {
     pub fn new(now: Instant) -> Self {
-        Self { empty_at: now - BURST }
+        let mut bucket = Self(RateLimiter::new(BURST));
+        bucket.consume_time(Duration::ZERO, now);
+        bucket
     }
 
     pub fn consume_time(&mut self, duration: Duration, now: Instant) {
-        self.empty_at = self.empty_at.max(now - BURST) + duration;
+        self.0.reserve(now.into(), duration);
     }
 
     pub fn is_empty(&self, now: Instant) -> bool {
-        self.empty_at > now
+        !self.0.get_delay(now.into()).is_zero()
     }
 
     pub fn get_resume_time(&self) -> Instant {
-        self.empty_at + RESUME_BURST
+        let backlog_end = self.0.get_backlog_end().expect("`new` has counted an operation");
+        backlog_end.into_std() - (BURST - RESUME_BURST)
     }
 }
 

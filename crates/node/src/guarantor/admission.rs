@@ -16,7 +16,7 @@ use super::{
     handle::Job,
     job::JobState,
     overload::OverloadCounters,
-    rate_limit::{Arrival, RateLimiter},
+    rate_limit::{AdmissionRates, Arrival},
     scheduler::{CATCH_UP_SLOTS, Claim, Scheduler},
     table::Jobs,
 };
@@ -40,7 +40,7 @@ pub struct Admission {
     scheduler: Arc<Scheduler>,
     overload: Arc<OverloadCounters>,
     denied_builders: BTreeSet<Public>,
-    rate_limiter: Mutex<RateLimiter>,
+    rates: Mutex<AdmissionRates>,
 }
 
 /// A package that this validator may sign, if it has the capacity.
@@ -73,7 +73,7 @@ impl Admission {
             scheduler,
             overload,
             denied_builders: settings.denied_builders.iter().copied().collect(),
-            rate_limiter: Mutex::new(RateLimiter::new(handles.chain.timing.slot, Instant::now())),
+            rates: Mutex::new(AdmissionRates::new(handles.chain.timing.slot, Instant::now())),
         }
     }
 
@@ -204,8 +204,8 @@ impl Admission {
             data_len,
             quota: checked.quota,
         };
-        let mut rate_limiter = self.rate_limiter.lock();
-        (rate_limiter.check(arrival, Instant::now()))
+        let mut rates = self.rates.lock();
+        (rates.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         if !is_share {
             // A transfer from a slow peer leaves the link free, and may never reach the CPU.
@@ -225,7 +225,7 @@ impl Admission {
             self.scheduler.check_admission(claim, preceding.count() as u32)?;
             self.check_load(arrival, jobs.values())?;
         }
-        rate_limiter.charge(arrival);
+        rates.charge(arrival);
         Ok(())
     }
 

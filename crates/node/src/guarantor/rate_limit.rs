@@ -8,6 +8,7 @@
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Public, Quota, Slot};
+use coreguard_runtime::RateLimiter;
 use tokio::time::Instant;
 
 use super::scheduler::AccountKey;
@@ -23,10 +24,10 @@ const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
 /// The slots of its quota that a builder may use in advance, and three times that for shares.
 const QUOTA_BURST_SLOTS: u32 = 2;
 
-pub struct RateLimiter {
+pub struct AdmissionRates {
     slot_duration: Duration,
-    /// When each builder's quota will have paid for its admitted packages.
-    quota_ends: BTreeMap<AccountKey, Instant>,
+    /// The builders whose quota has yet to pay for their admitted packages.
+    quotas: BTreeMap<AccountKey, RateLimiter>,
     update_instant: Instant,
     cores: BTreeMap<CoreIndex, BTreeMap<Public, Backlog>>,
 }
@@ -66,20 +67,15 @@ impl Arrival {
     }
 }
 
-impl RateLimiter {
+impl AdmissionRates {
     pub fn new(slot_duration: Duration, now: Instant) -> Self {
-        Self {
-            slot_duration,
-            quota_ends: BTreeMap::new(),
-            update_instant: now,
-            cores: BTreeMap::new(),
-        }
+        Self { slot_duration, quotas: BTreeMap::new(), update_instant: now, cores: BTreeMap::new() }
     }
 
     /// Returns how long a package must wait, unless it may be admitted now.
     pub fn check(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
         self.drain_backlogs(now);
-        self.quota_ends.retain(|_, end| *end > now);
+        self.quotas.retain(|_, quota| !quota.get_delay(now).is_zero());
         match self.get_core_delay(arrival).max(self.get_quota_delay(arrival, now)) {
             Duration::ZERO => Ok(()),
             delay => Err(delay),
@@ -92,8 +88,8 @@ impl RateLimiter {
         let backlog = self.cores.entry(core).or_default().entry(builder).or_default();
         backlog.drain_time += self.slot_duration / PACKAGES_PER_SLOT;
         backlog.newest_anchor_slot = backlog.newest_anchor_slot.max(arrival.anchor_slot);
-        *self.quota_ends.entry(arrival.account).or_insert(self.update_instant) +=
-            self.slot_duration.mul_f64(arrival.get_quota_cost());
+        let cost = self.slot_duration.mul_f64(arrival.get_quota_cost());
+        self.quotas.entry(arrival.account).or_default().reserve(self.update_instant, cost);
     }
 
     fn get_core_delay(&self, arrival: Arrival) -> Duration {
@@ -112,8 +108,9 @@ impl RateLimiter {
 
     fn get_quota_delay(&self, arrival: Arrival, now: Instant) -> Duration {
         let burst = self.slot_duration * QUOTA_BURST_SLOTS * if arrival.is_share { 3 } else { 1 };
-        (self.quota_ends.get(&arrival.account))
-            .map_or(Duration::ZERO, |end| end.saturating_duration_since(now + burst))
+        self.quotas
+            .get(&arrival.account)
+            .map_or(Duration::ZERO, |quota| quota.get_delay(now + burst))
     }
 
     fn drain_backlogs(&mut self, now: Instant) {
@@ -141,7 +138,7 @@ mod tests {
 
     const SLOT: Duration = Duration::from_secs(6);
 
-    impl RateLimiter {
+    impl AdmissionRates {
         fn admit(&mut self, arrival: Arrival, now: Instant) -> Result<(), Duration> {
             self.check(arrival, now).map(|()| self.charge(arrival))
         }
@@ -159,8 +156,8 @@ mod tests {
         }
     }
 
-    fn exhaust_burst(now: Instant) -> RateLimiter {
-        let mut limiter = RateLimiter::new(SLOT, now);
+    fn exhaust_burst(now: Instant) -> AdmissionRates {
+        let mut limiter = AdmissionRates::new(SLOT, now);
         (0..SUBMISSION_BURST).for_each(|_| limiter.admit(build_arrival(1, 5, 10), now).unwrap());
         limiter
     }
@@ -168,7 +165,7 @@ mod tests {
     /// Returns the packages admitted in 100 slots, if builder `i` offers `offered_counts[i]` in each.
     fn count_admitted<const N: usize>(offered_counts: [u32; N]) -> [u32; N] {
         let start = Instant::now();
-        let (mut limiter, mut admitted_counts) = (RateLimiter::new(SLOT, start), [0; N]);
+        let (mut limiter, mut admitted_counts) = (AdmissionRates::new(SLOT, start), [0; N]);
         for (slot, step) in (0..100).flat_map(|slot| (0..20).map(move |step| (slot, step))) {
             let now = start + SLOT * slot + SLOT * step / 20;
             for builder in (0..N).filter(|&builder| step % (20 / offered_counts[builder]) == 0) {
@@ -209,7 +206,7 @@ mod tests {
             let [packages_per_slot, bytes_per_slot] = limits.map(NonZeroU32::new);
             let quota = Quota { packages_per_slot, bytes_per_slot };
             let (start, arrival) = (Instant::now(), Arrival { quota, ..build_arrival(1, 5, 10) });
-            let mut limiter = RateLimiter::new(SLOT, start);
+            let mut limiter = AdmissionRates::new(SLOT, start);
             let admitted =
                 (0..10).filter(|&step| limiter.admit(arrival, start + SLOT * step / 12).is_ok());
             assert_eq!(admitted.count(), expected_count, "{limits:?}");

@@ -12,6 +12,7 @@ use coreguard_protocol::{
     ValIndex, VerifiedBundle, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ReportSignature, ShareHeader, SharePlan, ShareRoute, kind},
 };
+use coreguard_runtime::Backoff;
 use tokio::time::{sleep, timeout_at};
 
 use super::{BundleTransfer, buffer::BundleReader, chaining::announce_lens};
@@ -74,10 +75,11 @@ impl BundleTransfer {
     ) -> Infallible {
         // The retry budget counts shards, and this many of them hold one bundle.
         let shard_count = self.chain.parameters().recovery_threshold();
-        let mut delay = self.chain.timing.share_repeat_delay;
+        let backoff = Backoff::new(self.chain.timing.share_repeat_delay, self.chain.timing.slot);
+        let mut retry_index = 0;
         loop {
-            sleep(delay).await;
-            delay = self.chain.timing.slot.min(delay * 2);
+            sleep(backoff.get_delay(retry_index, self.chain.own_key)).await;
+            retry_index += 1;
             for index in job.assignment.get_co_guarantors() {
                 if job.read(|state| state.needs_share(index))
                     && load.try_retry(shard_count, Urgency::Critical)
