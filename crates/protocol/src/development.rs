@@ -5,7 +5,8 @@ use std::{net::SocketAddr, sync::Arc};
 use jam_std_common::SecretKeyset;
 
 use crate::{
-    AuthorizerHash, CodeHash, Network, NetworkError, Parameters, Record, Roster, Seed, Validator,
+    AuthorizerHash, CodeHash, Network, NetworkError, Parameters, Roster, ScheduleRecord, Seed,
+    Validator,
 };
 
 const AUTHORITY_KEY_ID: u32 = u32::MAX;
@@ -45,7 +46,7 @@ pub fn build_network(
 ) -> Result<Network, NetworkError> {
     let roster = Arc::new(roster);
     let record =
-        Record { first_epoch: 0, epoch_count, seed: [0; 32], next_authority: None, roster };
+        ScheduleRecord { first_epoch: 0, epoch_count, seed: [0; 32], next_authority: None, roster };
     let authority = get_authority_seed().derive_signing_key().public();
     Network::new(Parameters { is_development: true, ..parameters }, authority, record)
 }

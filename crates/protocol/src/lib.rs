@@ -56,7 +56,7 @@ pub use package::{MAX_PACKAGE_LEN, Package, PackageError};
 pub use parameters::{MAX_CLOCK_SKEW, Parameters};
 pub use quota::Quota;
 pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
-pub use record::{Record, RecordList, Roster, RosterError, SignedRecord, Validator};
+pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};
 pub use schedule::{Schedule, ScheduleError};
 pub use segment::{ProvenSegment, SegmentId, UnverifiedSegment};

@@ -4,7 +4,7 @@ use jam_std_common::hash_encoded;
 use serde::{Deserialize, Serialize};
 use serde_with::serde_as;
 
-use crate::{Hash, Parameters, Public, Record, RosterError, codec::Encode, hex::Hex};
+use crate::{Hash, Parameters, Public, RosterError, ScheduleRecord, codec::Encode, hex::Hex};
 
 /// The hash of a [`NetworkSpec`]. It is part of the ALPN, of each package and of each signature
 /// that JAM does not define.
@@ -21,7 +21,7 @@ pub struct NetworkSpec {
     parameters: Parameters,
     #[serde_as(as = "Hex")]
     authority: Public,
-    first_record: Record,
+    first_record: ScheduleRecord,
 }
 
 /// Why a network specification is unusable.
@@ -52,7 +52,7 @@ impl Network {
     pub fn new(
         parameters: Parameters,
         authority: Public,
-        first_record: Record,
+        first_record: ScheduleRecord,
     ) -> Result<Self, NetworkError> {
         parameters.validate().map_err(NetworkError::Parameters)?;
         if first_record.first_epoch != 0 || first_record.epoch_count == 0 {
@@ -93,7 +93,7 @@ impl Network {
     }
 
     /// Returns the record that starts at epoch 0. The network ID authenticates it.
-    pub fn first_record(&self) -> &Record {
+    pub fn first_record(&self) -> &ScheduleRecord {
         &self.spec.first_record
     }
 }

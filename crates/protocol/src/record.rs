@@ -130,7 +130,7 @@ impl Roster {
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Record {
+pub struct ScheduleRecord {
     /// The first epoch covered.
     pub first_epoch: EpochIndex,
     /// The number of epochs covered.
@@ -145,7 +145,7 @@ pub struct Record {
     pub roster: Arc<Roster>,
 }
 
-impl Record {
+impl ScheduleRecord {
     /// Returns the epochs covered.
     pub fn epochs(&self) -> Range<EpochIndex> {
         self.first_epoch..self.first_epoch.saturating_add(self.epoch_count)
@@ -161,11 +161,11 @@ impl Record {
     }
 }
 
-/// A [`Record`] with the authority's signature.
+/// A [`ScheduleRecord`] with the authority's signature.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct SignedRecord {
-    pub record: Record,
+    pub record: ScheduleRecord,
     pub signature: Signature,
 }
 
@@ -187,7 +187,7 @@ impl Encode for RecordList {
         Compact(self.0.len() as u32).encode_to(output);
         let mut previous_roster = None;
         for SignedRecord { record, signature } in &self.0 {
-            let Record { first_epoch, epoch_count, seed, next_authority, roster } = record;
+            let ScheduleRecord { first_epoch, epoch_count, seed, next_authority, roster } = record;
             let new_roster = (previous_roster.replace(roster) != Some(roster)).then_some(roster);
             (first_epoch, epoch_count, seed, next_authority, new_roster, signature)
                 .encode_to(output);
@@ -203,7 +203,7 @@ impl Decode for RecordList {
             let roster = new_roster
                 .or_else(|| Some(records.last()?.record.roster.clone()))
                 .ok_or("the first record has no roster")?;
-            let record = Record { first_epoch, epoch_count, seed, next_authority, roster };
+            let record = ScheduleRecord { first_epoch, epoch_count, seed, next_authority, roster };
             records.push(SignedRecord { record, signature });
         }
         Ok(Self(records))

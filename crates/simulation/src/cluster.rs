@@ -13,8 +13,8 @@ use coreguard_network::{
 };
 use coreguard_node::{Environment, Node, Settings, StartError};
 use coreguard_protocol::{
-    ChainView, CoreIndex, Group, Parameters, Record, RecordList, Roster, Schedule, SigningKey,
-    Slot, ValIndex, Validator, development,
+    ChainView, CoreIndex, Group, Parameters, RecordList, Roster, Schedule, ScheduleRecord,
+    SigningKey, Slot, ValIndex, Validator, development,
 };
 use coreguard_refine::build_development_network;
 use coreguard_runtime::{Clock, TokioClock};
@@ -313,7 +313,7 @@ impl Cluster {
     pub fn append_record(&mut self, epoch_count: u32, edit: impl FnOnce(&mut Roster)) {
         let mut roster = Roster::clone(&self.schedule.get_last_record().roster);
         edit(&mut roster);
-        let record = Record {
+        let record = ScheduleRecord {
             first_epoch: self.schedule.end_epoch(),
             epoch_count,
             seed: self.rng.random(),

@@ -7,7 +7,8 @@ use std::{
 };
 
 use coreguard_protocol::{
-    ChainView, Network, Receipt, Record, RecordList, SEGMENT_LEN, Schedule, codec, development,
+    ChainView, Network, Receipt, RecordList, SEGMENT_LEN, Schedule, ScheduleRecord, codec,
+    development,
 };
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -145,7 +146,7 @@ fn verify_rejects_every_altered_receipt() {
     let authority = development::get_authority_seed().derive_signing_key();
     let sign_record = |next_authority| {
         let first_epoch = schedule.end_epoch();
-        let record = Record { first_epoch, next_authority, ..schedule.get_last_record() };
+        let record = ScheduleRecord { first_epoch, next_authority, ..schedule.get_last_record() };
         RecordList(vec![record.sign(&schedule.network().id(), &authority)])
     };
     let successor = development::get_seed(500).derive_signing_key().public();

@@ -19,8 +19,8 @@ use std::{
 };
 
 use coreguard_protocol::{
-    EpochIndex, Public, Record, RecordList, RosterError, Schedule, ScheduleError, SigningKey,
-    codec::DecodeError, hex::to_hex,
+    EpochIndex, Public, RecordList, RosterError, Schedule, ScheduleError, ScheduleRecord,
+    SigningKey, codec::DecodeError, hex::to_hex,
 };
 use coreguard_runtime::Clock;
 use coreguard_runtime::{Pool, run_blocking};
@@ -256,7 +256,7 @@ impl Authority {
     }
 
     /// Only records in the client's schedule are ever sent, so the file is written first.
-    async fn append_record(&self, record: Record) -> Result<(), AuthorityError> {
+    async fn append_record(&self, record: ScheduleRecord) -> Result<(), AuthorityError> {
         let (epochs, path) = (record.epochs(), self.records_path.clone());
         let records = RecordList(vec![record.sign(&self.client.network().id(), &self.key)]);
         let extended = Schedule::clone(&self.client.schedule);

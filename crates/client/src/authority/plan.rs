@@ -7,8 +7,8 @@
 use std::{num::NonZeroU32, sync::Arc};
 
 use coreguard_protocol::{
-    ChainView, EpochIndex, Network, NetworkError, Parameters, Record, Roster, RosterError,
-    Schedule, Seed,
+    ChainView, EpochIndex, Network, NetworkError, Parameters, Roster, RosterError, Schedule,
+    ScheduleRecord, Seed,
 };
 
 use super::Target;
@@ -38,7 +38,7 @@ impl Planner {
         roster: Roster,
     ) -> Result<Network, NetworkError> {
         parameters.validate_new().map_err(NetworkError::Parameters)?;
-        let first_record = Record {
+        let first_record = ScheduleRecord {
             first_epoch: 0,
             epoch_count: self.horizon_epochs.saturating_add(1).get(),
             seed: self.derive_record_seed(&parameters.genesis_time_ms.to_le_bytes(), 0),
@@ -54,7 +54,7 @@ impl Planner {
         schedule: &Schedule,
         current_epoch: EpochIndex,
         target: &Target,
-    ) -> Result<Option<Record>, RosterError> {
+    ) -> Result<Option<ScheduleRecord>, RosterError> {
         let next_authority = target.next_authority.filter(|key| *key != schedule.get_authority());
         let target = Target { next_authority, ..target.clone() };
         self.plan_after(schedule.network(), &schedule.get_last_record(), current_epoch, &target)
@@ -64,10 +64,10 @@ impl Planner {
     pub(super) fn plan_after(
         &self,
         network: &Network,
-        previous: &Record,
+        previous: &ScheduleRecord,
         current_epoch: EpochIndex,
         target: &Target,
-    ) -> Result<Option<Record>, RosterError> {
+    ) -> Result<Option<ScheduleRecord>, RosterError> {
         let (horizon_epochs, next_authority) = (self.horizon_epochs.get(), target.next_authority);
         let roster = step_roster(&previous.roster, &target.roster)?;
         let first_epoch = previous.epochs().end;
@@ -81,7 +81,7 @@ impl Planner {
         let epoch_count =
             missed_epoch_count.saturating_add(horizon_epochs.div_ceil(RECORDS_PER_HORIZON));
         let seed = self.derive_record_seed(&network.id(), first_epoch);
-        Ok(Some(Record {
+        Ok(Some(ScheduleRecord {
             first_epoch,
             epoch_count,
             seed,

@@ -3,7 +3,8 @@
 use std::{net::SocketAddr, path::Path};
 
 use coreguard_protocol::{
-    AuthorizerHash, CoreIndex, EpochIndex, Public, Quota, Record, Roster, ValIndex, Validator,
+    AuthorizerHash, CoreIndex, EpochIndex, Public, Quota, Roster, ScheduleRecord, ValIndex,
+    Validator,
 };
 
 use super::{
@@ -84,7 +85,7 @@ impl Planner {
             };
             let roster_changes = list_changes(&previous.roster, &record.roster, has_answered);
             changes.extend(roster_changes.into_iter().map(|change| (record.first_epoch, change)));
-            let Record { next_authority, ref roster, .. } = record;
+            let ScheduleRecord { next_authority, ref roster, .. } = record;
             changes
                 .extend(next_authority.map(|key| (record.epochs().end, Change::SetAuthority(key))));
             holders.add_successors(&previous.roster, roster);

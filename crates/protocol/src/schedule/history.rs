@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use super::ScheduleError;
 use crate::{
-    AuthorizerHash, CodeHash, EpochIndex, Hash, Public, Record, Roster, Signature, SignedRecord,
-    ValIndex, Validator,
+    AuthorizerHash, CodeHash, EpochIndex, Hash, Public, Roster, ScheduleRecord, Signature,
+    SignedRecord, ValIndex, Validator,
     codec::{Decode, Encode},
 };
 
@@ -21,7 +21,7 @@ pub(super) struct Header {
 
 impl Header {
     pub fn new(SignedRecord { record, signature }: &SignedRecord) -> Self {
-        let Record { first_epoch, epoch_count, seed, next_authority, .. } = *record;
+        let ScheduleRecord { first_epoch, epoch_count, seed, next_authority, .. } = *record;
         Self { first_epoch, epoch_count, seed, next_authority, signature: *signature }
     }
 
@@ -31,7 +31,7 @@ impl Header {
 
     pub fn to_record(&self, roster: Arc<Roster>) -> SignedRecord {
         let Self { first_epoch, epoch_count, seed, next_authority, signature } = *self;
-        let record = Record { first_epoch, epoch_count, seed, next_authority, roster };
+        let record = ScheduleRecord { first_epoch, epoch_count, seed, next_authority, roster };
         SignedRecord { record, signature }
     }
 }
@@ -82,7 +82,7 @@ pub(super) struct History {
 }
 
 impl History {
-    pub fn new(first_record: &Record, first_authority: Public) -> Self {
+    pub fn new(first_record: &ScheduleRecord, first_authority: Public) -> Self {
         let roster = &first_record.roster;
         Self {
             first_end_epoch: first_record.epochs().end,
@@ -161,7 +161,7 @@ impl History {
 
     /// Inserts a verified record, unless it overlaps another.
     pub fn insert(&mut self, signed: &SignedRecord) -> Result<(), ScheduleError> {
-        let Record { first_epoch, next_authority, ref roster, .. } = signed.record;
+        let ScheduleRecord { first_epoch, next_authority, ref roster, .. } = signed.record;
         if self.get_latest_range(signed.record.epochs().end - 1).end > first_epoch {
             return Err(ScheduleError::Overlap(first_epoch));
         }

@@ -11,8 +11,8 @@ use parking_lot::{Mutex, RwLock};
 pub use self::delta::RecordDelta;
 use self::history::{Header, History};
 use crate::{
-    ChainView, Epoch, EpochIndex, Network, Public, Record, RecordList, RosterError, SignedRecord,
-    ValIndex, Validator,
+    ChainView, Epoch, EpochIndex, Network, Public, RecordList, RosterError, ScheduleRecord,
+    SignedRecord, ValIndex, Validator,
     codec::{DecodeError, Encode},
     messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN, ScheduleRequest},
 };
@@ -105,7 +105,7 @@ impl Schedule {
     }
 
     /// Returns the newest record.
-    pub fn get_last_record(&self) -> Record {
+    pub fn get_last_record(&self) -> ScheduleRecord {
         self.find_record(self.end_epoch() - 1).expect("a record ends at end_epoch")
     }
 
@@ -173,7 +173,7 @@ impl Schedule {
         first_epochs.into_iter().flat_map(|epoch| self.history.read().build_record(epoch))
     }
 
-    fn find_record(&self, epoch: EpochIndex) -> Option<Record> {
+    fn find_record(&self, epoch: EpochIndex) -> Option<ScheduleRecord> {
         let first_record = self.network.first_record();
         if first_record.epochs().contains(&epoch) {
             return Some(first_record.clone());
@@ -199,7 +199,7 @@ impl Schedule {
     }
 
     fn verify_record(&self, signed: &SignedRecord) -> Result<(), ScheduleError> {
-        let Record { first_epoch, ref roster, .. } = signed.record;
+        let ScheduleRecord { first_epoch, ref roster, .. } = signed.record;
         let authority = self.history.read().get_authority(first_epoch);
         if !signed.is_signed_by(&self.network.id(), authority) {
             return Err(ScheduleError::Signature(first_epoch));

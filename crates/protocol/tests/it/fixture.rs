@@ -3,8 +3,9 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    Assurance, Certificate, ChainView, Parameters, Record, RecordList, ReportGuarantee, Schedule,
-    SigningKey, Slot, ValIndex, ValSignature, Validator, VerifiedGuarantee, WorkReport,
+    Assurance, Certificate, ChainView, Parameters, RecordList, ReportGuarantee, Schedule,
+    ScheduleRecord, SigningKey, Slot, ValIndex, ValSignature, Validator, VerifiedGuarantee,
+    WorkReport,
     development::{build_network, build_roster, get_authority_seed, get_seed},
     get_guarantee_message,
 };
@@ -40,8 +41,8 @@ pub fn build_schedule() -> Schedule {
 }
 
 /// Returns the record of the next epoch, in which each of `replaced` has key `100 + index`.
-pub fn build_next_record(schedule: &Schedule, replaced: &[ValIndex]) -> Record {
-    let mut record = Record {
+pub fn build_next_record(schedule: &Schedule, replaced: &[ValIndex]) -> ScheduleRecord {
+    let mut record = ScheduleRecord {
         first_epoch: schedule.end_epoch(),
         next_authority: None,
         ..schedule.get_last_record()
@@ -53,7 +54,11 @@ pub fn build_next_record(schedule: &Schedule, replaced: &[ValIndex]) -> Record {
     record
 }
 
-pub fn sign_record(schedule: &Schedule, record: Record, authority: &SigningKey) -> RecordList {
+pub fn sign_record(
+    schedule: &Schedule,
+    record: ScheduleRecord,
+    authority: &SigningKey,
+) -> RecordList {
     RecordList(vec![record.sign(&schedule.network().id(), authority)])
 }
 

@@ -2,7 +2,7 @@
 
 use coreguard_protocol::{
     Assurance, Certificate, CertificateError, ChainView, GuaranteeError, Receipt, ReceiptError,
-    Record, Schedule, VerifiedGuarantee, VerifiedReceipt, WorkReport,
+    Schedule, ScheduleRecord, VerifiedGuarantee, VerifiedReceipt, WorkReport,
 };
 
 use crate::fixture::*;
@@ -130,8 +130,10 @@ fn certificate_accepts_an_index_holder_of_its_epoch_or_the_next_only() {
 #[test]
 fn receipt_verifies_with_the_network_alone_across_a_change_of_authority() {
     let (schedule, successor) = (build_schedule(), get_key(500u32));
-    let handover =
-        Record { next_authority: Some(successor.public()), ..build_next_record(&schedule, &[]) };
+    let handover = ScheduleRecord {
+        next_authority: Some(successor.public()),
+        ..build_next_record(&schedule, &[])
+    };
     schedule.extend(sign_record(&schedule, handover, &get_authority())).unwrap();
     for _ in 2..6 {
         schedule
@@ -151,11 +153,13 @@ fn receipt_verifies_with_the_network_alone_across_a_change_of_authority() {
 #[test]
 fn receipt_of_a_retired_authority_is_rejected_by_a_verifier_that_knows_the_handover() {
     let (known, forged, successor) = (build_schedule(), build_schedule(), get_key(500u32));
-    let handover =
-        Record { next_authority: Some(successor.public()), ..build_next_record(&known, &[]) };
+    let handover = ScheduleRecord {
+        next_authority: Some(successor.public()),
+        ..build_next_record(&known, &[])
+    };
     known.extend(sign_record(&known, handover, &get_authority())).unwrap();
     let extend = |schedule: &Schedule, authority| {
-        let record = Record { epoch_count: 3, ..build_next_record(schedule, &[]) };
+        let record = ScheduleRecord { epoch_count: 3, ..build_next_record(schedule, &[]) };
         schedule.extend(sign_record(schedule, record, &authority)).unwrap();
     };
     let build_receipt = |schedule: &Schedule, epoch| {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, EpochIndex, ReceiptError, Record, RecordList, RosterError, Schedule, ScheduleError,
-    SigningKey, VerifiedReceipt, codec,
+    ChainView, EpochIndex, ReceiptError, RecordList, RosterError, Schedule, ScheduleError,
+    ScheduleRecord, SigningKey, VerifiedReceipt, codec,
     messages::{MAX_RECORD_LIST_LEN, ScheduleRequest},
 };
 
@@ -14,28 +14,33 @@ use crate::fixture::*;
 fn records_are_contiguous_signed_and_immutable() {
     let schedule = build_schedule();
     let next = build_next_record(&schedule, &[]);
-    let extend = |record: Record| schedule.extend(sign_record(&schedule, record, &get_authority()));
+    let extend =
+        |record: ScheduleRecord| schedule.extend(sign_record(&schedule, record, &get_authority()));
     let forged = sign_record(&schedule, next.clone(), &get_key(0u32));
     assert!(matches!(schedule.extend(forged), Err(ScheduleError::Signature(1))));
     assert!(matches!(
-        extend(Record { first_epoch: 2, ..next.clone() }),
+        extend(ScheduleRecord { first_epoch: 2, ..next.clone() }),
         Err(ScheduleError::Gap { .. })
     ));
     assert!(matches!(
-        extend(Record { epoch_count: 0, ..next.clone() }),
+        extend(ScheduleRecord { epoch_count: 0, ..next.clone() }),
         Err(ScheduleError::Empty(1))
     ));
     assert!(schedule.get_epoch(1).is_none());
     assert_eq!(extend(next.clone()).unwrap(), 1);
     assert_eq!(extend(next.clone()).unwrap(), 0);
-    assert!(matches!(extend(Record { seed: [9; 32], ..next }), Err(ScheduleError::Overlap(1))));
+    assert!(matches!(
+        extend(ScheduleRecord { seed: [9; 32], ..next }),
+        Err(ScheduleError::Overlap(1))
+    ));
     assert_ne!(schedule.get_epoch(0).unwrap().entropy(), schedule.get_epoch(1).unwrap().entropy());
 }
 
 #[test]
 fn record_replaces_at_most_a_sixth_and_moves_no_key() {
     let schedule = build_schedule();
-    let extend = |record: Record| schedule.extend(sign_record(&schedule, record, &get_authority()));
+    let extend =
+        |record: ScheduleRecord| schedule.extend(sign_record(&schedule, record, &get_authority()));
     assert!(matches!(
         extend(build_next_record(&schedule, &[0, 1, 2])),
         Err(ScheduleError::Roster(1, RosterError::TooManyReplacements { limit: 2, actual: 3 }))
@@ -166,7 +171,7 @@ fn roster_with_more_cores_than_its_validators_have_does_not_decode() {
 fn receipt_cannot_fill_a_gap_with_a_record_of_a_retired_key() {
     let (source, partial) = (build_schedule(), build_schedule());
     for next_authority in [None, None, Some(get_key(500u32).public())] {
-        let record = Record { next_authority, ..build_next_record(&source, &[]) };
+        let record = ScheduleRecord { next_authority, ..build_next_record(&source, &[]) };
         source.extend(sign_record(&source, record, &get_authority())).unwrap();
     }
     let guarantee = build_guarantee(&source, EPOCH_SLOTS);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use coreguard_client::SubmitOptions;
 use coreguard_protocol::{
-    ChainView, Hash, Record, RecordList,
+    ChainView, Hash, RecordList, ScheduleRecord,
     codec::{self, Encode},
     development,
     messages::kind,
@@ -29,7 +29,8 @@ fn get_config() -> ClusterConfig {
 /// Signs the record of one more epoch, with another program and a roster of full size.
 fn sign_edit(cluster: &mut Cluster) -> RecordList {
     let (first_epoch, last) = (cluster.schedule.end_epoch(), cluster.schedule.get_last_record());
-    let mut record = Record { first_epoch, epoch_count: 1, seed: cluster.rng.random(), ..last };
+    let mut record =
+        ScheduleRecord { first_epoch, epoch_count: 1, seed: cluster.rng.random(), ..last };
     let roster = Arc::make_mut(&mut record.roster);
     let mut draw_hash = || cluster.rng.random::<Hash>();
     roster.authorizers[1].resize_with(FULL_ROSTER_LEN / size_of::<Hash>(), || draw_hash().into());

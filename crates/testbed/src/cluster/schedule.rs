@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt::Display, net::SocketAddr, sync::Arc};
 use anyhow::ensure;
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass, bind_socket};
 use coreguard_protocol::{
-    ChainView, EpochIndex, Network, PeerDetails, Record, RecordList, Schedule, Seed, Validator,
-    codec,
+    ChainView, EpochIndex, Network, PeerDetails, RecordList, Schedule, ScheduleRecord, Seed,
+    Validator, codec,
     development::{build_roster, get_authority_seed},
     messages::{MAX_LISTED_RECORDS, MAX_SMALL_MESSAGE_LEN, kind},
 };
@@ -48,7 +48,7 @@ pub(super) fn build_base_schedule(
     let code_hashes = Program::ALL.map(Program::code_hash).into_iter().chain([get_pvm_code_hash()]);
     let roster = build_roster(addresses, authorizers, code_hashes.collect());
     let last_slot = timebase.get_network_slot(timebase.get_time(scenario.slots));
-    let record = Record {
+    let record = ScheduleRecord {
         first_epoch: 0,
         epoch_count: parameters.get_epoch_index(last_slot) + HORIZON_EPOCHS,
         seed: scenario.derive_seed("entropy"),
@@ -76,7 +76,7 @@ pub(super) fn add_replacements(
     }
     let (mut records, mut record) = (Vec::new(), network.first_record().clone());
     for (epoch, successors) in successors_by_epoch {
-        records.push(Record { epoch_count: epoch - record.first_epoch, ..record.clone() });
+        records.push(ScheduleRecord { epoch_count: epoch - record.first_epoch, ..record.clone() });
         record.first_epoch = epoch;
         for node in successors {
             Arc::make_mut(&mut record.roster).validators[usize::from(node.index)] =

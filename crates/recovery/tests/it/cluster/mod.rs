@@ -9,7 +9,7 @@ pub use coreguard_network::simulation::Link;
 use coreguard_network::simulation::{Network, get_address};
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass};
 use coreguard_protocol::{
-    ChainView, Parameters, PeerDetails, Record, RecordList, Schedule, ValIndex, Validator,
+    ChainView, Parameters, PeerDetails, RecordList, Schedule, ScheduleRecord, ValIndex, Validator,
     development,
 };
 use coreguard_recovery::{FetchOptions, LocalSource, Recovery, RecoveryConfig, Source};
@@ -83,7 +83,7 @@ impl Cluster {
         Arc::make_mut(&mut record.roster).validators[usize::from(validator)] =
             Validator::new(&development::get_seed(host.into()), get_address(host));
         let authority = development::get_authority_seed().derive_signing_key();
-        let record = Record { first_epoch: self.chain.end_epoch(), ..record }
+        let record = ScheduleRecord { first_epoch: self.chain.end_epoch(), ..record }
             .sign(&self.chain.network().id(), &authority);
         self.chain.extend(RecordList(vec![record])).expect("the record is valid");
     }
