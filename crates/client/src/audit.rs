@@ -1,6 +1,6 @@
 //! Audits: repeating what a package's guarantors had to check and compute.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use coreguard_protocol::{
     ChainView, Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
@@ -89,16 +89,12 @@ impl Client {
         refiner: &Arc<dyn Refiner>,
         parent_audit_count: &mut usize,
     ) -> Result<Vec<GuaranteeKey>, Error> {
-        let package = bundle.package().contents();
-        let prerequisites =
-            package.context.prerequisites.iter().copied().map(GuaranteeKey::Package);
-        let imports = package.import_specs().map(|import| import.root.into());
-        let keys = Vec::from_iter(imports.chain(prerequisites).collect::<BTreeSet<_>>());
+        let keys = bundle.package().list_dependencies();
         let found = self.look_up_keys(&keys).await;
 
         // Guarantors accept only retained dependencies. The extra slot covers clock skew.
         let [oldest_accepted, oldest_retained] =
-            [package.context.anchor_slot, self.get_current_slot().saturating_add(1)]
+            [bundle.package().anchor_slot(), self.get_current_slot().saturating_add(1)]
                 .map(|slot| self.parameters().get_oldest_retained_anchor(slot));
         let may_have_expired = oldest_accepted < oldest_retained;
         let found = match found {

@@ -9,6 +9,7 @@ use jam_types::{ExtrinsicSpec, WorkItem};
 use crate::{
     Reason, Refusal, RootIdentifier, Slot, WorkPackage, WorkPackageHash,
     codec::{self, DecodeError},
+    messages::GuaranteeKey,
 };
 
 /// The longest encoded package that JAMNP-S allows, without extrinsics and imported data.
@@ -90,6 +91,13 @@ impl Package {
     /// Returns the number of imported segments.
     pub fn import_count(&self) -> usize {
         self.contents.import_count() as usize
+    }
+
+    /// Returns the distinct keys of the imports and prerequisites, in ascending order.
+    pub fn list_dependencies(&self) -> Vec<GuaranteeKey> {
+        let imports = self.contents.import_specs().map(|import| import.root.into());
+        let prerequisites = self.contents.context.prerequisites.iter().copied();
+        Vec::from_iter(BTreeSet::from_iter(imports.chain(prerequisites.map(GuaranteeKey::Package))))
     }
 
     /// Returns the number of exported segments.

@@ -101,7 +101,7 @@ impl LoadMonitor {
     }
 
     /// Returns what the retry budget charges for one shard or request.
-    pub fn get_retry_cost(&self) -> usize {
+    fn get_retry_cost(&self) -> usize {
         1 + self.get_queueing_delay().div_duration_f64(RETRY_COST_DELAY) as usize
     }
 

@@ -14,8 +14,8 @@ use coreguard_protocol::ValIndex;
 
 use crate::peers::Holder;
 
-/// Latencies that differ by less than this count as equal.
-const LATENCY_RESOLUTION: Duration = Duration::from_millis(15);
+/// A holder that is at most this much farther than the nearest one may serve a chunk in its place.
+const LATENCY_TOLERANCE: Duration = Duration::from_millis(15);
 
 /// One request. The times count from the start of the download.
 pub(super) struct Arrival {
@@ -41,15 +41,15 @@ pub(super) fn plan_arrivals(chunks: &[(Duration, &[Holder])]) -> Vec<Arrival> {
             let Some(&nearest) = unreleased.last() else { break };
             idle_time = idle_time.max(get_latency(nearest));
         }
-        let max_round_trip = idle_time + LATENCY_RESOLUTION;
+        let max_round_trip = idle_time + LATENCY_TOLERANCE;
         while let Some(index) = unreleased.pop_if(|index| get_latency(*index) <= max_round_trip) {
             // Distant chunks go first, since their losses take the longest to repair.
-            let distance = get_latency(index).div_duration_f64(2 * LATENCY_RESOLUTION) as u32;
+            let distance = get_latency(index).div_duration_f64(2 * LATENCY_TOLERANCE) as u32;
             released.push((distance, Reverse(index)));
         }
         let Some((_, Reverse(chunk_index))) = released.pop() else { break };
         let (transfer_time, holders) = chunks[chunk_index];
-        let max_latency = holders[0].latency + remaining_time.max(LATENCY_RESOLUTION);
+        let max_latency = holders[0].latency + remaining_time.max(LATENCY_TOLERANCE);
         let (holder_index, holder) = (holders.iter().enumerate())
             .filter(|(_, holder)| holder.round_trip <= max_round_trip)
             .filter(|(_, holder)| holder.latency <= max_latency)

@@ -32,7 +32,7 @@ const MAX_BACKLOG: Duration = Duration::from_millis(20);
 /// The time that a reply is expected to wait at the downlink. A holder that is later is asked last.
 const QUEUE_TIME: Duration = Duration::from_millis(15);
 /// A request that is later than this postpones all that follow, so that they do not leave together.
-const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
+const MAX_REQUEST_LATENESS: Duration = Duration::from_millis(5);
 /// A shorter download may not have filled the downlink for long enough to show its rate.
 const MIN_MEASURED_DURATION: Duration = Duration::from_millis(300);
 /// If one guarantor lacks a package of this age, the others have evicted it too. For a younger one
@@ -155,7 +155,7 @@ impl<'a> GuarantorDownload<'a> {
                     .next_if(|next| started_at + next.request_time <= now || in_flight_time < BURST)
             {
                 let latest_start = now - arrival.request_time;
-                started_at = started_at.clamp(latest_start - MAX_TIMER_LAG, latest_start);
+                started_at = started_at.clamp(latest_start - MAX_REQUEST_LATENESS, latest_start);
                 in_flight_time += self.chunks[arrival.chunk_index].transfer_time;
                 downloads.push(self.start_chunk(arrival, now));
             }

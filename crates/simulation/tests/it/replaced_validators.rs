@@ -4,7 +4,7 @@
 
 use std::slice::from_ref;
 
-use coreguard_client::Source;
+use coreguard_client::{Client, Source};
 use coreguard_protocol::{
     AddressAnnouncement, ChainView, EpochIndex, Signature, Slot, codec,
     messages::{HandoverReply, kind},
@@ -16,6 +16,20 @@ use coreguard_simulation::{
 use crate::{history_admission::stall_replies, support::*};
 
 const PREDECESSOR: HostIndex = 2;
+
+/// Returns what `status` says of the first replaced validator.
+async fn fetch_may_stop(client: &Client) -> bool {
+    client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop
+}
+
+/// Starts the hosts that `run_replacement` leaves down, and returns a client that has seen `may_stop`.
+async fn complete_handover(cluster: &mut Cluster, successor: HostIndex) -> Client {
+    let client = cluster.create_client();
+    cluster.restart([5, successor]).await;
+    cluster.wait_slots(4).await;
+    assert!(fetch_may_stop(&client).await);
+    client
+}
 
 /// Runs `scenario` on six validators, of which hosts 0 to 4 hold a settled package and host 5 is
 /// down. It receives the successor of `PREDECESSOR`, whose epoch has begun and which has not started.
@@ -34,7 +48,7 @@ fn run_replacement(scenario: impl AsyncFnOnce(&mut Cluster, &TestPackage, HostIn
         let client = cluster.create_client();
         let mut may_stop = false;
         for _ in 0..60 {
-            may_stop = client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+            may_stop = fetch_may_stop(&client).await;
             if may_stop {
                 break;
             }
@@ -104,18 +118,13 @@ fn replaced_validator_may_not_stop_because_one_confirmation_timed_out() {
 #[test]
 fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards_now() {
     run_replacement(async |cluster, package, successor| {
-        let client = cluster.create_client();
-        let may_stop =
-            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
-        cluster.restart([5, successor]).await;
-        cluster.wait_slots(4).await;
-        assert!(may_stop().await);
+        let client = complete_handover(cluster, successor).await;
 
         cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
             let forged = codec::encode(&HandoverReply::Signed(Signature([1; 64].into())));
             Some(if context.kind == kind::CONFIRM_HANDOVER { forged } else { message })
         }));
-        assert!(!may_stop().await);
+        assert!(!fetch_may_stop(&client).await);
 
         // Without its requests, the empty disk stays empty.
         cluster.wipe_disk(successor);
@@ -128,7 +137,7 @@ fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards
         assert!(
             !cluster.has_shards(successor, &[cluster.observer.register(package.signed.clone())])
         );
-        assert!(!may_stop().await);
+        assert!(!fetch_may_stop(&client).await);
         cluster.get_host(successor).behavior.lock().rewrite = None;
     });
 }
@@ -158,7 +167,7 @@ fn shard_of_a_report_that_a_quorum_has_excluded_does_not_keep_a_replaced_validat
                 .find(|&&host| host == successor),
             None
         );
-        assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
+        assert!(fetch_may_stop(&client).await);
     });
 }
 
@@ -190,7 +199,7 @@ fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
 
         let client = cluster.create_client();
         assert!(cluster.list_assurers(&client, &forgery.guarantee).await.contains(&successor));
-        assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
+        assert!(fetch_may_stop(&client).await);
     });
 }
 
@@ -226,16 +235,11 @@ fn successor_of_a_silent_holder_does_not_help_to_close_a_slot() {
 #[test]
 fn earlier_pass_does_not_release_a_validator_whose_successor_is_down() {
     run_replacement(async |cluster, _, successor| {
-        let client = cluster.create_client();
-        let may_stop =
-            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
-        cluster.restart([5, successor]).await;
-        cluster.wait_slots(4).await;
-        assert!(may_stop().await);
+        let client = complete_handover(cluster, successor).await;
 
         cluster.kill([successor]);
         cluster.wipe_disk(successor);
-        assert!(!may_stop().await);
+        assert!(!fetch_may_stop(&client).await);
         cluster.restart([successor]).await;
     });
 }
@@ -274,14 +278,12 @@ fn clock_that_is_ahead_does_not_release_a_validator_that_can_still_gain_shards()
         cluster.restart([successor]).await;
         cluster.wait_slots(1).await;
         let client = cluster.create_client();
-        let may_stop =
-            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
-        assert!(!may_stop().await);
+        assert!(!fetch_may_stop(&client).await);
 
         let epoch_duration =
             cluster.parameters().slot_duration() * cluster.parameters().epoch_slots;
         cluster.get_host(PREDECESSOR).set_clock_offset(epoch_duration.as_millis() as i64);
-        assert!(!may_stop().await);
+        assert!(!fetch_may_stop(&client).await);
     });
 }
 

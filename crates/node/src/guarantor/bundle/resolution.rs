@@ -26,14 +26,13 @@ impl ResolvedImports {
         for import in package.contents().import_specs() {
             indices_by_key.entry(import.root.into()).or_default().push(import.index);
         }
-        let prerequisites =
-            package.contents().context.prerequisites.iter().copied().map(GuaranteeKey::Package);
-        let keys: Vec<GuaranteeKey> = indices_by_key.keys().copied().chain(prerequisites).collect();
-        let mut guarantees_by_key = find_retained_guarantees(transfer, &keys).await?;
-        guarantees_by_key.truncate(indices_by_key.len());
+        let keys = package.list_dependencies();
+        let guarantees_by_key = find_retained_guarantees(transfer, &keys).await?;
 
         let mut resolved = Self::default();
-        for ((key, indices), guarantees) in indices_by_key.into_iter().zip(guarantees_by_key) {
+        for (key, guarantees) in keys.into_iter().zip(guarantees_by_key) {
+            // A prerequisite only has to exist.
+            let Some(indices) = indices_by_key.get(&key) else { continue };
             if get_export_count(&guarantees)
                 .is_some_and(|count| indices.iter().any(|&index| index >= count))
             {
