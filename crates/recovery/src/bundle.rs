@@ -1,5 +1,7 @@
 //! Bundles and whole shards, which are verified against the erasure root (CE 137, 138, 147).
 
+use std::pin::Pin;
+
 use bytes::Bytes;
 use coreguard_coding::{
     Commitment, EncodedPackage, Exports, Shard, verify_bundle_shard, verify_encoding,
@@ -107,7 +109,16 @@ impl Recovery {
         self.check_retention(guarantee)
     }
 
-    pub(crate) async fn rebuild_package(
+    /// Boxed, since its future takes tens of kilobytes of each caller's stack frame.
+    pub(crate) fn rebuild_package<'a>(
+        &'a self,
+        guarantee: &'a VerifiedGuarantee,
+        fetch: Fetch,
+    ) -> Pin<Box<impl Future<Output = Result<Rebuilt, Error>>>> {
+        Box::pin(self.download_and_check(guarantee, fetch))
+    }
+
+    async fn download_and_check(
         &self,
         guarantee: &VerifiedGuarantee,
         fetch: Fetch,
