@@ -43,7 +43,19 @@ were as follows, in ms, in one run. The slowest command took 41.
 | 1 KB | 13 to 15 | 13 to 16 | 21 to 27 | 94 to 163 |
 | 1 MB | 26 to 28 | 25 to 28 | 29 to 38 | 90 to 98, and one of 515 |
 
-`Fanout` remains for callers below `recovery`, such as the seals' reader. It starts futures in order and has no retries.
+## The second loop
+`Fanout` was a second loop with its own timer, for 18 callers, some of them below `recovery`. `gather`, `Hedge` and their pacers
+therefore moved down to `request`. `recovery` keeps the ranking of peers and their history.
+
+| Option for `Fanout`'s callers | Verdict |
+|---|---|
+| `Policy::Staggered` | Not built. It starts a whole doubled wave after one reply. The seals' reader needs 683 answers with 64 in flight, and would have had 512. |
+| A `Window` policy, with `Fanout` as its `Collector` | Chosen for the 13 callers that stop at enough answers. They ask the same peers at the same times as before. |
+| `buffer_unordered` or `FuturesUnordered` | Chosen for the five that wait for every request. |
+| An async callback for each reply | Failed. Rust 1.95 cannot prove a future `Send` that holds an `AsyncFnMut`. The time floor now selects its step without I/O, and takes it after the poll. |
+
+The larger future overflowed the 2 MiB stack of an audit of eight disputed parents, in the test profile. It needed over 2.2 MB, at 220 KB per level.
+With `rebuild_package` boxed, it needs under 1 MB.
 
 ## Wrong guesses
 - **A third plus one of denials can end a lookup at once.** The old loop waited for a second, which hid that this count is too
