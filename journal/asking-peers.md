@@ -57,6 +57,10 @@ therefore moved down to `request`. `recovery` keeps the ranking of peers and the
 The larger future overflowed the 2 MiB stack of an audit of eight disputed parents, in the test profile. It needed over 2.2 MB, at 220 KB per level.
 With `rebuild_package` boxed, it needs under 1 MB.
 
+Three other copies went at the same time: the transport's token bucket and the builders' quotas now use `RateLimiter`, and repeated
+shares use `Backoff`. They use it without jitter. With jitter, `guarantors_of_unequal_speed_keep_choosing_alike` gave 177 receipts over
+12 seeds instead of 180, and 13 instead of 14 on its own seed.
+
 ## Wrong guesses
 - **A third plus one of denials can end a lookup at once.** The old loop waited for a second, which hid that this count is too
   low: the faulty third and the validators outside the quorum can deny first. With the nearest 16 of 27 denying, a survey

@@ -26,9 +26,13 @@ impl Backoff {
     /// The jitter is a function of the arguments, which keeps simulations reproducible. `seed`
     /// should differ between the parties that may fail together.
     pub fn get_delay(self, retry_index: u32, seed: impl Hash) -> Duration {
-        let delay = self.first_delay.saturating_mul(2u32.saturating_pow(retry_index));
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((retry_index, seed));
-        delay.min(self.max_delay).mul_f64(1.0 - JITTER * hash as f64 / u64::MAX as f64)
+        self.get_full_delay(retry_index).mul_f64(1.0 - JITTER * hash as f64 / u64::MAX as f64)
+    }
+
+    /// Returns that delay without jitter, for parties that are too few to need spreading.
+    pub fn get_full_delay(self, retry_index: u32) -> Duration {
+        self.first_delay.saturating_mul(2u32.saturating_pow(retry_index)).min(self.max_delay)
     }
 }
 

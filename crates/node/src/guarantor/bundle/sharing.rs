@@ -78,7 +78,7 @@ impl BundleTransfer {
         let backoff = Backoff::new(self.chain.timing.share_repeat_delay, self.chain.timing.slot);
         let mut retry_index = 0;
         loop {
-            sleep(backoff.get_delay(retry_index, self.chain.own_key)).await;
+            sleep(backoff.get_full_delay(retry_index)).await;
             retry_index += 1;
             for index in job.assignment.get_co_guarantors() {
                 if job.read(|state| state.needs_share(index))
