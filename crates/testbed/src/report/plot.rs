@@ -53,15 +53,15 @@ impl<'a> LatencyPlot<'a> {
     }
 
     fn write_title(&self, output: &mut Formatter<'_>) -> Result {
-        let in_slot_count = self.packages.iter().filter(|package| self.run.is_in_slot(package));
+        let in_slot = self.packages.iter().filter(|package| self.run.is_in_slot(package));
         let identity = &self.run.records.run;
         let title = format!(
-            "{}{} validators on {} host(s): {} of {} packages inside their slot",
+            "{}{} on {}: {} of {} inside their slot",
             if identity.sample_groups.is_some() { "A sample of " } else { "" },
-            self.run.scenario.cluster.validators,
-            identity.host_count,
-            in_slot_count.count(),
-            self.packages.len(),
+            describe_count(self.run.scenario.cluster.validators.into(), "validator"),
+            describe_count(identity.host_count, "machine"),
+            group_digits(in_slot.count()),
+            describe_count(self.packages.len(), "package"),
         );
         writeln!(output, "<title>{title}</title>")?;
         writeln!(output, r#"<rect width="100%" height="100%" fill="white"/>"#)?;
@@ -76,12 +76,13 @@ impl<'a> LatencyPlot<'a> {
             *counts.entry((edges.map(|x| x.round() as u32), injection.kind)).or_default() += 1;
         }
         for (row, (([start, end], kind), count)) in counts.into_iter().enumerate() {
+            let validators = describe_count(count, "validator");
             let (x, y) = (start + 5, TOP + 15.0 * (row % 4 + 1) as f64);
             writeln!(
                 output,
                 r##"<path d="M{start} {TOP}H{end}V{BOTTOM}H{start}" fill="#c0262d" opacity=".06"/>
 <path d="M{start} {TOP}V{BOTTOM}" stroke="#c0262d"/>
-<text x="{x}" y="{y}" fill="#c0262d">{kind:?} of {count} validators</text>"##
+<text x="{x}" y="{y}" fill="#c0262d">{kind:?} of {validators}</text>"##
             )?;
         }
         Ok(())
@@ -169,6 +170,17 @@ impl Display for LatencyPlot<'_> {
         self.write_packages(output)?;
         self.write_percentiles(output)?;
         writeln!(output, "</svg>")
+    }
+}
+
+fn describe_count(count: usize, noun: &str) -> String {
+    format!("{} {noun}{}", group_digits(count), if count == 1 { "" } else { "s" })
+}
+
+fn group_digits(count: usize) -> String {
+    match count / 1_000 {
+        0 => count.to_string(),
+        thousands => format!("{},{:03}", group_digits(thousands), count % 1_000),
     }
 }
 
