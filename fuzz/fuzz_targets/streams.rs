@@ -62,6 +62,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let spec = &guarantee.report().package_spec;
     let early_header = (spec.hash, core, spec.len, spec.exports_count).encode();
     let position = ListPosition::from(guarantee);
+    let part = [&(package.signed.encoded.len() as u32).encode()[..], b"extrinsic"].concat();
     let requests: [(&[u8], &[&[u8]]); _] = [
         (
             &[kind::PUSH_SHARD_EARLY],
@@ -82,9 +83,9 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ),
         (
             &[kind::SHARE_PACKAGE],
-            &[&(core, [0_u8; 2]).encode(), &package.signed.encoded, b"extrinsic"],
+            &[&(core, [0_u8; 2]).encode(), &package.signed.encoded, &part],
         ),
-        (&[kind::FORWARD_SHARE], &[&package_hash, b"extrinsic"]),
+        (&[kind::FORWARD_SHARE], &[&package_hash, &part]),
         (&[kind::RESUME_SHARE], &[&(package.hash(), 0_u32).encode()]),
         (
             &[kind::COPY_IMPORTS],

@@ -5,6 +5,7 @@
 
 use std::{
     future::{pending, poll_fn},
+    pin::pin,
     sync::Arc,
     task::{Context, Poll, ready},
 };
@@ -211,6 +212,37 @@ impl ReceiveHalf {
         self.remaining_len -= len;
         observe(&self.interception, &part);
         Ok(part)
+    }
+
+    /// As [`read_exact`](Self::read_exact). While it waits for a retransmission, it calls
+    /// `on_lookahead` with later bytes of the message and their offset from the start of this read.
+    /// Reads still return those bytes, in order.
+    pub async fn read_with_lookahead(
+        &mut self,
+        len: usize,
+        mut on_lookahead: impl FnMut(usize, &[u8]),
+    ) -> Result<Bytes> {
+        poll_fn(|context| {
+            // Reading is cancel-safe, so each poll can start it again.
+            if let Poll::Ready(result) = pin!(self.read_exact(len)).poll(context) {
+                return Poll::Ready(result);
+            }
+            let chunks = self.engine.lock().peek_chunks(self.key);
+            for (distance, chunk) in chunks {
+                let offset = self.partial.len() + distance;
+                if offset < self.remaining_len {
+                    on_lookahead(offset, &chunk[..chunk.len().min(self.remaining_len - offset)]);
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Returns the number of unread bytes in the message that [`receive_len`](Self::receive_len)
+    /// started.
+    pub fn get_remaining_len(&self) -> usize {
+        self.remaining_len
     }
 
     /// See [`SendHalf::set_dormant`].

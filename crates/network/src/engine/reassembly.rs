@@ -23,6 +23,8 @@ const MIN_CHUNK_LIMIT: usize = 2_048;
 const MAX_PARITY_FRAMES: usize = 256;
 /// Bounds the work of one attempt at recovery.
 const MAX_RECOVERY_SPAN: u64 = 384 << 10;
+/// With fewer bytes behind it, a gap is probably reordering, or a loss that parity recovers.
+const MIN_PEEKED_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct Reassembly {
@@ -41,6 +43,8 @@ pub(super) struct Reassembly {
     /// By stream offset. quinn returns each byte once.
     chunks: BTreeMap<u64, Bytes>,
     held_bytes: usize,
+    /// The stream offset up to which [`Self::peek_chunks`] has returned `chunks`.
+    peeked_offset: u64,
     /// Whether quinn has reported the end of the stream, and thereby forgotten it.
     is_finished: bool,
 }
@@ -124,6 +128,19 @@ impl Reassembly {
             sum.append(&bytes);
         }
         Ok(Some(bytes))
+    }
+
+    /// Returns the held chunks that follow those of earlier calls, each with its distance from the
+    /// next byte for the reader. They stay held.
+    pub fn peek_chunks(&mut self) -> Vec<(usize, Bytes)> {
+        let mut chunks = Vec::new();
+        if self.held_bytes >= MIN_PEEKED_BYTES {
+            for (offset, bytes) in self.chunks.range(self.peeked_offset..) {
+                self.peeked_offset = offset + bytes.len() as u64;
+                chunks.push(((offset - self.offset) as usize, bytes.clone()));
+            }
+        }
+        chunks
     }
 
     fn hold_chunk(&mut self, offset: u64, bytes: &[u8]) {

@@ -57,6 +57,11 @@ impl Engine {
         result
     }
 
+    /// See [`Reassembly::peek_chunks`].
+    pub fn peek_chunks(&mut self, key: StreamKey) -> Vec<(usize, Bytes)> {
+        self.streams[key].receive.reassembly.peek_chunks()
+    }
+
     pub(super) fn try_read(
         &mut self,
         key: StreamKey,

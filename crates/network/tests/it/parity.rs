@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coreguard_network::{Endpoint, Role, TrafficClass};
-use futures::future::join;
+use futures::future::{join, join3};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -87,6 +87,37 @@ async fn lost_tail_of_a_transfer_costs_one_round_trip() {
         assert!(pair[0].get_stats().lost_bytes > 100_000);
         assert!(elapsed < millis(max_ms), "{elapsed:?} with an outage of {outage_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookahead_shows_the_rest_of_a_message_behind_a_gap_and_nothing_of_the_next() {
+    let network = Network::new(1);
+    let [sender, receiver] = start_distant_pair(&network, 0.0).await;
+    let content = generate_content(2_000_000);
+    let stream = sender.open(&get_details(&receiver), KIND, TrafficClass::Critical).await;
+    let mut stream = stream.unwrap();
+    let send_messages = stream.send_all([content.clone(), vec![0; 500_000].into()]);
+    let drop_burst = async {
+        sleep(millis(2)).await;
+        network.set_cuts([(0, 1)]);
+        sleep(millis(4)).await;
+        network.set_cuts([]);
+    };
+    let receive_message = async {
+        let (_sender, mut stream) = receiver.accept().await.unwrap().stream.split();
+        let (start, mut lookahead_len) = (Instant::now(), 0);
+        assert_eq!(stream.receive_len(MAX_LEN).await, Ok(content.len()));
+        for offset in (0..content.len()).step_by(50_000) {
+            let part = stream.read_with_lookahead(50_000, |distance, bytes| {
+                assert!(bytes == &content[offset + distance..][..bytes.len()]);
+                assert!(start.elapsed() < millis(60), "the gap lasts a round trip of 180 ms");
+                lookahead_len += bytes.len();
+            });
+            assert!(part.await.unwrap() == content[offset..][..50_000]);
+        }
+        assert!((1_000_000..1_800_000).contains(&lookahead_len), "{lookahead_len}");
+    };
+    join3(send_messages, drop_burst, receive_message).await.0.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

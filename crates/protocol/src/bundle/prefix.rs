@@ -4,6 +4,7 @@ use std::{iter::Peekable, ops::Range, sync::OnceLock, vec};
 
 use bytes::BytesMut;
 use coreguard_coding::hash_many;
+use rangemap::RangeSet;
 
 use super::{Mappings, VerifiedBundle};
 use crate::{Hash, Package, Reason, Refusal};
@@ -13,9 +14,12 @@ use crate::{Hash, Package, Reason, Refusal};
 const MAX_BATCH_HASHED_LEN: usize = 1 << 20;
 
 /// A package and the bytes that follow it in its bundle, in the buffer that becomes the bundle.
+/// They may arrive in any order.
 pub struct BundlePrefix {
     pub(super) package: Package,
+    /// Zero outside `received`.
     pub(super) bytes: BytesMut,
+    received: RangeSet<usize>,
     /// The long extrinsics that are incomplete. `hasher` has absorbed the start of the first.
     long_extrinsics: Peekable<vec::IntoIter<(Range<usize>, Hash)>>,
     hasher: blake2b_simd::State,
@@ -30,6 +34,7 @@ impl BundlePrefix {
         let long_extrinsics: Vec<_> = locate_extrinsics(&package).filter(is_long).collect();
         Self {
             package,
+            received: std::iter::once(0..bytes.len()).collect(),
             bytes,
             long_extrinsics: long_extrinsics.into_iter().peekable(),
             hasher: create_hasher(),
@@ -37,16 +42,35 @@ impl BundlePrefix {
         }
     }
 
-    /// Returns the bytes so far. They are unverified.
+    /// Returns the unverified bytes up to the last that has arrived. Those in gaps are zero.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
 
-    /// Appends `part`. The caller bounds the total length.
-    pub fn append(&mut self, part: &[u8]) {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(part);
-        let end = self.bytes.len();
+    /// Writes `part` at `offset`, and returns the ranges that were missing. It changes no byte that
+    /// has arrived before. The caller bounds the end of `part`.
+    pub fn insert(&mut self, offset: usize, part: &[u8]) -> Vec<Range<usize>> {
+        let hashed_len = self.get_contiguous_len();
+        let gaps = Vec::from_iter(self.received.gaps(&(offset..offset + part.len())));
+        for gap in &gaps {
+            self.bytes.resize(self.bytes.len().max(gap.start), 0);
+            let new_bytes = &part[gap.start - offset..gap.end - offset];
+            match self.bytes.get_mut(gap.clone()) {
+                Some(zeros) => zeros.copy_from_slice(new_bytes),
+                None => self.bytes.extend_from_slice(new_bytes),
+            }
+            self.received.insert(gap.clone());
+        }
+        self.hash_long_extrinsics(hashed_len..self.get_contiguous_len());
+        gaps
+    }
+
+    /// Returns the number of bytes before the first gap.
+    fn get_contiguous_len(&self) -> usize {
+        self.received.first().map_or(0, |range| range.end)
+    }
+
+    fn hash_long_extrinsics(&mut self, Range { start, end }: Range<usize>) {
         while let Some((range, hash)) = self.long_extrinsics.peek().filter(|(r, _)| r.start < end) {
             self.hasher.update(&self.bytes[range.start.max(start)..range.end.min(end)]);
             if end < range.end {
@@ -60,9 +84,10 @@ impl BundlePrefix {
         }
     }
 
-    /// Checks that the extrinsics are complete and match their hashes. Only the first call hashes.
+    /// Checks that there is no gap, and that the extrinsics are complete and match their hashes.
+    /// Only the first call hashes.
     pub fn check_extrinsics(&self) -> Result<(), Reason> {
-        if self.bytes.len() < self.package.imports_offset() {
+        if self.received.len() > 1 || self.bytes.len() < self.package.imports_offset() {
             return Err(Reason::Malformed);
         }
         let short_extrinsics = locate_extrinsics(&self.package).filter(|entry| !is_long(entry));

@@ -34,7 +34,7 @@ pub const GET_SEGMENTS: u8 = 148;
 pub const SUBMIT_AND_WATCH: u8 = 200;
 /// `-> Work-Package Hash`, then `<- Status` until `Available` or `Refused`.
 pub const WATCH_PACKAGE: u8 = 201;
-/// `-> Work-Package Hash ++ Offset`, then `<- Bundle Part` for the rest of a chained share.
+/// `-> Work-Package Hash ++ Received Length`, then `<- Bundle Part` for the rest of a chained share.
 pub const RESUME_SHARE: u8 = 202;
 /// `-> Work-Package Hash`, then any number of `-> GroupUpdate`, between co-guarantors.
 pub const UPDATE_GROUP: u8 = 203;

@@ -108,11 +108,12 @@ pub struct SharePlan {
 /// What follows the package in CE 244.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ShareRoute {
-    /// The lead's bytes, in messages of at most 64 KiB.
+    /// The lead's bytes in the order of their arrival. Each message is a *bundle part*: an offset in
+    /// the bundle as `u32`, and at most 64 KiB.
     Direct,
     /// The same, and the acceptor forwards them to the third guarantor (CE 245).
     ChainMiddle,
-    /// The growing length of the bundle at the lead, as `u32`. The third guarantor sends the bytes.
+    /// The growing number of the bundle's bytes at the lead, as `u32`. The third guarantor sends the bytes.
     ChainEnd,
 }
 

@@ -90,11 +90,28 @@ fn extrinsics_of_any_length_are_checked_however_they_arrive() {
     {
         let (package, bundle) = build_bundle(Program::Compute, &vec![7; extrinsic_len], 1, |_| ());
         let package = Package::new(package).unwrap();
-        let receive = |bundle: &[u8]| {
+        let receive_parts = |bundle: &[u8], is_delayed: fn(usize) -> bool, is_lost: bool| {
             let mut prefix = BundlePrefix::new(package.clone());
-            bundle[package.encoded().len()..].chunks(part_len).for_each(|part| prefix.append(part));
+            for (index, part) in bundle.chunks(part_len).enumerate() {
+                if !is_delayed(index) {
+                    prefix.insert(index * part_len, part);
+                }
+            }
+            if !is_lost {
+                prefix.insert(0, bundle);
+                assert_eq!(prefix.insert(0, &vec![1; bundle.len()]), []);
+            }
             prefix.verify(Mappings::new()).map_err(|refusal| refusal.reason)
         };
+        let receive = |bundle: &[u8]| {
+            let result = receive_parts(bundle, |_| false, true);
+            let reordered = receive_parts(bundle, |index| index % 3 != 2, false);
+            assert_eq!(reordered.as_ref().err(), result.as_ref().err());
+            assert!(reordered.iter().all(|verified| verified.encoded() == bundle));
+            result
+        };
+        let with_gaps = receive_parts(&bundle, |index| index % 3 == 0, true);
+        assert_eq!(with_gaps.unwrap_err(), Reason::Malformed);
         assert_eq!(receive(&bundle).unwrap().encoded(), &bundle);
         let last_index = package.imports_offset() - 1;
         assert_eq!(receive(&bundle[..last_index]).unwrap_err(), Reason::Malformed);
@@ -114,7 +131,7 @@ fn proven_imports_complete_any_valid_prefix_and_are_not_copied_for_the_first() {
         Package::new(build_bundle(Program::Compute, b"extrinsic", 1, repeat_import).0).unwrap();
     let receive = |extrinsic: &[u8]| {
         let mut prefix = BundlePrefix::new(package.clone());
-        prefix.append(extrinsic);
+        prefix.insert(package.encoded().len(), extrinsic);
         prefix
     };
     let exports = Exports::new(EXPORTED_SEGMENTS.concat().into()).unwrap();

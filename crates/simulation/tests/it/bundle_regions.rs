@@ -8,10 +8,11 @@ use coreguard_client::{PackageBuilder, SubmitEvent, SubmitOptions};
 use coreguard_node::ImportPath;
 use coreguard_protocol::SegmentTreeRoot;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, simulate};
+use futures::future::join;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -29,6 +30,8 @@ struct Placement {
 #[derive(Clone, Copy, Debug)]
 enum Load {
     Extrinsic,
+    /// The builder's packets are dropped for 4 ms, early in its upload.
+    ExtrinsicWithBurstLoss,
     Imports(ImportPath),
 }
 
@@ -61,7 +64,7 @@ fn measure_arrivals(seed: u64, placement: Placement, load: Load) -> Vec<u128> {
         cluster.restart(cluster.list_hosts()).await;
         assert!(cluster.wait_until_signing(3).await);
         let work = match load {
-            Load::Extrinsic => build_work(cluster, 12_000_000),
+            Load::Extrinsic | Load::ExtrinsicWithBurstLoss => build_work(cluster, 12_000_000),
             Load::Imports(_) => {
                 let exports = PackageBuilder::compute(1).export_count(IMPORT_COUNT.into());
                 let exporter = cluster.prepare(1, exports);
@@ -79,7 +82,16 @@ fn measure_arrivals(seed: u64, placement: Placement, load: Load) -> Vec<u128> {
             cluster.get_host(host).behavior.lock().on_refine =
                 Some(Arc::new(move || arrivals.lock().push(start.elapsed().as_millis())));
         }
-        client.submit(&package.signed, SubmitOptions::default()).await.unwrap();
+        let drop_burst = async {
+            if let Load::ExtrinsicWithBurstLoss = load {
+                sleep(Duration::from_millis(10)).await;
+                let builder = *cluster.list_clients().end();
+                cluster.network.set_cuts(cluster.list_hosts().map(|host| (builder, host)));
+                sleep(Duration::from_millis(4)).await;
+                cluster.network.set_cuts([]);
+            }
+        };
+        join(client.submit(&package.signed, SubmitOptions::default()), drop_burst).await.0.unwrap();
         arrivals.lock().clone()
     });
     assert_eq!(outcome.violations, []);
@@ -123,6 +135,14 @@ fn builder_uploads_to_the_nearest_guarantor() {
         let arrivals = measure_arrivals(seed, placement, Load::Extrinsic);
         assert!(arrivals[0] < 250, "seed {seed}: {arrivals:?}");
     }
+}
+
+#[test]
+fn lead_forwards_past_a_gap_in_the_upload() {
+    // The retransmission takes 130 ms, and the two further hops 25 ms each.
+    let placement = Placement { builder: 1, guarantors: [2; 3], exporters: [0; 3] };
+    let arrivals = measure_arrivals(0, placement, Load::ExtrinsicWithBurstLoss);
+    assert!(arrivals[1] < arrivals[0] + 45 && arrivals[2] < arrivals[1] + 45, "{arrivals:?}");
 }
 
 #[test]

@@ -35,7 +35,9 @@ impl Fault {
                     Some(Box::new(move |context, message| {
                         match (context.kind, context.is_initiator, context.message_index) {
                             (kind::COPY_IMPORTS, false, 0) | (kind::FORWARD_SHARE, true, 20) => {
-                                matches!(self, Self::Lying).then(|| vec![1; message.len()].into())
+                                // The first bytes of a part are its offset.
+                                let altered = [&message[..4], &vec![1; message.len() - 4]].concat();
+                                matches!(self, Self::Lying).then(|| altered.into())
                             }
                             (kind::SHARE_PACKAGE, false, _) | (kind::UPDATE_GROUP, true, _) => None,
                             _ => Some(message),

@@ -38,33 +38,6 @@ pub type ChainedParts = mpsc::Receiver<Option<Bytes>>;
 /// The lead's reader for the end of a chain. The lock admits one request at a time.
 pub type DirectReader = Mutex<BundleReader>;
 
-/// The offset of one of two streams that deliver the same bytes to `writer`.
-struct Cursor<'a> {
-    writer: &'a BundleWriter<'a>,
-    offset: usize,
-}
-
-impl<'a> Cursor<'a> {
-    fn new(writer: &'a BundleWriter<'a>) -> Self {
-        Self { writer, offset: writer.len() }
-    }
-
-    /// Returns whether `part` had bytes that the other stream has not delivered.
-    fn append(&mut self, part: &[u8]) -> Result<bool, Reason> {
-        let new_bytes = part.get(self.writer.len() - self.offset..).unwrap_or_default();
-        self.offset += part.len();
-        self.writer.append(new_bytes)?;
-        Ok(!new_bytes.is_empty())
-    }
-
-    async fn append_all(mut self, mut receiver: ReceiveHalf) -> Result<(), RequestError> {
-        while let Some(part) = receive_part(&mut receiver).await? {
-            self.append(&part)?;
-        }
-        Ok(())
-    }
-}
-
 impl BundleTransfer {
     /// Sends the bytes of `reader`, which come from `lead`, to the end of the chain, in the background.
     pub(super) fn spawn_forwarding(
@@ -120,12 +93,12 @@ impl BundleTransfer {
         Ok(())
     }
 
-    /// Sends `receiver`, the end of a chain, the bytes from `offset` on.
+    /// Sends `receiver`, the end of a chain, the bytes from `position` on.
     pub(super) async fn send_remaining_parts(
         &self,
         job: &Job,
         receiver: ValIndex,
-        offset: usize,
+        position: usize,
         sender: &mut SendHalf,
     ) -> Result<(), RequestError> {
         let direct =
@@ -133,7 +106,7 @@ impl BundleTransfer {
         let direct = direct.ok_or(Reason::NotFound)?;
         let send = async {
             let mut reader = direct.lock().await;
-            reader.offset = offset;
+            reader.position = position;
             // It passes the share to the middle, which may read everything and forward nothing.
             self.send_parts(sender, reader.clone(), TrafficClass::Critical).await
         };
@@ -149,7 +122,7 @@ impl BundleTransfer {
         lens: &mut ReceiveHalf,
     ) -> Result<(), RequestError> {
         let (middle, start_len) = (get_third(job, lead), writer.len());
-        let mut chained = Box::pin(receive_from_middle(job, middle, Cursor::new(writer)));
+        let mut chained = Box::pin(receive_from_middle(job, middle, writer));
         // Covers the detour, and a retransmission on each of its hops.
         let mut interval = CHAIN_CHECK_INTERVAL
             + 2 * (self.get_round_trip(job, lead) + self.get_round_trip(job, middle));
@@ -157,12 +130,10 @@ impl BundleTransfer {
             loop {
                 wait_for_lag(writer, lens, interval).await;
                 interval *= 2;
-                let mut cursor = Cursor::new(writer);
-                let mut direct = self.resume_share(job, lead, cursor.offset).await?;
+                let mut direct = self.resume_share(job, lead, writer.len()).await?;
                 for _ in 0..MAX_PROBED_PART_COUNT {
-                    let part = receive_part(&mut direct).await?;
-                    if part.map_or(Ok(true), |part| cursor.append(&part))? {
-                        return Ok::<_, RequestError>((cursor, direct));
+                    if writer.receive_part(&mut direct).await? != Some(false) {
+                        return Ok::<_, RequestError>(direct);
                     }
                 }
             }
@@ -174,9 +145,9 @@ impl BundleTransfer {
         };
         match overtaken {
             None => self.receive_from_lead(job, lead, writer).await,
-            Some(Ok((cursor, direct))) => {
+            Some(Ok(mut direct)) => {
                 drop(chained);
-                cursor.append_all(direct).await
+                writer.receive_parts(&mut direct).await
             }
             // The lead may have died after it sent everything to the middle.
             Some(Err(_)) if writer.len() > start_len => Ok(chained.await?),
@@ -191,18 +162,18 @@ impl BundleTransfer {
         lead: ValIndex,
         writer: &BundleWriter<'_>,
     ) -> Result<(), RequestError> {
-        let direct = self.resume_share(job, lead, writer.len()).await?;
-        Cursor::new(writer).append_all(direct).await
+        writer.receive_parts(&mut self.resume_share(job, lead, writer.len()).await?).await
     }
 
     async fn resume_share(
         &self,
         job: &Job,
         lead: ValIndex,
-        offset: usize,
+        position: usize,
     ) -> Result<ReceiveHalf, RequestError> {
-        tracing::debug!(lead, offset, "asking the lead for the rest of a chained share");
-        let (peer, request) = (job.assignment.get_peer(lead), (job.package.hash(), offset as u32));
+        tracing::debug!(lead, position, "asking the lead for the rest of a chained share");
+        let (peer, request) =
+            (job.assignment.get_peer(lead), (job.package.hash(), position as u32));
         let replies =
             start_call::<ResumeShare>(&self.endpoint, &peer, TrafficClass::Critical, &request);
         Ok(replies.await?.into_receiver())
@@ -231,14 +202,14 @@ pub async fn announce_lens(
 async fn receive_from_middle(
     job: &Job,
     middle: ValIndex,
-    mut cursor: Cursor<'_>,
+    writer: &BundleWriter<'_>,
 ) -> Result<(), Reason> {
     let (by_sender, mut parts) = (&job.assembly.chained_parts, None);
     drop(by_sender.subscribe().wait_for(|by_sender| by_sender.contains_key(&middle)).await);
     by_sender.send_modify(|by_sender| parts = by_sender.remove(&middle));
     let mut parts = parts.ok_or(Reason::Timeout)?;
     while let Some(part) = parts.recv().await.ok_or(Reason::Timeout)? {
-        cursor.append(&part)?;
+        writer.insert_part(part)?;
     }
     Ok(())
 }

@@ -67,18 +67,17 @@ impl BundleTransfer {
         job: &Job,
         request: &mut Request,
         next_lead: Stream,
-        mut received: BundleReader,
+        received: BundleReader,
     ) -> Result<(), RequestError> {
         let Request { peer, sender: builder_sender, receiver: builder_receiver, .. } = request;
         let (mut sender, receiver) = next_lead.split();
         let forward_extrinsics = async {
             let memory = self.reserve_memory(job, *peer).await?;
-            let mut remaining_len = job.package.extrinsics_len();
-            sender.begin_message(remaining_len).await?;
-            // The reader fails after its last byte, because its writer is gone.
-            while let Ok(Some(part)) = received.read_part().await {
-                remaining_len -= part.len();
-                sender.write(part).await?;
+            let mut remaining_len = builder_receiver.get_remaining_len();
+            sender.begin_message(job.package.extrinsics_len()).await?;
+            let read_end = job.package.imports_offset() - remaining_len;
+            for offset in (job.package.encoded().len()..read_end).step_by(PART_LEN) {
+                sender.write(received.copy_bytes(offset..read_end.min(offset + PART_LEN))).await?;
             }
             drop((received, memory));
             while remaining_len > 0 {

@@ -9,11 +9,7 @@ use coreguard_protocol::{
 };
 use tokio::time::timeout;
 
-use super::{
-    BundleTransfer,
-    buffer::{BundleWriter, receive_part},
-    source::ImportOrigin,
-};
+use super::{BundleTransfer, buffer::BundleWriter, source::ImportOrigin};
 use crate::{Milestone, guarantor::handle::Job, request::RequestError, timing::MESSAGE_TIMEOUT};
 
 impl BundleTransfer {
@@ -29,7 +25,7 @@ impl BundleTransfer {
         let origin = ImportOrigin::Source { claimed_mappings: Some(claimed_mappings) };
         let (writer, completion) = self.open_source(job, origin);
         let receive_message = async {
-            writer.append(&start[writer.len()..])?;
+            writer.insert(0, start)?;
             writer.append_from(receiver, bundle_len - start.len()).await?;
             timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??;
             job.record(Milestone::Received);
@@ -61,9 +57,7 @@ impl BundleTransfer {
             if route == ShareRoute::ChainEnd {
                 self.receive_through_chain(job, lead, &writer, receiver).await?;
             } else {
-                while let Some(part) = receive_part(receiver).await? {
-                    writer.append(&part)?;
-                }
+                writer.receive_parts(receiver).await?;
             }
             job.record(Milestone::Received);
             Ok(())

@@ -95,9 +95,9 @@ impl Guarantor {
         &self,
         mut call: Call<'_, ResumeShare>,
     ) -> Result<(), RequestError> {
-        let ((package_hash, offset), request) = (call.receive().await?, call.request);
+        let ((package_hash, position), request) = (call.receive().await?, call.request);
         let (job, end) = self.jobs.find_shared_job(package_hash, request.peer).await?;
-        self.bundles.send_remaining_parts(&job, end, offset as usize, &mut request.sender).await
+        self.bundles.send_remaining_parts(&job, end, position as usize, &mut request.sender).await
     }
 
     /// Serves CE 246.
