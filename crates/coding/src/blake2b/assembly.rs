@@ -1,7 +1,8 @@
 //! Blake2b's round in assembly, for one AVX2 vector and for two interleaved AVX-512 vectors.
 //!
 //! In both cases the working state fills all vector registers. The compiler then spills about a
-//! third of its values, whereas these instructions need one temporary at most.
+//! third of its values, whereas these instructions need one temporary at most. The first and the
+//! last half round are left to the compiler, which removes their constant and unused values.
 
 use std::arch::asm;
 
@@ -101,7 +102,8 @@ static ROTATION_MASKS: RotationMasks = {
     RotationMasks([by_16, by_16, by_24, by_24])
 };
 
-/// Applies round `ROUND` to the working state `v`. Message words beyond `block` are zero.
+/// Applies round `ROUND` to the working state `v`, without the columns of round 0 and the diagonals
+/// of round 11. Message words beyond `block` are zero.
 #[inline]
 #[target_feature(enable = "avx2")]
 pub fn apply_avx2_round<const ROUND: usize, const WORD_COUNT: usize>(
@@ -113,8 +115,13 @@ pub fn apply_avx2_round<const ROUND: usize, const WORD_COUNT: usize>(
     // masks.
     unsafe {
         asm!(
+            ".if {round} > 0",
             mix_avx2!(0: 0 4 8 12, 2: 1 5 9 13, 4: 2 6 10 14, 6: 3 7 11 15),
+            ".endif",
+            ".if {round} < 11",
             mix_avx2!(14: 3 4 9 14, 8: 0 5 10 15, 10: 1 6 11 12, 12: 2 7 8 13),
+            ".endif",
+            round = const ROUND,
             sigma = const pack_indices(&SIGMA[ROUND]),
             word_count = const WORD_COUNT,
             word_len = const size_of::<Avx2>(),
@@ -142,14 +149,19 @@ pub fn apply_avx512_round<const ROUND: usize, const WORD_COUNT: usize>(
     macro_rules! run_on_registers {
         ($($word:literal $low:tt $high:tt)*) => {
             asm!(
+                ".if {round} > 0",
                 mix_avx512!(
                     [0: 0 4 8 12, 2: 1 5 9 13, 4: 2 6 10 14, 6: 3 7 11 15]
                     [0: 16 20 24 28, 2: 17 21 25 29, 4: 18 22 26 30, 6: 19 23 27 31]
                 ),
+                ".endif",
+                ".if {round} < 11",
                 mix_avx512!(
                     [8: 0 5 10 15, 10: 1 6 11 12, 12: 2 7 8 13, 14: 3 4 9 14]
                     [8: 16 21 26 31, 10: 17 22 27 28, 12: 18 23 24 29, 14: 19 20 25 30]
                 ),
+                ".endif",
+                round = const ROUND,
                 sigma = const pack_indices(&SIGMA[ROUND]),
                 word_count = const WORD_COUNT,
                 word_len = const size_of::<Pair<Avx512>>(),

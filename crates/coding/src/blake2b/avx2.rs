@@ -4,7 +4,7 @@
 use std::arch::x86_64::*;
 
 use super::assembly::apply_avx2_round;
-use super::lanes::{Block, Lanes};
+use super::lanes::{Lanes, Quad};
 use super::{Prefix, TreeStep, kernel, tree};
 use crate::Hash;
 
@@ -45,21 +45,14 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
+    unsafe fn load_quads<'a>(get_quad: impl Fn(usize) -> &'a Quad) -> [Self; 4] {
         unsafe {
-            let mut words = [Self::splat(0); 16];
-            for quarter in 0..4 {
-                let mut rows = [_mm256_setzero_si256(); 4];
-                for lane in 0..4 {
-                    // SAFETY: the slice has at least 32 bytes.
-                    rows[lane] = _mm256_loadu_si256(blocks[lane][32 * quarter..].as_ptr().cast());
-                }
-                let columns = transpose_words(rows);
-                for index in 0..4 {
-                    words[4 * quarter + index] = Self(columns[index]);
-                }
+            let mut rows = [_mm256_setzero_si256(); 4];
+            for lane in 0..4 {
+                // SAFETY: a quad has 32 bytes.
+                rows[lane] = _mm256_loadu_si256(get_quad(lane).as_ptr().cast());
             }
-            words
+            transpose_words(rows).map(Self)
         }
     }
 
@@ -85,6 +78,11 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        unsafe { Self(_mm256_and_si256(self.0, other.0)) }
+    }
+
+    #[inline(always)]
     fn rotate_right<const BITS: i32>(self) -> Self {
         // The compiler turns a rotation by whole bytes into one shuffle.
         unsafe {
@@ -105,7 +103,9 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn apply_rounds<const WORD_COUNT: usize>(v: &mut [Self; 16], block: &[Self; WORD_COUNT]) {
+        kernel::mix_columns(v, block, &kernel::SIGMA[0]);
         kernel::unroll_rounds!(ROUND => unsafe { apply_avx2_round::<ROUND, WORD_COUNT>(v, block) });
+        kernel::mix_diagonals(v, block, &kernel::SIGMA[11]);
     }
 }
 

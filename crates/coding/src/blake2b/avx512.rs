@@ -4,11 +4,14 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::assembly::apply_avx512_round;
-use super::lanes::{Block, Lanes, Pair};
+use super::lanes::{Lanes, Pair, Quad};
 use super::{Prefix, TreeStep, kernel, tree};
 use crate::Hash;
 
 pub const LANE_COUNT: usize = Pair::<Avx512>::COUNT;
+/// Shuffle controls that select the even or the odd 128-bit parts of both operands.
+const EVEN_PARTS: i32 = 0x88;
+const ODD_PARTS: i32 = 0xdd;
 
 /// Hashes up to [`LANE_COUNT`] inputs.
 #[target_feature(enable = "avx512f,avx512bw")]
@@ -51,18 +54,24 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
+    unsafe fn load_quads<'a>(get_quad: impl Fn(usize) -> &'a Quad) -> [Self; 4] {
         unsafe {
-            let mut words = [Self::splat(0); 16];
-            for (half, words) in words.as_chunks_mut().0.iter_mut().enumerate() {
-                for lane in 0..8 {
-                    // SAFETY: the slice has at least 64 bytes.
-                    words[lane] =
-                        Self(_mm512_loadu_si512(blocks[lane][64 * half..].as_ptr().cast()));
-                }
-                *words = transpose_words(*words);
+            let mut rows = [_mm512_setzero_si512(); 4];
+            for (row, lane) in rows.iter_mut().zip([0, 1, 4, 5]) {
+                // SAFETY: a quad has 32 bytes.
+                let low = _mm256_loadu_si256(get_quad(lane).as_ptr().cast());
+                let high = _mm256_loadu_si256(get_quad(lane + 2).as_ptr().cast());
+                *row = _mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high);
             }
-            words
+            let [a, b, c, d] = rows;
+            let (even_ab, odd_ab) = (_mm512_unpacklo_epi64(a, b), _mm512_unpackhi_epi64(a, b));
+            let (even_cd, odd_cd) = (_mm512_unpacklo_epi64(c, d), _mm512_unpackhi_epi64(c, d));
+            [
+                Self(_mm512_shuffle_i64x2::<EVEN_PARTS>(even_ab, even_cd)),
+                Self(_mm512_shuffle_i64x2::<EVEN_PARTS>(odd_ab, odd_cd)),
+                Self(_mm512_shuffle_i64x2::<ODD_PARTS>(even_ab, even_cd)),
+                Self(_mm512_shuffle_i64x2::<ODD_PARTS>(odd_ab, odd_cd)),
+            ]
         }
     }
 
@@ -106,6 +115,11 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        unsafe { Self(_mm512_and_si512(self.0, other.0)) }
+    }
+
+    #[inline(always)]
     fn rotate_right<const BITS: i32>(self) -> Self {
         unsafe { Self(_mm512_ror_epi64::<BITS>(self.0)) }
     }
@@ -139,7 +153,9 @@ impl Lanes for Avx512 {
         v: &mut [Pair<Self>; 16],
         block: &[Pair<Self>; WORD_COUNT],
     ) {
+        kernel::mix_columns(v, block, &kernel::SIGMA[0]);
         kernel::unroll_rounds!(ROUND => unsafe { apply_avx512_round::<ROUND, WORD_COUNT>(v, block) });
+        kernel::mix_diagonals(v, block, &kernel::SIGMA[11]);
     }
 }
 
@@ -172,14 +188,13 @@ fn transpose_words(rows: [Avx512; 8]) -> [Avx512; 8] {
         pairs[i] = Avx512(_mm512_unpacklo_epi64(rows[i].0, rows[i + 1].0));
         pairs[i + 1] = Avx512(_mm512_unpackhi_epi64(rows[i].0, rows[i + 1].0));
     }
-    // 0x88 selects the even 128-bit lanes of both operands, and 0xdd the odd ones.
     for i in [0, 1, 4, 5] {
-        quads[i] = Avx512(_mm512_shuffle_i64x2::<0x88>(pairs[i].0, pairs[i + 2].0));
-        quads[i + 2] = Avx512(_mm512_shuffle_i64x2::<0xdd>(pairs[i].0, pairs[i + 2].0));
+        quads[i] = Avx512(_mm512_shuffle_i64x2::<EVEN_PARTS>(pairs[i].0, pairs[i + 2].0));
+        quads[i + 2] = Avx512(_mm512_shuffle_i64x2::<ODD_PARTS>(pairs[i].0, pairs[i + 2].0));
     }
     for i in [0, 1, 2, 3] {
-        columns[i] = Avx512(_mm512_shuffle_i64x2::<0x88>(quads[i].0, quads[i + 4].0));
-        columns[i + 4] = Avx512(_mm512_shuffle_i64x2::<0xdd>(quads[i].0, quads[i + 4].0));
+        columns[i] = Avx512(_mm512_shuffle_i64x2::<EVEN_PARTS>(quads[i].0, quads[i + 4].0));
+        columns[i + 4] = Avx512(_mm512_shuffle_i64x2::<ODD_PARTS>(quads[i].0, quads[i + 4].0));
     }
     columns
 }

@@ -37,7 +37,7 @@ pub const SIGMA: [[u8; 16]; 12] = [
 ];
 
 /// The hardware does not prefetch 16 interleaved streams across page boundaries.
-const PREFETCH_DISTANCE: usize = 2 * BLOCK_LEN;
+pub const PREFETCH_DISTANCE: usize = 2 * BLOCK_LEN;
 
 /// Evaluates `$body` with the constant `$round` set to each round's index.
 macro_rules! unroll_rounds {
@@ -100,7 +100,7 @@ pub unsafe fn hash_batch<L: Lanes>(prefix: Prefix, inputs: &[&[u8]], digests: &m
 /// Loads the block at `start` of each message `header ++ input`, with zeros for the header.
 /// Every message has at least `min_len` bytes.
 #[inline(always)]
-pub unsafe fn load_message<L: Lanes>(
+unsafe fn load_message<L: Lanes>(
     inputs: &[&[u8]; MAX_LANE_COUNT],
     header_len: usize,
     start: usize,
@@ -178,11 +178,23 @@ pub fn apply_rounds<L: Lanes>(v: &mut [L; 16], block: &[L]) {
 
 #[inline(always)]
 fn apply_round<L: Lanes>(v: &mut [L; 16], block: &[L], sigma: &[u8; 16]) {
+    mix_columns(v, block, sigma);
+    mix_diagonals(v, block, sigma);
+}
+
+/// The first half of a round.
+#[inline(always)]
+pub fn mix_columns<L: Lanes>(v: &mut [L; 16], block: &[L], sigma: &[u8; 16]) {
     const COLUMNS: [[usize; 4]; 4] = [[0, 4, 8, 12], [1, 5, 9, 13], [2, 6, 10, 14], [3, 7, 11, 15]];
-    const DIAGONALS: [[usize; 4]; 4] =
-        [[0, 5, 10, 15], [1, 6, 11, 12], [2, 7, 8, 13], [3, 4, 9, 14]];
     mix_words::<L, 32, 24>(v, COLUMNS, block, &sigma[0..]);
     mix_words::<L, 16, 63>(v, COLUMNS, block, &sigma[1..]);
+}
+
+/// The second half of a round.
+#[inline(always)]
+pub fn mix_diagonals<L: Lanes>(v: &mut [L; 16], block: &[L], sigma: &[u8; 16]) {
+    const DIAGONALS: [[usize; 4]; 4] =
+        [[0, 5, 10, 15], [1, 6, 11, 12], [2, 7, 8, 13], [3, 4, 9, 14]];
     mix_words::<L, 32, 24>(v, DIAGONALS, block, &sigma[8..]);
     mix_words::<L, 16, 63>(v, DIAGONALS, block, &sigma[9..]);
 }

@@ -10,7 +10,11 @@ pub const BLOCK_LEN: usize = 128;
 pub const MAX_LANE_COUNT: usize = 16;
 pub const ZERO_BLOCK: Block = [0; BLOCK_LEN];
 
+pub const QUAD_LEN: usize = 32;
+
 pub type Block = [u8; BLOCK_LEN];
+/// Four words: a digest, or a quarter of a block.
+pub type Quad = [u8; QUAD_LEN];
 
 /// `COUNT` independent 64-bit words.
 ///
@@ -25,8 +29,21 @@ pub trait Lanes: Copy {
     /// Loads `words[..COUNT]`.
     unsafe fn load(words: &[u64]) -> Self;
 
-    /// Loads `blocks[i]` into lane `i` as little-endian words.
-    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16];
+    /// Loads `get_quad(i)` into lane `i` as little-endian words.
+    unsafe fn load_quads<'a>(get_quad: impl Fn(usize) -> &'a Quad) -> [Self; 4];
+
+    /// As [`Self::load_quads`], for `blocks[i]`.
+    #[inline(always)]
+    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
+        // SAFETY: the caller guarantees the CPU features.
+        unsafe {
+            let mut words = [[Self::splat(0); 4]; 4];
+            for index in 0..4 {
+                words[index] = Self::load_quads(|lane| &blocks[lane].as_chunks().0[index]);
+            }
+            words.as_flattened().try_into().expect("a block has four quads")
+        }
+    }
 
     /// Loads bytes `offset..offset + BLOCK_LEN` of `inputs[i]` into lane `i`, with zeros for the
     /// bytes outside an input. `offset` is above `-BLOCK_LEN`.
@@ -51,6 +68,8 @@ pub trait Lanes: Copy {
     fn add(self, other: Self) -> Self;
 
     fn xor(self, other: Self) -> Self;
+
+    fn and(self, other: Self) -> Self;
 
     /// `BITS` is 16, 24, 32 or 63.
     fn rotate_right<const BITS: i32>(self) -> Self;
@@ -98,9 +117,9 @@ impl Lanes for u64 {
     }
 
     #[inline(always)]
-    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
-        let mut words = [0; 16];
-        for (word, bytes) in words.iter_mut().zip(blocks[0].as_chunks().0) {
+    unsafe fn load_quads<'a>(get_quad: impl Fn(usize) -> &'a Quad) -> [Self; 4] {
+        let mut words = [0; 4];
+        for (word, bytes) in words.iter_mut().zip(get_quad(0).as_chunks().0) {
             *word = u64::from_le_bytes(*bytes);
         }
         words
@@ -119,6 +138,11 @@ impl Lanes for u64 {
     #[inline(always)]
     fn xor(self, other: Self) -> Self {
         self ^ other
+    }
+
+    #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        self & other
     }
 
     #[inline(always)]
@@ -160,9 +184,11 @@ impl<L: Lanes> Lanes for Pair<L> {
     }
 
     #[inline(always)]
-    unsafe fn load_blocks(blocks: &[&Block]) -> [Self; 16] {
+    unsafe fn load_quads<'a>(get_quad: impl Fn(usize) -> &'a Quad) -> [Self; 4] {
         // SAFETY: `Pair<L>` requires the features of `L`.
-        unsafe { zip_words(L::load_blocks(blocks), L::load_blocks(&blocks[L::COUNT..])) }
+        unsafe {
+            zip_words(L::load_quads(&get_quad), L::load_quads(|lane| get_quad(L::COUNT + lane)))
+        }
     }
 
     #[inline(always)]
@@ -188,6 +214,11 @@ impl<L: Lanes> Lanes for Pair<L> {
     #[inline(always)]
     fn xor(self, other: Self) -> Self {
         Self(self.0.xor(other.0), self.1.xor(other.1))
+    }
+
+    #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        Self(self.0.and(other.0), self.1.and(other.1))
     }
 
     #[inline(always)]
@@ -218,9 +249,9 @@ impl<L: Lanes> Lanes for Pair<L> {
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn zip_words<L: Lanes>(low: [L; 16], high: [L; 16]) -> [Pair<L>; 16] {
-    let mut words = [Pair(low[0], high[0]); 16];
-    for index in 1..16 {
+fn zip_words<L: Lanes, const N: usize>(low: [L; N], high: [L; N]) -> [Pair<L>; N] {
+    let mut words = [Pair(low[0], high[0]); N];
+    for index in 1..N {
         words[index] = Pair(low[index], high[index]);
     }
     words

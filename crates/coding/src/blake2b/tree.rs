@@ -1,13 +1,16 @@
-//! Hashes one Merkle tree per lane. Digests stay in their lanes from one level to the next, and
-//! the leaves are transposed once, in whole blocks.
+//! Hashes one Merkle tree per lane. Digests stay in their lanes from one level to the next.
+//!
+//! A vector store costs as much as four instructions of a round, so each word of a message is
+//! stored once, into a block that is reused.
 //!
 //! # Safety
 //! Every `unsafe` function here requires the CPU features of its `L`, and nothing else.
 #![allow(unsafe_op_in_unsafe_fn, reason = "callers and callees share that one requirement")]
 
 use super::NODE_PREFIX;
-use super::kernel::{compress, initialize_state, load_message, splat_counter, truncate_state};
-use super::lanes::{BLOCK_LEN, Lanes, MAX_LANE_COUNT};
+use super::kernel::{PREFETCH_DISTANCE, compress, initialize_state, splat_counter, truncate_state};
+use super::lanes::{BLOCK_LEN, Lanes, MAX_LANE_COUNT, QUAD_LEN};
+use crate::simd::prefetch_bytes;
 use crate::{HASH_LEN, Hash, ZERO_HASH};
 
 const WORD_LEN: usize = 8;
@@ -26,112 +29,108 @@ pub(crate) struct TreeStep {
 /// Runs `program` on up to `L::COUNT` trees of equal length.
 #[inline(always)]
 pub unsafe fn hash_trees<L: Lanes>(trees: &[&[u8]], program: &[TreeStep], roots: &mut [Hash]) {
-    let zero = L::splat(0);
-    let mut leaves = LeafReader::<L>::new(trees);
-    let mut stack: Vec<[L; 4]> = Vec::with_capacity(16);
-    for step in program {
-        let children_start = stack.len() - step.digest_count;
-        let children = &stack[children_start..];
-        let len = NODE_PREFIX.len() + step.digest_count * HASH_LEN + step.leaves_len;
-        let mut state = initialize_state::<L>();
+    let lane_trees = std::array::from_fn(|lane| trees[lane.min(trees.len() - 1)]);
+    // The tree is balanced, and the stack holds at most one digest per level.
+    let mut stack = vec![[L::splat(0); 4]; program.len().ilog2() as usize + 2];
+    let (mut block, mut stack_len, mut offset) = ([L::splat(0); 16], 0, 0);
+    for &TreeStep { digest_count, leaves_len } in program {
+        stack_len -= digest_count;
+        let mut message = MessageReader {
+            digests: &stack[stack_len..][..digest_count],
+            trees: &lane_trees,
+            offset,
+            end: offset + leaves_len,
+            carry: L::splat(u32::from_le_bytes(NODE_PREFIX).into()),
+        };
+        let len = NODE_PREFIX.len() + digest_count * HASH_LEN + leaves_len;
         if len <= LEAF_PAIR_WORD_COUNT * WORD_LEN {
-            compress_short::<L, LEAF_PAIR_WORD_COUNT>(&mut state, children, &mut leaves, len);
-        } else if len <= NODE_WORD_COUNT * WORD_LEN {
-            compress_short::<L, NODE_WORD_COUNT>(&mut state, children, &mut leaves, len);
+            stack[stack_len] = hash_short::<L, LEAF_PAIR_WORD_COUNT>(&mut message, &mut block, len);
+        } else if len <= NODE_PREFIX.len() + 2 * HASH_LEN {
+            stack[stack_len] = hash_short::<L, NODE_WORD_COUNT>(&mut message, &mut block, len);
         } else {
+            let mut state = initialize_state::<L>();
             for start in (0..len).step_by(BLOCK_LEN) {
-                let (mut block, block_len) = ([zero; 16], BLOCK_LEN.min(len - start));
-                match start {
-                    0 => start_message(&mut block, children, &mut leaves, block_len),
-                    _ => leaves.read_words(&mut block, block_len),
-                }
                 let (counter, final_flag) = splat_counter(start + BLOCK_LEN, len);
+                message.read_words(&mut block);
                 compress(&mut state, &block, counter, final_flag);
             }
+            stack[stack_len] = truncate_state(&state);
         }
-        stack.truncate(children_start);
-        stack.push(truncate_state(&state));
+        (stack_len, offset) = (stack_len + 1, offset + leaves_len);
     }
     let mut lane_roots = [ZERO_HASH; MAX_LANE_COUNT];
     L::store_digests(stack[0], &mut lane_roots);
     roots.copy_from_slice(&lane_roots[..trees.len()]);
 }
 
-/// Compresses a whole message of `len` bytes, which fit in `WORD_COUNT` words.
+/// Returns the digest of a `message` of `len` bytes, which one `read_words` of `WORD_COUNT` returns.
 #[inline(always)]
-unsafe fn compress_short<L: Lanes, const WORD_COUNT: usize>(
-    state: &mut [L; 8],
-    children: &[[L; 4]],
-    leaves: &mut LeafReader<L>,
+unsafe fn hash_short<L: Lanes, const WORD_COUNT: usize>(
+    message: &mut MessageReader<L>,
+    block: &mut [L; 16],
     len: usize,
-) {
-    let mut block = [L::splat(0); WORD_COUNT];
-    start_message(&mut block, children, leaves, len);
-    compress(state, &block, L::splat(len as u64), L::splat(u64::MAX));
+) -> [L; 4] {
+    let block = block.first_chunk_mut::<WORD_COUNT>().expect("`WORD_COUNT` is at most 16");
+    message.read_words(block);
+    let mut state = initialize_state::<L>();
+    compress(&mut state, block, L::splat(len as u64), L::splat(u64::MAX));
+    truncate_state(&state)
 }
 
-/// Writes the first `len` bytes of `"node" ++ children ++ leaves` to the zeroed `block`.
-#[inline(always)]
-unsafe fn start_message<L: Lanes>(
-    block: &mut [L],
-    children: &[[L; 4]],
-    leaves: &mut LeafReader<L>,
-    len: usize,
-) {
-    // The 4-byte prefix offsets every digest word by half a message word.
-    let mut carry = L::splat(u32::from_le_bytes(NODE_PREFIX).into());
-    for (words, child) in block.as_chunks_mut::<4>().0.iter_mut().zip(children) {
-        for index in 0..4 {
-            words[index] = carry.xor(child[index].shift_left(32));
-            carry = child[index].shift_right(32);
-        }
-    }
-    let words = &mut block[4 * children.len()..];
-    let leaves_len = len - NODE_PREFIX.len() - children.len() * HASH_LEN;
-    if leaves_len > 0 {
-        let first_len = leaves_len.min(WORD_LEN - NODE_PREFIX.len());
-        leaves.read_words(words, first_len);
-        carry = carry.xor(words[0].shift_left(32));
-        leaves.read_words(&mut words[1..], leaves_len - first_len);
-    }
-    words[0] = carry;
-}
-
-/// Reads the leaves of all lanes in order.
-struct LeafReader<'a, L> {
-    trees: [&'a [u8]; MAX_LANE_COUNT],
-    /// A ring buffer with the last two blocks before `loaded_len`.
-    blocks: [[L; 16]; 2],
-    loaded_len: usize,
+/// Reads `"node" ++ digests ++ trees[offset..end]` of all lanes, followed by zeros.
+struct MessageReader<'a, L> {
+    digests: &'a [[L; 4]],
+    trees: &'a [&'a [u8]; MAX_LANE_COUNT],
     offset: usize,
+    end: usize,
+    /// The next four bytes. The prefix offsets all that follows it by half a word.
+    carry: L,
 }
 
-impl<'a, L: Lanes> LeafReader<'a, L> {
+impl<L: Lanes> MessageReader<'_, L> {
+    /// Reads whole quads, and then a word with only `carry` if `WORD_COUNT` leaves one over.
     #[inline(always)]
-    unsafe fn new(trees: &[&'a [u8]]) -> Self {
-        let trees = std::array::from_fn(|lane| trees[lane.min(trees.len() - 1)]);
-        Self { trees, blocks: [[L::splat(0); 16]; 2], loaded_len: 0, offset: 0 }
+    unsafe fn read_words<const WORD_COUNT: usize>(&mut self, words: &mut [L; WORD_COUNT]) {
+        let (quads, remainder) = words.as_chunks_mut::<4>();
+        for words in quads {
+            let quad = self.read_quad();
+            for index in 0..4 {
+                words[index] = self.carry.xor(quad[index].shift_left(32));
+                self.carry = quad[index].shift_right(32);
+            }
+        }
+        remainder.fill(self.carry);
     }
 
-    /// Writes the next `len <= BLOCK_LEN` bytes to `words`, and pads the last word with zeros.
     #[inline(always)]
-    unsafe fn read_words(&mut self, words: &mut [L], len: usize) {
-        if self.loaded_len < self.offset + len {
-            self.blocks[self.loaded_len / BLOCK_LEN % 2] =
-                load_message(&self.trees, 0, self.loaded_len, self.trees[0].len());
-            self.loaded_len += BLOCK_LEN;
+    unsafe fn read_quad(&mut self) -> [L; 4] {
+        if let Some(digest) = self.digests.split_off_first() {
+            return *digest;
         }
-        let ring = self.blocks.as_flattened();
-        let (first, shift) = (self.offset / WORD_LEN, (self.offset % WORD_LEN * 8) as u32);
-        for index in 0..len.div_ceil(WORD_LEN) {
-            let low = ring[(first + index) % ring.len()].shift_right(shift);
-            words[index] = low.xor(ring[(first + index + 1) % ring.len()].shift_left(64 - shift));
-        }
-        if !len.is_multiple_of(WORD_LEN) {
-            let (last, padding_bits) =
-                (&mut words[len / WORD_LEN], (64 - len % WORD_LEN * 8) as u32);
-            *last = last.shift_left(padding_bits).shift_right(padding_bits);
+        let (trees, start) = (self.trees, self.offset);
+        let len = QUAD_LEN.min(self.end - start);
+        if len == 0 {
+            return [L::splat(0); 4];
         }
         self.offset += len;
+        if trees[0].len() < start + QUAD_LEN {
+            let mut quads = [[0; QUAD_LEN]; MAX_LANE_COUNT];
+            for lane in 0..L::COUNT {
+                quads[lane][..len].copy_from_slice(&trees[lane][start..][..len]);
+            }
+            return L::load_quads(|lane| &quads[lane]);
+        }
+        let mut words = L::load_quads(|lane| {
+            prefetch_bytes(trees[lane].as_ptr().wrapping_add(start + PREFETCH_DISTANCE), 1);
+            trees[lane][start..].first_chunk().expect("the trees have equal lengths")
+        });
+        let masks = LEN_MASKS[QUAD_LEN - len..][..QUAD_LEN].as_chunks().0;
+        for index in 0..4 {
+            words[index] = words[index].and(L::splat(u64::from_le_bytes(masks[index])));
+        }
+        words
     }
 }
+
+/// The quad at `QUAD_LEN - len` selects the first `len` bytes.
+static LEN_MASKS: &[u8] = [[u8::MAX; QUAD_LEN], [0; QUAD_LEN]].as_flattened();
