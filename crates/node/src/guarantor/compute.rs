@@ -34,12 +34,20 @@ impl Computation<'_> {
         scatter_task: &mut ScatterTask<'_, JobState>,
     ) -> Result<ComputedReport, RequestError> {
         let (code, encoded_bundle) = (self.chain.parameters().code(), bundle.encoded().clone());
-        let encode_bundle = move |_: &_| {
-            let shards = BundleShards::encode(code, &encoded_bundle);
-            shards.hash_rows();
-            shards
+        let encode_bundle = async {
+            self.reservation.wait_until_running().await;
+            let has_spare_cpu = self.reservation.has_spare_cpu();
+            let encode = move |_: &_| {
+                let shards = BundleShards::encode(code, &encoded_bundle);
+                // On refine's CPU, this would delay the shards, which are sent before their hashes.
+                if has_spare_cpu {
+                    shards.hash_rows();
+                }
+                shards
+            };
+            self.reservation.run(encode).await
         };
-        let bundle_shards = self.reservation.run(encode_bundle).shared();
+        let bundle_shards = encode_bundle.shared();
         let refine = self.reservation.run({
             let (refiner, job, bundle) = (self.refiner.clone(), job.clone(), bundle.clone());
             move |control| {
