@@ -37,26 +37,11 @@ pub struct Allocator;
 /// Makes [`Allocator`] keep all freed large blocks, so their memory stays at its peak, which the
 /// byte budgets bound. If the operating system refuses, allocation is only slower.
 pub fn configure_allocator() {
-    if std::env::var_os("HUGE_PAGES").is_some() {
-        return configure_short_lived_allocator();
-    }
     // Huge pages would multiply the resident memory of a lightly loaded validator.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     create_arena();
-    let get = |name| std::env::var(name).map_or(0, |value| value.parse().unwrap());
-    match get("MIMALLOC_MAIN_THREAD_ONLY") {
-        0 => LIMIT.store(get("MIMALLOC_MAX_BLOCK_LEN"), std::sync::atomic::Ordering::Relaxed),
-        _ => THREAD_LIMIT.set(get("MIMALLOC_MAX_BLOCK_LEN")),
-    }
 }
-static LIMIT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-thread_local! { static THREAD_LIMIT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) }; }
-fn is_small(layout: Layout) -> bool {
-    layout.align() <= 8
-        && layout.size() <= THREAD_LIMIT.get().max(LIMIT.load(std::sync::atomic::Ordering::Relaxed))
-}
-use libmimalloc_sys as mi;
 
 /// As [`configure_allocator`], for a process that handles one package and exits. Huge pages spare it
 /// most of its page faults.
@@ -104,9 +89,6 @@ fn find_arena(block: *mut u8) -> Option<&'static Arena> {
 // that it was made with. Each call forwards the caller's guarantees unchanged.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if is_small(layout) {
-            return unsafe { mi::mi_malloc(layout.size()).cast() };
-        }
         allocate_retained(layout).map_or_else(|| unsafe { System.alloc(layout) }, NonNull::as_ptr)
     }
 
@@ -117,9 +99,6 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if unsafe { mi::mi_is_in_heap_region(block.cast()) } {
-            return unsafe { mi::mi_free(block.cast()) };
-        }
         let Some(arena) = find_arena(block) else {
             return unsafe { System.dealloc(block, layout) };
         };
@@ -129,10 +108,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if !unsafe { mi::mi_is_in_heap_region(block.cast()) }
-            && find_arena(block).is_none()
-            && (new_size < MIN_RETAINED_SIZE || ARENA.get().is_none())
-        {
+        if find_arena(block).is_none() && (new_size < MIN_RETAINED_SIZE || ARENA.get().is_none()) {
             return unsafe { System.realloc(block, layout, new_size) };
         }
         // SAFETY: the caller guarantees that `new_size` is valid for this alignment. The blocks are
