@@ -1,0 +1,54 @@
+# A validator's CPU time beside refine and the executor
+
+## Problem
+At the full target a validator has one CPU, and its coding, its verification of other cores' shards and its network all need it in the same second.
+
+## Method
+Profiles are from `target-internet.toml --sample-groups 1 --mtu 1452` under `perf`, in milliseconds per validator and slot. The host is a shared 32-core
+Zen 4 virtual machine, whose speed changes by a third from minute to minute. Variants therefore ran at the same time on different CPUs. Changes to coding
+were timed in one process that calls the old and the new crate alternately, and the figure is the median ratio of 11 pairs.
+
+## Profile and roofline
+A loop of Blake2b's rounds alone takes 26 to 29 ns per block here, and a loop of as many independent additions 25 to 28. The vector units are thus full,
+and only fewer instructions help. With a busy sibling thread the same loop takes 40 to 46.
+
+| Part | Work | Roofline | Before |
+|---|---|---|---|
+| Trees of the own segment shards | 3.19 million blocks of 1,240 instructions | 82 | 108 to 142 |
+| Hashes of bundle shards and exports | 0.42 million blocks | 12 | 18 to 24 |
+| Reed-Solomon, with its copies | 26 MB read and 66 MB written | 9 for the transforms, and about 10 for memory | 30 to 43 |
+| Trees of 340 other shards | 1.06 million blocks | 27 | 36 to 50 |
+| Their bundle shards, and the own bundle's inputs | 0.25 million blocks | 7 | 12 to 18 |
+| Signatures | 680 of guarantees, and 683 of assurances | 5, by the fastest library of `signatures.md` | 13 to 17 |
+| The store: one copy, checksums and 43 flushes | 26 MB | | 25 to 31 |
+| `malloc` and `free`, all threads | | | 34 to 42 |
+| Prefaulting, while the cache grows | 42 MB | 0 once it is full | 19 to 35 |
+
+## Changes
+| Change | Its own effect |
+|---|---|
+| A node's message is stored once, in a block that is reused. Leaves are loaded 32 bytes at a time, in place of a ring of transposed blocks. | Trees take 0.92 of their time with AVX-512, and 0.99 with AVX2. |
+| The compiler gets the first and the last half round, and removes their constant and unused values. | With the row above, 0.92 and 0.95. Its own gain with AVX-512 is within the noise. |
+| On one CPU, the bundle's shards are hashed after refine. | It moves 10 ms from before the first shard is sent to after it. The signature is not earlier. |
+
+## What failed
+The commit "Experiment: take small blocks from mimalloc, or use huge pages" has the first four rows. Each is one run beside its control.
+
+| Variant | `malloc` in the executor | Executor | Memory outside the arena, MB |
+|---|---|---|---|
+| glibc | 28 | 304 | 28 when connected, and 56 after seven slots |
+| mimalloc up to 4 KiB | 17 | 293 | 30 and 62 |
+| The same, on the executor's thread only | 18 | 299 | 30 and 59 |
+| mimalloc up to 1 MB | 19 | 302 | 32 and 75 |
+| glibc with 2,000 blocks per size in its thread cache, not beside a control | 20 | | |
+
+What remains with mimalloc is the first touch of a cold cache line. A gain of 11 ms does not justify 2 to 6 MB, since `full-count` is at its memory bound.
+
+- **Huge pages** for the arena, or for the heap too, gave executors of 367 and 343 ms against 356, and made no hashing or coding faster. Prefaulting took 32 and 43 ms against 29.
+- **Scalar lanes beside the vectors.** In an instruction loop, three scalar messages beside the 16 vector lanes gave 25 ns per block against 29. With a busy sibling thread they gave 31.5 against 29.6.
+- **Two AVX2 vectors, with three quarters of the state in memory,** gave 37 ns against 41 in such a loop, and 88 against 76 in its slowest tenth. Only Zen 4 was available, which does not use that kernel.
+- **Committing sparse shards sooner.** A model of the arrivals at an assurer compared the present rule with a commit after 6 to 10 ms without an arrival. The slowest 2% of the packages gained 0 to 13 ms, for 20 to 100% more flushes.
+
+## Wrong guesses
+- That the trees were 40% above their roofline. That compared a quiet minute with a busy one; the code around the rounds was 15%.
+- That late packages wait 60 ms for their commit. They are so sparse that the limiter's burst has refilled.
