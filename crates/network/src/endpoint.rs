@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     EndpointConfig, Error, PeerDetails, PeerId, Result, Stream, TrafficClass,
+    batch::MAX_STREAM_LEN,
     engine::{Engine, EngineHandle, StreamKey, run_driver},
     interceptor::{Interception, Interceptor},
     quic::QuicSettings,
@@ -20,6 +21,8 @@ use crate::{
 
 /// How long [`Endpoint::close`] waits for finished streams to be acknowledged.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Room for the kind byte and the length prefixes of a short request.
+const MAX_FRAMING_LEN: usize = 4 << 10;
 
 /// A peer's socket and connections. Dropping the last clone and the last stream closes them.
 #[derive(Clone)]
@@ -70,6 +73,8 @@ pub struct EndpointStats {
     pub connection_count: usize,
     /// Streams that are in use or still delivering.
     pub stream_count: usize,
+    /// Streams that this endpoint has opened in batches, beside QUIC.
+    pub opened_batch_streams: u64,
     /// Handshakes started by this endpoint.
     pub dial_count: u64,
     /// UDP payload bytes sent.
@@ -155,10 +160,35 @@ impl Endpoint {
     /// Opens a stream of `kind`, dialing `peer` if necessary. Fails at once if `peer` is known to be
     /// unreachable. Nothing is transmitted before the stream's first use.
     pub async fn open(&self, peer: &PeerDetails, kind: u8, class: TrafficClass) -> Result<Stream> {
+        self.open_stream(peer, kind, class, false).await
+    }
+
+    /// As [`Self::open`], for a request whose messages have `len` bytes in all.
+    ///
+    /// Between validators, a request of up to 512 KiB then takes less CPU time. Its reply must keep
+    /// to that length too, and each direction to 32 writes. A peer that does not know this endpoint
+    /// as a validator cancels it.
+    pub async fn open_short(
+        &self,
+        peer: &PeerDetails,
+        kind: u8,
+        class: TrafficClass,
+        len: usize,
+    ) -> Result<Stream> {
+        self.open_stream(peer, kind, class, len <= MAX_STREAM_LEN - MAX_FRAMING_LEN).await
+    }
+
+    async fn open_stream(
+        &self,
+        peer: &PeerDetails,
+        kind: u8,
+        class: TrafficClass,
+        is_short: bool,
+    ) -> Result<Stream> {
         let mut is_first_poll = true;
         let key = poll_fn(|context| {
             let is_new = std::mem::take(&mut is_first_poll);
-            self.engine.lock().poll_open(context, peer, is_new, kind, class)
+            self.engine.lock().poll_open(context, peer, is_new, kind, class, is_short)
         })
         .await?;
         Ok(self.wrap_stream(key, peer.id, kind, true))
@@ -208,6 +238,13 @@ impl Endpoint {
     /// not answer become unreachable. Without this, only traffic reveals a validator's death.
     pub fn ping_silent_validators(&self, max_count: usize) {
         self.engine.lock().ping_silent_validators(max_count);
+    }
+
+    /// Sends `frames` as the payload of one batch, so that a test can send malformed ones. Returns
+    /// whether a connection to `peer` supports batches.
+    #[cfg(feature = "fault-injection")]
+    pub fn send_batch_frames(&self, peer: &PeerId, frames: Vec<u8>) -> bool {
+        self.engine.lock().inject_frames(peer, frames).is_some()
     }
 
     /// Returns the current counters.

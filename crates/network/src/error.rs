@@ -40,6 +40,14 @@ pub enum Error {
         /// The limit.
         max_len: usize,
     },
+    /// A stream from [`Endpoint::open_short`](crate::Endpoint::open_short) was written beyond its limits.
+    #[error("{len} bytes in {write_count} writes exceed the limits of a short stream")]
+    StreamTooLong {
+        /// The bytes of all writes.
+        len: usize,
+        /// The number of writes.
+        write_count: usize,
+    },
     /// The stream ended before or inside an expected message.
     #[error("the stream ended before the expected message was complete")]
     UnexpectedEnd,

@@ -6,6 +6,7 @@
 //! replaced underneath.
 
 mod ack_delay;
+mod batch;
 mod config;
 mod congestion;
 mod endpoint;

@@ -76,6 +76,8 @@ impl QuicSettings {
             .cid_generator(|| Box::new(RandomConnectionIdGenerator::default()))
             // After a restart every peer needs a reset. Each is smaller than its trigger.
             .min_reset_interval(Duration::ZERO)
+            // A datagram without that bit belongs to a batch.
+            .grease_quic_bit(false)
             .max_udp_payload_size(*MTU_RANGE.end())
             .expect("MTU_RANGE is within QUIC's bounds");
         let server = (self.config.role == Role::Validator).then(|| Arc::new(self.server.clone()));

@@ -30,6 +30,8 @@ const PRIVATE_KEY_PREFIX: &[u8] =
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const BUILDER_SUFFIX: &str = "/builder";
+/// Validators offer this protocol before the standard one. It adds batch streams.
+const BATCH_SUFFIX: &str = "/batch";
 
 /// An identity and the TLS configurations that present it.
 pub(crate) struct Tls {
@@ -59,6 +61,7 @@ impl Tls {
         let verifier = Arc::new(PeerVerifier(provider.clone()));
         let protocol = format!("jamnp-s/1/{}", hex::encode(&config.network_id[..4]));
         let builder_protocol = format!("{protocol}{BUILDER_SUFFIX}");
+        let batch_protocol = format!("{protocol}{BATCH_SUFFIX}");
 
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -66,10 +69,10 @@ impl Tls {
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(resolver.clone());
         client.resumption = Resumption::disabled();
-        client.alpn_protocols = vec![match config.role {
-            Role::Validator => protocol.clone().into(),
-            Role::Builder => builder_protocol.clone().into(),
-        }];
+        client.alpn_protocols = match config.role {
+            Role::Validator => vec![batch_protocol.clone().into(), protocol.clone().into()],
+            Role::Builder => vec![builder_protocol.clone().into()],
+        };
 
         let mut server = rustls::ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -77,7 +80,8 @@ impl Tls {
             .with_cert_resolver(resolver);
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = vec![protocol.into(), builder_protocol.into()];
+        server.alpn_protocols =
+            vec![batch_protocol.into(), protocol.into(), builder_protocol.into()];
 
         Ok(Self {
             local_id,
@@ -95,8 +99,17 @@ pub(crate) fn get_peer_id(session: &dyn Session) -> Option<PeerId> {
 
 /// Returns whether the connection's initiator identified itself as a builder.
 pub(crate) fn has_builder_protocol(session: &dyn Session) -> bool {
+    has_protocol_suffix(session, BUILDER_SUFFIX)
+}
+
+/// Returns whether both ends support batch streams.
+pub(crate) fn has_batch_protocol(session: &dyn Session) -> bool {
+    has_protocol_suffix(session, BATCH_SUFFIX)
+}
+
+fn has_protocol_suffix(session: &dyn Session, suffix: &str) -> bool {
     let data = session.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
-    data.and_then(|data| data.protocol).is_some_and(|id| id.ends_with(BUILDER_SUFFIX.as_bytes()))
+    data.and_then(|data| data.protocol).is_some_and(|id| id.ends_with(suffix.as_bytes()))
 }
 
 /// Returns the certificate's Ed25519 key, if its only alternative name is derived from that key.

@@ -8,6 +8,8 @@ mod cases;
 mod echo;
 #[path = "../../tests/it/stalls.rs"]
 mod stalls;
+#[path = "../../tests/it/validators.rs"]
+mod validators;
 
 use std::time::Duration;
 
@@ -23,6 +25,7 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use stalls::StallingSocket;
 use tokio::time::{Instant, sleep, sleep_until};
+use validators::declare_validators;
 
 const SLOT: Duration = Duration::from_secs(6);
 const ROTATION_SLOTS: usize = 5;
@@ -46,6 +49,9 @@ struct Options {
     mtu: u16,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Sends all shards in QUIC streams, as a control.
+    #[arg(long)]
+    no_batch_streams: bool,
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -67,6 +73,9 @@ async fn measure_case(options: &Options, case: &Case) -> Result<()> {
     let endpoints = start_endpoints(options, case)?;
     let (validators, builders) = endpoints.split_at(endpoints.len() - usize::from(case.core_count));
     let (guarantors, assurers) = validators.split_at(3 * builders.len());
+    if !options.no_batch_streams {
+        declare_validators(guarantors, assurers);
+    }
     for sender in guarantors.iter().chain(builders) {
         let peers = validators.iter().filter(|peer| peer.local_id() != sender.local_id());
         try_join_all(peers.map(async |peer| sender.connect(&get_details(peer)).await)).await?;

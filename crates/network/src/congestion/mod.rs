@@ -22,7 +22,7 @@ mod window;
 
 use std::time::{Duration, Instant};
 
-pub(crate) use path::{MIN_DATA_BYTES, Path};
+pub(crate) use path::{BatchOutcome, MIN_DATA_BYTES, Path};
 pub(crate) use uplink::Uplink;
 
 /// The acknowledgements and losses that a connection has reported since its previous feedback.
@@ -36,6 +36,7 @@ pub(crate) struct Feedback {
     pub lost_bytes: u64,
     /// When the newest lost packet was sent.
     lost_sent_at: Option<Instant>,
+    /// The unacknowledged bytes in QUIC packets.
     pub in_flight_bytes: u64,
     mtu: u64,
     /// Whether earlier loss has limited the connection to a small fraction of the node's link rate.

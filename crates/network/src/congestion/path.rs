@@ -53,6 +53,16 @@ const MAX_SLOW_FRACTION: f64 = 0.2;
 const FAN_IN_QUEUE: Duration = Duration::from_millis(50);
 const MIN_FAN_IN_PACKETS: u64 = 8;
 
+/// What the receiver has reported about a batch that was sent beside QUIC.
+pub(crate) struct BatchOutcome {
+    pub sent_at: Instant,
+    /// When the datagram that drew the report was sent. That is a query if the batch was lost.
+    pub answered_sent_at: Instant,
+    pub ack_delay: Duration,
+    pub acked_bytes: u64,
+    pub lost_bytes: u64,
+}
+
 /// A connection's congestion state, shared between quinn and the engine.
 #[derive(Clone)]
 pub(crate) struct Path(Arc<SharedPath>);
@@ -76,7 +86,9 @@ struct PathState {
     started_at: Instant,
     min_rtt: MinRtt,
     latest_rtt: Duration,
+    /// In QUIC packets.
     in_flight_bytes: u64,
+    batch_in_flight_bytes: u64,
     /// Whether quinn's next transmission waits for `bucket`.
     is_paced: bool,
     /// Whether the next transmission is a liveness probe, which passes every limit.
@@ -118,14 +130,14 @@ impl Path {
         let state = self.0.state.lock();
         let transit_time = state.min_rtt.get_value().min(MAX_TRANSIT_TIME);
         let transit_bytes = state.get_rate().min(state.link_rate) * transit_time.as_secs_f64();
-        state.in_flight_bytes.saturating_sub(transit_bytes as u64)
+        state.get_in_flight_bytes().saturating_sub(transit_bytes as u64)
     }
 
     /// Returns the most packets that the next batch may have, given the node's `link_rate`.
     pub fn prepare_batch(&self, link_rate: f64, now: Instant) -> usize {
         let mut state = self.0.state.lock();
         state.link_rate = link_rate;
-        if state.in_flight_bytes < state.mtu && state.burst.has_ended(now) {
+        if state.get_in_flight_bytes() < state.mtu && state.burst.has_ended(now) {
             state.start_burst(now);
         }
         state.burst.last_used_at = now;
@@ -149,11 +161,41 @@ impl Path {
         let max_packets = state.get_batch_packets() + MARGIN_PACKETS;
         // The last batch may exceed the window, and must leave room for small writes.
         let max_in_flight_bytes = state.get_window() + max_packets * state.mtu;
-        let free_packets = max_in_flight_bytes.saturating_sub(state.in_flight_bytes) / state.mtu;
+        let free_packets =
+            max_in_flight_bytes.saturating_sub(state.get_in_flight_bytes()) / state.mtu;
         let is_blocked = state.is_paced || free_packets == 0;
         state.window.is_limiting |= is_blocked;
         self.0.is_blocked.store(is_blocked && !state.has_probe, Relaxed);
         free_packets.clamp(1, max_packets) as usize
+    }
+
+    /// Returns whether the latest [`Self::prepare_transmission`] allowed no data.
+    pub fn is_blocked(&self) -> bool {
+        self.0.is_blocked.load(Relaxed)
+    }
+
+    /// Accounts for a batch of `bytes` that was sent beside QUIC.
+    pub fn record_batch(&self, bytes: u64, now: Instant) {
+        let mut state = self.0.state.lock();
+        state.has_probe = false;
+        state.batch_in_flight_bytes += bytes;
+        state.charge_pacing(bytes, now);
+    }
+
+    /// Accounts for the end of such a batch, and returns its round-trip time.
+    pub fn record_batch_outcome(&self, outcome: &BatchOutcome, now: Instant) -> Duration {
+        let BatchOutcome { answered_sent_at: sent, acked_bytes, lost_bytes, .. } = *outcome;
+        let mut state = self.0.state.lock();
+        state.batch_in_flight_bytes -= acked_bytes + lost_bytes;
+        // The peer's claim cannot lower the minimum (RFC 9002, section 5.3).
+        let rtt = (now - sent).saturating_sub(outcome.ack_delay).max(state.min_rtt.get_value());
+        // The report may also answer an earlier query.
+        let max_rtt = if sent == outcome.sent_at { now - sent } else { rtt };
+        state.record_ack(sent, acked_bytes, sent + rtt.min(max_rtt));
+        if lost_bytes > 0 {
+            state.record_loss(outcome.sent_at, lost_bytes);
+        }
+        state.latest_rtt
     }
 
     /// Returns when quinn may transmit again, if pacing has blocked it.
@@ -199,6 +241,7 @@ impl PathState {
             min_rtt: MinRtt::default(),
             latest_rtt: Duration::ZERO,
             in_flight_bytes: 0,
+            batch_in_flight_bytes: 0,
             is_paced: false,
             has_probe: false,
             fan_in_window: None,
@@ -236,8 +279,19 @@ impl PathState {
             .fold(self.get_rate_window(), u64::min)
     }
 
+    fn get_in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes + self.batch_in_flight_bytes
+    }
+
     fn is_window_full(&self) -> bool {
-        self.in_flight_bytes >= self.get_window()
+        self.get_in_flight_bytes() >= self.get_window()
+    }
+
+    /// Spreads a window over the round trip.
+    fn charge_pacing(&mut self, bytes: u64, now: Instant) {
+        let window_fraction = bytes as f64 / self.get_rate_window() as f64;
+        let duration = self.get_base_rtt().mul_f64(window_fraction);
+        self.bucket.consume_time(duration, now);
     }
 
     fn get_batch_packets(&self) -> u64 {
@@ -283,6 +337,12 @@ impl PathState {
         feedback.acked_bytes += bytes;
     }
 
+    fn record_loss(&mut self, sent: Instant, bytes: u64) {
+        let feedback = self.get_feedback(sent);
+        feedback.lost_bytes += bytes;
+        feedback.lost_sent_at = Some(sent);
+    }
+
     fn record_feedback(&mut self, feedback: &Feedback, now: Instant) {
         let min_window = MIN_WINDOW_PACKETS * self.mtu;
         if self.outage_at.is_some() && feedback.lost_bytes > min_window {
@@ -293,7 +353,8 @@ impl PathState {
         self.burst.lost_bytes += feedback.lost_bytes;
         Round::add_feedback(&mut self.round, feedback, now);
         // After heavy loss, the window must shrink before quinn retransmits.
-        let is_urgent = self.in_flight_bytes == 0 || feedback.lost_bytes > self.get_window() / 4;
+        let is_urgent =
+            self.get_in_flight_bytes() == 0 || feedback.lost_bytes > self.get_window() / 4;
         let Some(round) = self.round.take_if(|round| is_urgent || round.is_complete()) else {
             return;
         };
@@ -322,7 +383,11 @@ impl ControllerFactory for Path {
     /// quinn calls this for the first path, and whenever the peer moves to another IP address.
     fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
         let mut state = self.0.state.lock();
-        *state = PathState { mtu: current_mtu.into(), ..PathState::new(state.link_rate, now) };
+        *state = PathState {
+            mtu: current_mtu.into(),
+            batch_in_flight_bytes: state.batch_in_flight_bytes,
+            ..PathState::new(state.link_rate, now)
+        };
         self.clone_box()
     }
 }
@@ -335,10 +400,7 @@ impl Controller for Path {
             return;
         }
         state.in_flight_bytes += bytes;
-        // A window is spread over the round trip.
-        let window_fraction = bytes as f64 / state.get_rate_window() as f64;
-        let duration = state.get_base_rtt().mul_f64(window_fraction);
-        state.bucket.consume_time(duration, now);
+        state.charge_pacing(bytes, now);
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
@@ -356,9 +418,7 @@ impl Controller for Path {
     fn on_congestion_event(&mut self, _now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
         let mut state = self.0.state.lock();
         state.in_flight_bytes = state.in_flight_bytes.saturating_sub(lost_bytes);
-        let feedback = state.get_feedback(sent);
-        feedback.lost_bytes += lost_bytes;
-        feedback.lost_sent_at = Some(sent);
+        state.record_loss(sent, lost_bytes);
     }
 
     fn on_mtu_update(&mut self, new_mtu: u16) {
@@ -368,7 +428,7 @@ impl Controller for Path {
     /// Limits only what bypasses [`Path::prepare_batch`]: retransmissions and small writes.
     fn window(&self) -> u64 {
         // quinn does not pace a window above `u32::MAX`.
-        if self.0.is_blocked.load(Relaxed) { 0 } else { 1 << 32 }
+        if self.is_blocked() { 0 } else { 1 << 32 }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

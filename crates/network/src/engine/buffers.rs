@@ -21,14 +21,16 @@ pub(super) struct Account {
     pub unread_bytes: usize,
     /// Data of finished streams that their callers have dropped, and so no longer account for.
     undelivered_bytes: usize,
-    /// Since when the sum of both is above zero.
+    /// The unread blocks of batch streams.
+    block_bytes: usize,
+    /// Since when the sum of these is above zero.
     buffering_since: Option<Instant>,
     stream_frame_count: u64,
 }
 
 impl Account {
     fn get_buffered_bytes(&self) -> usize {
-        self.unread_bytes + self.undelivered_bytes
+        self.unread_bytes + self.undelivered_bytes + self.block_bytes
     }
 
     /// A large transfer in progress ranks below many small ones that are stalled.
@@ -73,6 +75,17 @@ impl Engine {
         });
     }
 
+    /// Charges a block of `len` bytes, from its first datagram on.
+    pub(super) fn charge_blocks(&mut self, key: ConnectionKey, len: usize, now: Instant) {
+        self.update_account(key, |account| account.block_bytes += len);
+        self.enforce_buffer_limit(key, now);
+    }
+
+    /// Credits `len` bytes of blocks that were read or discarded.
+    pub(super) fn credit_blocks(&mut self, key: ConnectionKey, len: usize) {
+        self.update_account(key, |account| account.block_bytes -= len.min(account.block_bytes));
+    }
+
     /// Selects the limit that the connection's bytes count against.
     pub(super) fn set_account_kind(&mut self, key: ConnectionKey, is_outsider: bool) {
         self.update_account(key, |account| account.is_outsider = is_outsider);
@@ -81,7 +94,7 @@ impl Engine {
     /// Credits all bytes of a connection that has ended.
     pub(super) fn clear_account(&mut self, key: ConnectionKey) {
         self.update_account(key, |account| {
-            (account.unread_bytes, account.undelivered_bytes) = (0, 0);
+            (account.unread_bytes, account.undelivered_bytes, account.block_bytes) = (0, 0, 0);
         });
     }
 

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     Error, PeerId,
+    batch::Session,
     congestion::Path,
     reordering::{PacketFilter, ReorderBuffer},
     scheduler::NextTurn,
@@ -30,12 +31,16 @@ pub(super) enum CloseReason {
     Unanswered = 4,
     #[error("a limit on connections or buffered bytes was exceeded")]
     OverLimit = 5,
+    #[error("the peer sent a malformed frame")]
+    Malformed = 6,
 }
 
 pub(super) struct Connection {
     pub quic: quinn_proto::Connection,
     pub handle: ConnectionHandle,
     pub path: Path,
+    /// Exists from the handshake until the end, if both peers support batch streams.
+    pub session: Option<Box<Session>>,
     /// The datagram size when the connection's events were last handled.
     pub previous_mtu: u16,
     pub reorder_buffer: ReorderBuffer<(RecvMeta, Vec<u8>)>,
@@ -55,6 +60,8 @@ pub(super) struct Connection {
     pub next_turn: NextTurn,
     pub liveness: Liveness,
     pub is_dirty: bool,
+    /// Whether `quic` may have events or packets. Asking it costs many cache misses.
+    pub is_quic_dirty: bool,
     /// This connection's entry in the engine's deadlines.
     pub deadline: Option<Deadline>,
 }
@@ -103,6 +110,7 @@ impl Engine {
             quic,
             handle,
             path,
+            session: None,
             reorder_buffer: ReorderBuffer::new(filter, now),
             peer,
             is_established: false,
@@ -113,6 +121,7 @@ impl Engine {
             account: Account::default(),
             next_turn: NextTurn::default(),
             is_dirty: false,
+            is_quic_dirty: false,
             deadline: None,
         }));
         self.connection_keys.resize(self.connection_keys.len().max(handle.0 + 1), None);
@@ -168,6 +177,7 @@ impl Engine {
             self.incoming_handshake_count -= 1;
         }
         self.outsiders.remove(&key);
+        self.end_session(key);
         self.clear_account(key);
         self.fail_streams(key, &error);
         self.detach_from_peer(key, is_peer_unusable, now);

@@ -21,6 +21,7 @@ use tokio::time::{Sleep, sleep_until};
 use tokio_util::sync::DropGuard;
 
 use super::{ConnectionKey, Engine, EngineHandle, events::Datagram, get_now};
+use crate::batch::is_batch_datagram;
 
 /// The most that one system call carries with segmentation offload, less IP and UDP headers.
 const MAX_BATCH_BYTES: usize = 65_000;
@@ -171,11 +172,11 @@ impl Driver {
                 Poll::Ready(result) => result?,
             };
             let now = get_now();
-            let batches: ArrayVec<_, RECEIVE_BUFFER_COUNT> =
-                (metas.iter().zip(&buffers).take(count))
-                    .map(|(meta, buffer)| (meta, &buffer[..meta.len]))
+            let mut batches: ArrayVec<_, RECEIVE_BUFFER_COUNT> =
+                (metas.iter().zip(&mut buffers).take(count))
+                    .map(|(meta, buffer)| (meta, &mut buffer[..meta.len]))
                     .collect();
-            for batches in batches.chunk_by(|(left, _), (right, _)| left.addr == right.addr) {
+            for batches in batches.chunk_by_mut(|(left, _), (right, _)| left.addr == right.addr) {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
                 received_bytes +=
                     deliver_batches(&*self.socket, engine, batches, now) + 64 * batches.len();
@@ -218,14 +219,29 @@ impl Driver {
         key: ConnectionKey,
         now: Instant,
     ) -> Poll<io::Result<()>> {
-        engine.handle_events(key, now);
+        engine.check_session(key);
+        if engine.connections[key].is_quic_dirty {
+            engine.handle_events(key, now);
+        }
         loop {
-            let max_packets = engine.connections[key].path.prepare_transmission(now);
-            let quic = &mut engine.connections[key].quic;
-            let batch_packets = self.get_batch_packets(quic.current_mtu()).min(max_packets);
+            let connection = &mut *engine.connections[key];
+            let max_packets = connection.path.prepare_transmission(now);
+            let batch_packets = self.get_batch_packets(connection.previous_mtu).min(max_packets);
             self.send_buffer.clear();
-            let Some(transmit) = quic.poll_transmit(now, batch_packets, &mut self.send_buffer)
-            else {
+            let mut transmit = None;
+            if connection.is_quic_dirty {
+                transmit = connection.quic.poll_transmit(now, batch_packets, &mut self.send_buffer);
+                connection.is_quic_dirty = transmit.is_some() || connection.path.is_blocked();
+                // `poll_transmit` can end a connection, as it does after an oversized Retry token.
+                if connection.quic.is_drained() {
+                    engine.handle_events(key, now);
+                }
+            }
+            let Some(transmit) = transmit.or_else(|| {
+                self.send_buffer.clear();
+                let connection = &mut engine.connections[key];
+                connection.poll_batch_transmit(batch_packets, &mut self.send_buffer, now)
+            }) else {
                 break;
             };
             engine.record_transmission(key, &transmit, now);
@@ -239,10 +255,6 @@ impl Driver {
             }
             self.unsent = Some(transmit);
             ready!(self.flush(context, engine))?;
-        }
-        // `poll_transmit` can end a connection, as it does after an oversized Retry token.
-        if engine.connections[key].quic.is_drained() {
-            engine.handle_events(key, now);
         }
         engine.dirty_connections.pop_front();
         engine.connections[key].is_dirty = false;
@@ -274,21 +286,28 @@ impl Driver {
     }
 }
 
-/// Passes the datagrams of one sender to the engine, and returns their total length. They share one
+/// Passes the datagrams of one sender to the engine, and returns their total length. QUIC's share one
 /// allocation also if the network adapter has not merged them.
 fn deliver_batches(
     socket: &dyn AsyncUdpSocket,
     engine: &mut Engine,
-    batches: &[(&RecvMeta, &[u8])],
+    batches: &mut [(&RecvMeta, &mut [u8])],
     now: Instant,
 ) -> usize {
     let len = batches.iter().map(|(_, batch)| batch.len()).sum();
     engine.stats.received_bytes += len as u64;
     engine.receive_rate.record_bytes(len, now);
-    let mut copies = BytesMut::with_capacity(len);
-    batches.iter().for_each(|(_, batch)| copies.extend_from_slice(batch));
-    for &(meta, batch) in batches {
-        for original in batch.chunks(meta.stride.max(1)) {
+    let quic_datagrams = (batches.iter())
+        .flat_map(|(meta, batch)| batch.chunks(meta.stride.max(1)))
+        .filter(|datagram| !is_batch_datagram(datagram));
+    let mut copies = BytesMut::with_capacity(quic_datagrams.clone().map(<[u8]>::len).sum());
+    quic_datagrams.for_each(|datagram| copies.extend_from_slice(datagram));
+    for (meta, batch) in batches {
+        for original in batch.chunks_mut(meta.stride.max(1)) {
+            if is_batch_datagram(original) {
+                engine.handle_batch_datagram(original, now);
+                continue;
+            }
             let datagram = Datagram { meta, original, copy: copies.split_to(original.len()) };
             let mut reply = Vec::new();
             if let Some(transmit) = engine.handle_datagram(datagram, &mut reply, now) {

@@ -146,7 +146,14 @@ impl Engine {
         self.expire_unowned_streams(now);
         while let Some(key) = self.deadlines.find_due_connection(now) {
             let connection = &mut self.connections[key];
+            let is_batch_deadline = connection.deadline == connection.get_batch_deadline();
             self.deadlines.replace_entry(key, &mut connection.deadline, None);
+            connection.handle_batch_timeout(now);
+            // Any other deadline that has passed is entered again, and handled next.
+            if is_batch_deadline {
+                self.queue_connection(key);
+                continue;
+            }
             let previous_address = connection.quic.remote_address();
             connection.quic.handle_timeout(now);
             self.process_feedback(key, now);
@@ -210,5 +217,6 @@ impl Engine {
             self.incoming_handshake_count -= 1;
             self.classify_accepted(key, now);
         }
+        self.start_session(key, now);
     }
 }

@@ -72,7 +72,9 @@ enum Stage {
 pub(super) struct Liveness {
     /// Since when an acknowledgement is outstanding.
     unanswered_since: Option<Instant>,
-    /// The bytes that were sent since nothing last awaited one.
+    /// Whether QUIC packets await one, and not only batches.
+    is_awaiting_quic: bool,
+    /// The bytes that were sent in QUIC packets since none last awaited one.
     unanswered_bytes: usize,
     stage: Stage,
     first_received_at: Option<Instant>,
@@ -92,6 +94,7 @@ impl Liveness {
     pub fn new(now: Instant) -> Self {
         Self {
             unanswered_since: None,
+            is_awaiting_quic: false,
             unanswered_bytes: 0,
             stage: Stage::Waiting,
             first_received_at: None,
@@ -106,8 +109,18 @@ impl Liveness {
 
     pub fn expect_acknowledgement(&mut self, byte_count: usize, now: Instant) {
         self.unanswered_since.get_or_insert(now);
+        self.is_awaiting_quic = true;
         self.unanswered_bytes += byte_count;
         self.sent_at = now;
+    }
+
+    /// A batch needs no ping against tail loss, since its session asks for the acknowledgement.
+    pub fn expect_batch_acknowledgement(&mut self, now: Instant) {
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.stage == Stage::Waiting
     }
 
     pub fn record_data_transmission(&mut self, now: Instant) {
@@ -147,6 +160,7 @@ impl Connection {
     pub fn send_ping(&mut self, now: Instant) {
         self.path.allow_probe();
         self.quic.ping();
+        self.is_quic_dirty = true;
         self.liveness.pinged_at = now;
         self.liveness.has_unsent_probe = self.liveness.unanswered_since.is_some();
         self.liveness.expect_acknowledgement(0, now);
@@ -155,7 +169,7 @@ impl Connection {
     /// Returns when the connection next needs attention.
     pub fn get_deadline(&mut self, usage: Usage) -> Option<Deadline> {
         let action_deadline = self.get_next_action(usage).map(|(deadline, _)| deadline);
-        let is_quiet = self.is_established && self.liveness.unanswered_since.is_none();
+        let is_quiet = self.is_established && !self.liveness.is_awaiting_quic;
         // quinn's own probes would go to every unreachable peer. A migration needs its timers, though.
         let is_needed = |due_at: &Instant| {
             self.liveness.stage == Stage::Waiting
@@ -176,7 +190,14 @@ impl Connection {
         .flatten()
         .map(|due_at| Deadline { due_at, is_deferrable: false })
         .chain(quic_deadline)
+        .chain(self.get_batch_deadline())
         .min_by_key(Deadline::get_wake_time)
+    }
+
+    /// Returns the round-trip time after which a batch's acknowledgement is expected.
+    pub fn get_query_rtt(&self) -> Duration {
+        let batch_rtt = self.session.as_ref().map(|session| session.latest_rtt);
+        self.quic.rtt().max(batch_rtt.unwrap_or_default()).min(MAX_RTT)
     }
 
     fn get_next_action(&self, usage: Usage) -> Option<(Instant, Action)> {
@@ -274,19 +295,27 @@ impl Engine {
         let was_unreachable = liveness.stage >= Stage::Unreachable;
         if let Some(feedback) = feedback {
             let outstanding_bytes = feedback.in_flight_bytes as usize + connection.backlog_bytes;
-            liveness.unanswered_since = (outstanding_bytes > 0).then_some(now);
+            liveness.is_awaiting_quic = outstanding_bytes > 0;
             liveness.unanswered_bytes = match outstanding_bytes {
                 0 => 0,
                 _ => liveness.unanswered_bytes.max(outstanding_bytes),
             };
-
-            liveness.stage = Stage::Waiting;
-            if connection.is_established {
-                self.prefer_connection(key);
-                self.handle_peer_answered(key, now);
-            }
+            self.record_answer(key, now);
         } else if was_unreachable && now >= liveness.pinged_at + MIN_PING_SPACING {
             connection.send_ping(now);
+        }
+    }
+
+    /// Notes an acknowledgement of QUIC packets or of a batch.
+    pub(super) fn record_answer(&mut self, key: ConnectionKey, now: Instant) {
+        let connection = &mut *self.connections[key];
+        let liveness = &mut connection.liveness;
+        let has_batches = connection.session.as_ref().is_some_and(|s| s.has_batches_in_flight());
+        liveness.unanswered_since = (liveness.is_awaiting_quic || has_batches).then_some(now);
+        liveness.stage = Stage::Waiting;
+        if connection.is_established {
+            self.prefer_connection(key);
+            self.handle_peer_answered(key, now);
         }
     }
 

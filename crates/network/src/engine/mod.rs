@@ -4,6 +4,7 @@
 //! moves datagrams and timeouts in and out. Compared with one task per connection, this needs one
 //! send buffer and one timer in total, and lets the scheduler choose every packet that leaves.
 
+mod batch_streams;
 mod buffers;
 mod connection;
 mod deadlines;
@@ -21,7 +22,7 @@ mod sending;
 mod streams;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     net::SocketAddr,
     sync::Arc,
     task::Waker,
@@ -58,6 +59,8 @@ pub(crate) struct Engine {
     connections: SlotMap<ConnectionKey, Box<Connection>>,
     /// By quinn's `ConnectionHandle`, which is an index into a slab.
     connection_keys: Vec<Option<ConnectionKey>>,
+    /// By the session ID in the datagrams of a batch.
+    session_keys: HashMap<u64, ConnectionKey>,
     reception: Option<Reception>,
     /// Accepted connections that are still handshaking.
     incoming_handshake_count: usize,
@@ -100,6 +103,7 @@ impl Engine {
             is_ipv6: address.is_ipv6(),
             connections: SlotMap::default(),
             connection_keys: Vec::new(),
+            session_keys: HashMap::new(),
             reception: None,
             incoming_handshake_count: 0,
             dirty_connections: VecDeque::new(),
@@ -174,6 +178,12 @@ impl Engine {
     }
 
     fn mark_dirty(&mut self, key: ConnectionKey) {
+        self.connections[key].is_quic_dirty = true;
+        self.queue_connection(key);
+    }
+
+    /// As [`Self::mark_dirty`], after a change that does not concern quinn.
+    fn queue_connection(&mut self, key: ConnectionKey) {
         if !std::mem::replace(&mut self.connections[key].is_dirty, true) {
             self.dirty_connections.push_back(key);
             self.wake_driver();

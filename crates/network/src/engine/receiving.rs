@@ -7,9 +7,14 @@ use bytes::Bytes;
 use quinn_proto::{ReadError, VarInt};
 
 use super::{
-    ConnectionKey, Engine, StreamKey, get_now, reassembly::Reassembly, streams::encode_varint, wake,
+    ConnectionKey, Engine, StreamKey, batch_streams::is_batch_stream, get_now,
+    reassembly::Reassembly, streams::encode_varint, wake,
 };
-use crate::{Error, Result, parity::ParityFrame};
+use crate::{
+    Error, Result,
+    batch::{Abort, BlockReader},
+    parity::ParityFrame,
+};
 
 /// A blocked stream enables its `Reassembly` if its connection has more unread bytes than this.
 const MAX_ORDERED_BYTES: usize = 768 << 10;
@@ -17,7 +22,9 @@ const MAX_ORDERED_BYTES: usize = 768 << 10;
 #[derive(Default)]
 pub(super) struct ReceiveState {
     pub waker: Option<Waker>,
-    pub reassembly: Reassembly,
+    reassembly: Reassembly,
+    /// Replaces quinn and `reassembly` in a batch stream.
+    pub blocks: Option<BlockReader>,
     /// How the direction ended. quinn reports that only once.
     outcome: Option<Result<()>>,
     /// The error to report once the data that has arrived is used up.
@@ -25,13 +32,23 @@ pub(super) struct ReceiveState {
 }
 
 impl ReceiveState {
-    pub fn new(has_parity: bool) -> Self {
-        Self { reassembly: Reassembly::new(has_parity), ..Self::default() }
+    pub fn new(has_parity: bool, is_batch: bool) -> Self {
+        let blocks = is_batch.then(BlockReader::default);
+        Self { reassembly: Reassembly::new(has_parity), blocks, ..Self::default() }
     }
 
     pub fn fail(&mut self, error: Error) {
         self.failure.get_or_insert(error);
         wake(&mut self.waker);
+    }
+
+    /// Returns the result of a read that has found `len` bytes.
+    fn get_read_result(&self, len: usize) -> Poll<Result<usize>> {
+        match (len, &self.outcome, &self.failure) {
+            (1.., ..) | (_, Some(Ok(())), _) => Poll::Ready(Ok(len)),
+            (_, Some(Err(error)), _) | (_, None, Some(error)) => Poll::Ready(Err(error.clone())),
+            (_, None, None) => Poll::Pending,
+        }
     }
 }
 
@@ -70,6 +87,19 @@ impl Engine {
     ) -> Poll<Result<usize>> {
         let stream = &mut self.streams[key];
         let (state, connection_key) = (&mut stream.receive, stream.connection);
+        if let Some(blocks) = &mut state.blocks {
+            let mut len = 0;
+            match blocks.read_chunk(max_len) {
+                Poll::Ready(Some(chunk)) => {
+                    len = chunk.len();
+                    chunks.push(chunk);
+                    self.credit_blocks(connection_key, len);
+                }
+                Poll::Ready(None) => self.end_receiving(key, Ok(())),
+                Poll::Pending => {}
+            }
+            return self.streams[key].receive.get_read_result(len);
+        }
         let (mut has_credit_to_send, mut is_over_limit, mut len) = (false, false, 0);
         let mut should_retry = false;
         if state.outcome.is_none() {
@@ -105,11 +135,7 @@ impl Engine {
                 has_credit_to_send = true;
             }
         }
-        let poll = match (len, &state.outcome, &state.failure) {
-            (1.., ..) | (_, Some(Ok(())), _) => Poll::Ready(Ok(len)),
-            (_, Some(Err(error)), _) | (_, None, Some(error)) => Poll::Ready(Err(error.clone())),
-            (_, None, None) => Poll::Pending,
-        };
+        let poll = state.get_read_result(len);
         self.credit_unread(connection_key, len);
         if is_over_limit {
             self.evict_connection(connection_key, get_now());
@@ -137,13 +163,30 @@ impl Engine {
         if stream.receive.outcome.is_some() {
             return;
         }
-        stream.receive.outcome = Some(Err(Error::StreamClosed));
-        stream.receive.reassembly.discard_chunks();
         wake(&mut stream.receive.waker);
-        let connection_key = stream.connection;
-        let quic = &mut self.connections[connection_key].quic;
-        if quic.recv_stream(stream.id).stop(encode_varint(code)).is_ok() {
+        let (connection_key, stream_id, code) = (stream.connection, stream.id, encode_varint(code));
+        self.end_receiving(key, Err(Error::StreamClosed));
+        if is_batch_stream(stream_id) {
+            self.queue_abort(connection_key, Abort { stream_id, is_stop: true, code });
+        } else if self.connections[connection_key].quic.recv_stream(stream_id).stop(code).is_ok() {
             self.mark_dirty(connection_key);
+        }
+    }
+
+    /// Ends the direction with `outcome`, unless it has ended before.
+    pub(super) fn end_receiving(&mut self, key: StreamKey, outcome: Result<()>) {
+        self.streams[key].receive.outcome.get_or_insert(outcome);
+        self.discard_received(key);
+    }
+
+    /// Frees the stream's data that quinn does not hold.
+    pub(super) fn discard_received(&mut self, key: StreamKey) {
+        let stream = &mut self.streams[key];
+        stream.receive.reassembly.discard_chunks();
+        if let Some(blocks) = &mut stream.receive.blocks {
+            let (connection_key, len) = (stream.connection, blocks.get_held_len());
+            blocks.discard_blocks();
+            self.credit_blocks(connection_key, len);
         }
     }
 }

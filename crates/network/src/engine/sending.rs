@@ -14,9 +14,12 @@ use std::{
 use bytes::{Buf, Bytes};
 use quinn_proto::{Transmit, WriteError};
 
-use super::{ConnectionKey, Engine, StreamKey, streams::encode_varint, wake};
+use super::{
+    ConnectionKey, Engine, StreamKey, batch_streams::is_batch_stream, streams::encode_varint, wake,
+};
 use crate::{
     CANCELLED, Error, Result, TrafficClass,
+    batch::{Abort, BlockWriter},
     congestion::{Feedback, MIN_DATA_BYTES},
     parity::{PARITY_LEN, ParityEncoder},
     scheduler::Position,
@@ -45,6 +48,8 @@ pub(super) struct SendState {
     charged_bytes: usize,
     phase: Phase,
     parity: Option<ParityEncoder>,
+    /// Replaces quinn in a batch stream.
+    blocks: Option<BlockWriter>,
     /// Set while the stream is in the scheduler or blocked.
     position: Option<Position>,
     /// Whether the stream is among the engine's written streams.
@@ -61,7 +66,12 @@ enum Phase {
 }
 
 impl SendState {
-    pub fn new(class: TrafficClass, unsent_kind: Option<u8>, has_parity: bool) -> Self {
+    pub fn new(
+        class: TrafficClass,
+        unsent_kind: Option<u8>,
+        has_parity: bool,
+        is_batch: bool,
+    ) -> Self {
         Self {
             class,
             unsent_kind,
@@ -72,6 +82,7 @@ impl SendState {
             charged_bytes: 0,
             phase: Phase::Open,
             parity: has_parity.then(ParityEncoder::default),
+            blocks: is_batch.then(BlockWriter::default),
             position: None,
             is_written: false,
             waker: None,
@@ -80,6 +91,12 @@ impl SendState {
 
     pub fn is_delivering(&self) -> bool {
         matches!(self.phase, Phase::Finished)
+    }
+
+    /// Returns whether a batch stream has passed all its data and its end to the session.
+    pub fn has_released_end(&self) -> bool {
+        self.is_delivering()
+            && self.blocks.as_ref().is_some_and(|blocks| blocks.is_drained(&self.queue, true))
     }
 
     /// Returns whether the writer may continue without waiting.
@@ -116,9 +133,16 @@ impl Engine {
         let state = &mut self.streams[key].send;
         state.is_queue_short()?;
         let kind = state.unsent_kind.take().map(|kind| Bytes::copy_from_slice(&[kind]));
+        let old_len = state.queued_bytes;
         for chunk in kind.into_iter().chain(chunks).filter(|chunk| !chunk.is_empty()) {
             state.queued_bytes += chunk.len();
             state.queue.push_back(chunk);
+        }
+        if let Some(blocks) = &mut state.blocks
+            && let Err(error) = blocks.record_write(state.queued_bytes - old_len)
+        {
+            self.abort_sending(key, CANCELLED, error.clone());
+            return Err(error);
         }
         if state.position.is_none() && !std::mem::replace(&mut state.is_written, true) {
             self.written_streams.push(key);
@@ -174,13 +198,16 @@ impl Engine {
         if matches!(stream.send.phase, Phase::Ended(_)) {
             return;
         }
-        let connection_key = stream.connection;
-        let quic = &mut self.connections[connection_key].quic;
-        if quic.send_stream(stream.id).reset(encode_varint(code)).is_ok() {
+        let (connection_key, stream_id, code) = (stream.connection, stream.id, encode_varint(code));
+        let connection = &mut self.connections[connection_key];
+        if is_batch_stream(stream_id) || connection.quic.send_stream(stream_id).reset(code).is_ok()
+        {
             // The backlog may have been this stream's, and then it will never be transmitted.
-            self.connections[connection_key].backlog_bytes = 0;
-
-            self.mark_dirty(connection_key);
+            connection.backlog_bytes = 0;
+            match is_batch_stream(stream_id) {
+                true => self.queue_abort(connection_key, Abort { stream_id, is_stop: false, code }),
+                false => self.mark_dirty(connection_key),
+            }
         }
         self.complete_sending(key, error);
     }
@@ -194,7 +221,7 @@ impl Engine {
         }
         let (connection_key, charged_bytes) = (stream.connection, state.charged_bytes);
         (state.queue, state.queued_bytes, state.charged_bytes) = Default::default();
-        state.phase = Phase::Ended(error);
+        (state.phase, state.blocks) = (Phase::Ended(error), None);
         wake(&mut state.waker);
         self.credit_undelivered(connection_key, charged_bytes);
         self.delivery_wakers.wake_all();
@@ -261,7 +288,7 @@ impl Engine {
                 Some(_) => {}
                 None => connection.path.leave_slow_start(),
             }
-            let mtu = connection.quic.current_mtu();
+            let mtu = connection.previous_mtu;
             let max_packets = connection.path.prepare_batch(self.uplink.get_link_rate(), now);
             if max_packets == 0 {
                 self.park_stream(key);
@@ -281,8 +308,38 @@ impl Engine {
         self.update_deadline(connection_key);
     }
 
-    /// Moves up to `max_len` bytes from the stream's queue to quinn and returns their count.
-    fn feed_connection(&mut self, key: StreamKey, mut max_len: usize, now: Instant) -> usize {
+    /// Moves up to `max_len` bytes from the stream's queue to its connection and returns their count.
+    fn feed_connection(&mut self, key: StreamKey, max_len: usize, now: Instant) -> usize {
+        match is_batch_stream(self.streams[key].id) {
+            true => self.feed_session(key, max_len),
+            false => self.feed_quic(key, max_len, now),
+        }
+    }
+
+    fn feed_session(&mut self, key: StreamKey, max_len: usize) -> usize {
+        let stream = &mut self.streams[key];
+        let (state, connection_key) = (&mut stream.send, stream.connection);
+        let (connection, is_finished) =
+            (&mut *self.connections[connection_key], state.is_delivering());
+        let (Some(blocks), Some(session)) = (&mut state.blocks, &mut connection.session) else {
+            return 0;
+        };
+        let mut len = 0;
+        if let Some(range) = blocks.take_range(stream.id, &mut state.queue, is_finished, max_len) {
+            len = range.range.len();
+            session.queue_data(range);
+        }
+        state.queued_bytes -= len;
+        connection.backlog_bytes += len;
+        match blocks.is_drained(&state.queue, is_finished) {
+            true => state.position = None,
+            false => self.resume_sending(key),
+        }
+        self.queue_connection(connection_key);
+        len
+    }
+
+    fn feed_quic(&mut self, key: StreamKey, mut max_len: usize, now: Instant) -> usize {
         let stream = &mut self.streams[key];
         let (state, connection_key) = (&mut stream.send, stream.connection);
         let connection = &mut self.connections[connection_key];

@@ -8,7 +8,9 @@ use std::{
 use quinn_proto::{Dir, StreamEvent, StreamId, VarInt};
 
 use super::{
-    ConnectionKey, Engine, StreamKey, get_now,
+    ConnectionKey, Engine, StreamKey,
+    batch_streams::is_batch_stream,
+    get_now,
     receiving::{Chunks, ReceiveState},
     sending::SendState,
     wake,
@@ -55,9 +57,17 @@ impl Engine {
         is_new_request: bool,
         kind: u8,
         class: TrafficClass,
+        is_short: bool,
     ) -> Poll<Result<StreamKey>> {
         let key = ready!(self.poll_connect(context, peer, is_new_request))?;
-        let Some(id) = self.connections[key].quic.streams().open(Dir::Bi) else {
+        let local_id = self.settings.get_local_id();
+        let is_eligible = is_short
+            && peer.id != local_id
+            && [peer.id, local_id].iter().all(|id| self.is_validator(id));
+        let connection = &mut self.connections[key];
+        let batch_id = is_eligible.then(|| connection.open_batch_stream(get_now())).flatten();
+        self.stats.opened_batch_streams += u64::from(batch_id.is_some());
+        let Some(id) = batch_id.or_else(|| connection.quic.streams().open(Dir::Bi)) else {
             self.peers.entry(peer.id.0).and_modify(|peer| peer.waiters.register(context.waker()));
             // No stream may be open to notice that the peer has died.
             self.connections[key].send_ping(get_now());
@@ -93,7 +103,7 @@ impl Engine {
         stream.is_dormant = is_dormant;
         let connection_key = stream.connection;
         self.connections[connection_key].liveness.used_at = get_now();
-        self.mark_dirty(connection_key);
+        self.queue_connection(connection_key);
     }
 
     pub fn reset(&mut self, key: StreamKey, code: u64) {
@@ -107,7 +117,7 @@ impl Engine {
         self.remove_if_unused(key);
     }
 
-    fn insert_stream(
+    pub(super) fn insert_stream(
         &mut self,
         connection_key: ConnectionKey,
         id: StreamId,
@@ -116,13 +126,14 @@ impl Engine {
         now: Instant,
     ) -> StreamKey {
         let connection = &mut self.connections[connection_key];
-        let has_parity =
-            is_parity_useful(connection.path.get_min_rtt(), connection.quic.current_mtu());
+        let is_batch = is_batch_stream(id);
+        let has_parity = !is_batch
+            && is_parity_useful(connection.path.get_min_rtt(), connection.quic.current_mtu());
         let key = self.streams.insert(StreamState {
             connection: connection_key,
             id,
-            send: SendState::new(class, unsent_kind, has_parity),
-            receive: ReceiveState::new(has_parity),
+            send: SendState::new(class, unsent_kind, has_parity, is_batch),
+            receive: ReceiveState::new(has_parity, is_batch),
             is_awaiting_kind: id.initiator() != connection.quic.side(),
             is_dormant: false,
             unowned_deadline: None,
@@ -173,8 +184,11 @@ impl Engine {
     /// Frees the received data of all the connection's streams.
     pub(super) fn discard_unread(&mut self, connection_key: ConnectionKey) {
         for (_, key) in self.connections[connection_key].streams.clone() {
-            self.streams[key].receive.reassembly.discard_chunks();
+            self.discard_received(key);
             let id = self.streams[key].id;
+            if is_batch_stream(id) {
+                continue;
+            }
             // Fails only for a stream that holds no data any more.
             let _ = self.connections[connection_key].quic.recv_stream(id).stop(VarInt::default());
         }
@@ -191,7 +205,7 @@ impl Engine {
     }
 
     /// Releases a stream that no caller has seen.
-    fn discard_stream(&mut self, key: StreamKey) {
+    pub(super) fn discard_stream(&mut self, key: StreamKey) {
         self.release_receive_half(key);
         self.release_send_half(key);
     }

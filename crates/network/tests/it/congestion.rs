@@ -11,6 +11,7 @@ use crate::{
     fixtures::*,
     simulation::{Link, Network},
     stalls::StallingSocket,
+    validators::declare_validators,
 };
 
 /// After a slot without traffic, each of `senders` sends `len` bytes to each of `peers`. Returns
@@ -101,16 +102,22 @@ async fn uploads_find_a_link_that_is_ten_times_faster() {
 
 #[tokio::test(start_paused = true)]
 async fn senders_of_small_shards_back_off_at_a_shared_bottleneck() {
-    let network = Network::new(1);
-    let endpoints: Vec<_> = (0..64).map(|index| start_server(&network, index)).collect();
-    let (senders, peers) = endpoints.split_at(4);
-    network.share_link(0..4, Link { mbit: 200, ..Link::default() });
-    for len in [0, 77_000, 77_000] {
-        measure_slot(senders, peers, len).await;
+    for uses_batches in [false, true] {
+        let network = Network::new(1);
+        let endpoints: Vec<_> = (0..64).map(|index| start_server(&network, index)).collect();
+        let (senders, peers) = endpoints.split_at(4);
+        network.share_link(0..4, Link { mbit: 200, ..Link::default() });
+        if uses_batches {
+            declare_validators(senders, peers);
+        }
+        for len in [0, 77_000, 77_000] {
+            measure_slot(senders, peers, len).await;
+        }
+        // 780 ms on the shared link.
+        let (time, lost_share) = measure_slot(senders, peers, 77_000).await;
+        assert!(time < millis(1_000) && lost_share < 0.02, "{time:?}, lost {lost_share}");
+        assert_eq!(senders[0].get_stats().opened_batch_streams > 0, uses_batches);
     }
-    // 780 ms on the shared link.
-    let (time, lost_share) = measure_slot(senders, peers, 77_000).await;
-    assert!(time < millis(1_000) && lost_share < 0.02, "{time:?}, lost {lost_share}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,18 +134,27 @@ async fn large_shards_of_several_senders_do_not_overflow_a_receiver() {
 
 #[tokio::test(start_paused = true)]
 async fn stalling_peers_and_random_loss_do_not_reduce_the_rate() {
-    let network = Network::new(1);
-    let senders = [start_server(&network, 0)];
-    let start_peer = |index| {
-        let socket = network.bind(index, Link { loss: 0.01, ..create_link() });
-        let socket = StallingSocket::new(socket, index.into());
-        Endpoint::new(create_config(index, Role::Validator), socket).unwrap()
-    };
-    let peers: Vec<_> = (1..=100).map(start_peer).inspect(spawn_server).collect();
-    for len in [0, 77_000, 77_000, 77_000] {
-        let (time, _) = measure_slot(&senders, &peers, len).await;
-        let rate_mbit = senders[0].get_stats().send_rate_mbit;
-        assert!(rate_mbit >= 500 && (len == 0 || time < millis(1_000)), "{time:?} at {rate_mbit}");
+    for uses_batches in [false, true] {
+        let network = Network::new(1);
+        let senders = [start_server(&network, 0)];
+        let start_peer = |index| {
+            let socket = network.bind(index, Link { loss: 0.01, ..create_link() });
+            let socket = StallingSocket::new(socket, index.into());
+            Endpoint::new(create_config(index, Role::Validator), socket).unwrap()
+        };
+        let peers: Vec<_> = (1..=100).map(start_peer).inspect(spawn_server).collect();
+        if uses_batches {
+            declare_validators(&senders, &peers);
+        }
+        for len in [0, 77_000, 77_000, 77_000] {
+            let (time, _) = measure_slot(&senders, &peers, len).await;
+            let rate_mbit = senders[0].get_stats().send_rate_mbit;
+            assert!(
+                rate_mbit >= 500 && (len == 0 || time < millis(1_000)),
+                "{time:?} at {rate_mbit}"
+            );
+        }
+        assert_eq!(senders[0].get_stats().opened_batch_streams > 0, uses_batches);
     }
 }
 

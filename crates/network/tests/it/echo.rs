@@ -45,7 +45,12 @@ impl Request {
         let header =
             [self.reply_len as u32, self.reply_delay.as_millis() as u32, self.fan_in as u32];
         let header = Bytes::from(header.map(u32::to_le_bytes).concat());
-        let mut stream = endpoint.open(peer, KIND, self.class).await?;
+        let len = header.len() + self.len.max(self.reply_len);
+        let mut stream = match self.class {
+            // As a validator pushes its shards.
+            TrafficClass::Shards => endpoint.open_short(peer, KIND, self.class, len).await?,
+            _ => endpoint.open(peer, KIND, self.class).await?,
+        };
         stream.send_all([header, get_payload(self.len)]).await?;
         stream.finish();
         assert_eq!(stream.receive(MAX_LEN).await?.len(), self.reply_len);

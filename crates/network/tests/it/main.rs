@@ -1,5 +1,6 @@
 //! Integration tests of the transport. All but `sockets` run on a simulated network in virtual time.
 
+mod batch_streams;
 mod buffers;
 mod congestion;
 mod echo;
@@ -17,5 +18,7 @@ mod slow_peers;
 mod sockets;
 mod stalls;
 mod streams;
+mod tampering;
+mod validators;
 
 use coreguard_network::simulation;

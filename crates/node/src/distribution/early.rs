@@ -14,7 +14,9 @@ use coreguard_coding::{BundleShards, EncodedPackage, SegmentShards};
 use coreguard_network::{Stream, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
     ChainView, PeerDetails, Public, ValIndex, codec,
-    messages::{EarlyShardHeader, kind},
+    messages::{
+        EarlyShardHeader, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, kind,
+    },
 };
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
@@ -194,7 +196,13 @@ impl Distributor {
         validator: ValIndex,
         header: &EarlyShardHeader,
     ) -> Option<EarlyPush> {
-        let open = self.endpoint.open(assurer, kind::PUSH_SHARD_EARLY, TrafficClass::Shards);
+        let part_lens = header.get_part_lens(self.chain.parameters())?;
+        let len = part_lens.iter().sum::<usize>()
+            + MAX_SMALL_MESSAGE_LEN
+            + MAX_JUSTIFICATION_LEN
+            + MAX_GUARANTEE_LEN;
+        let open =
+            self.endpoint.open_short(assurer, kind::PUSH_SHARD_EARLY, TrafficClass::Shards, len);
         let mut stream = open.now_or_never()?.ok()?;
         stream.set_dormant(true);
         stream.send(codec::encode(header)).now_or_never()?.ok()?;

@@ -103,11 +103,10 @@ impl<'a> Pusher<'a> {
                 Err(error) => return Err(error),
             }
         }
-        let stream = endpoint.open(&holder, kind::PUSH_SHARD, class).await?;
-        self.collect(
-            &[validator],
-            vec![finish_push(stream, [&guarantee[..], &parts].concat()).await?],
-        )
+        let messages = [&guarantee[..], &parts].concat();
+        let len = messages.iter().map(Bytes::len).sum();
+        let stream = endpoint.open_short(&holder, kind::PUSH_SHARD, class, len).await?;
+        self.collect(&[validator], vec![finish_push(stream, messages).await?])
     }
 
     /// Sends the shards of `validators`, all of one row, to that row's reachable relay of rank `rank`.

@@ -4,7 +4,9 @@ use coreguard_coding::Shard;
 use coreguard_network::{Stream, TrafficClass};
 use coreguard_protocol::{
     ChainView, ValIndex, VerifiedGuarantee, codec,
-    messages::{EarlyShardHeader, MAX_SMALL_MESSAGE_LEN, kind},
+    messages::{
+        EarlyShardHeader, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, kind,
+    },
 };
 use tokio::time::{Instant, sleep};
 
@@ -33,8 +35,15 @@ impl StandIns {
         let shard = self.plan.data[&package_id].get_shard(shard_index);
         let Shard { bundle_shard, segment_shards, justification } =
             shard.expect("the plan has the shard of every real validator");
+        let len =
+            bundle_shard.len() + segment_shards.len() + MAX_JUSTIFICATION_LEN + MAX_GUARANTEE_LEN;
         let open = |kind| {
-            sender.endpoint.open(&self.real_validators[&assurer], kind, TrafficClass::Shards)
+            sender.endpoint.open_short(
+                &self.real_validators[&assurer],
+                kind,
+                TrafficClass::Shards,
+                len,
+            )
         };
 
         let send_early = async {

@@ -1,0 +1,159 @@
+//! The format of a batch's datagrams. `docs/protocol.md` specifies it.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use quinn_proto::{StreamId, VarInt};
+
+pub(super) const HEADER_LEN: usize = 12;
+const SESSION_ID_LEN: usize = 6;
+/// Clears the two highest bits of a datagram, of which every QUIC packet sets one (RFC 9443).
+pub(super) const SESSION_ID_MASK: u64 = u64::MAX >> (66 - 8 * SESSION_ID_LEN);
+/// The bytes of a [`Frame::Data`] that precede its content.
+pub(super) const DATA_PREFIX_LEN: usize = 12;
+/// The longest encoding of any other frame.
+pub(super) const MAX_CONTROL_FRAME_LEN: usize = 17;
+/// The bits of [`Ack::received_mask`].
+pub(super) const MAX_DATAGRAM_COUNT: usize = 64;
+const OFFSET_LEN: usize = 3;
+
+const DATA: u8 = 0;
+const FINAL_DATA: u8 = 1;
+const ACK: u8 = 2;
+const QUERY: u8 = 3;
+const RESET: u8 = 4;
+const STOP: u8 = 5;
+
+/// Returns whether `datagram` belongs to a batch, and not to QUIC.
+pub(crate) fn is_batch_datagram(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|byte| byte >> 6 == 0)
+}
+
+/// The cleartext start of a datagram, which is also its nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub session_id: u64,
+    pub batch_number: u32,
+    pub index: u8,
+    /// The batch's datagrams, or 0 for a single one that is not acknowledged.
+    pub count: u8,
+}
+
+impl Header {
+    pub fn decode(mut datagram: &[u8]) -> Option<Self> {
+        let header = Self {
+            session_id: datagram.try_get_uint(SESSION_ID_LEN).ok()?,
+            batch_number: datagram.try_get_u32().ok()?,
+            index: datagram.try_get_u8().ok()?,
+            count: datagram.try_get_u8().ok()?,
+        };
+        (header.index < header.count.max(1) && usize::from(header.count) <= MAX_DATAGRAM_COUNT)
+            .then_some(header)
+    }
+
+    pub(super) fn encode(&self) -> [u8; HEADER_LEN] {
+        let mut bytes = [0; HEADER_LEN];
+        let mut output = &mut bytes[..];
+        output.put_uint(self.session_id, SESSION_ID_LEN);
+        output.put_u32(self.batch_number);
+        output.put_slice(&[self.index, self.count]);
+        bytes
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Frame<'a> {
+    /// Part of a block. It extends to the end of the datagram.
+    Data {
+        block: BlockInfo,
+        offset: usize,
+        content: &'a [u8],
+    },
+    Ack(Ack),
+    /// Asks for the [`Ack`] of the batch with this number.
+    Query(u32),
+    Abort(Abort),
+}
+
+/// What every datagram of a block repeats, so that any of them can arrive first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BlockInfo {
+    pub stream_id: StreamId,
+    pub index: u8,
+    pub len: usize,
+    /// Whether the stream ends with this block.
+    pub is_final: bool,
+}
+
+/// The receiver's only report on a batch. The sender treats the other datagrams as lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Ack {
+    pub batch_number: u32,
+    /// One bit per datagram index.
+    pub received_mask: u64,
+    /// The time since the last of them arrived.
+    pub delay: Duration,
+}
+
+/// Ends one direction of a stream, as QUIC's RESET_STREAM or STOP_SENDING does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Abort {
+    pub stream_id: StreamId,
+    pub is_stop: bool,
+    pub code: VarInt,
+}
+
+impl<'a> Frame<'a> {
+    /// Consumes one frame of `input`. Returns `None` if it is empty or malformed.
+    pub fn decode(input: &mut &'a [u8]) -> Option<Self> {
+        let (kind, subject) = (input.try_get_u8().ok()?, input.try_get_u32().ok()?);
+        let stream_id = VarInt::from_u32(subject).into();
+        Some(match kind {
+            DATA | FINAL_DATA => {
+                let index = input.try_get_u8().ok()?;
+                let len = input.try_get_uint(OFFSET_LEN).ok()? as usize;
+                let offset = input.try_get_uint(OFFSET_LEN).ok()? as usize;
+                let block = BlockInfo { stream_id, index, len, is_final: kind == FINAL_DATA };
+                let content = std::mem::take(input);
+                (offset + content.len() <= len).then_some(Self::Data { block, offset, content })?
+            }
+            ACK => Self::Ack(Ack {
+                batch_number: subject,
+                received_mask: input.try_get_u64().ok()?,
+                delay: Duration::from_micros(input.try_get_u32().ok()?.into()),
+            }),
+            QUERY => Self::Query(subject),
+            RESET | STOP => {
+                let code = VarInt::from_u64(input.try_get_u64().ok()?).ok()?;
+                Self::Abort(Abort { stream_id, is_stop: kind == STOP, code })
+            }
+            _ => return None,
+        })
+    }
+
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        let mut put_start = |kind, subject: u64| {
+            output.put_u8(kind);
+            output.put_u32(subject as u32);
+        };
+        match *self {
+            Self::Data { block, offset, content } => {
+                put_start(if block.is_final { FINAL_DATA } else { DATA }, block.stream_id.into());
+                output.put_u8(block.index);
+                output.put_uint(block.len as u64, OFFSET_LEN);
+                output.put_uint(offset as u64, OFFSET_LEN);
+                output.put_slice(content);
+            }
+            Self::Ack(Ack { batch_number, received_mask, delay }) => {
+                put_start(ACK, batch_number.into());
+                output.put_u64(received_mask);
+                output.put_u32(delay.as_micros().try_into().unwrap_or(u32::MAX));
+            }
+            Self::Query(batch_number) => put_start(QUERY, batch_number.into()),
+            Self::Abort(Abort { stream_id, is_stop, code }) => {
+                put_start(if is_stop { STOP } else { RESET }, stream_id.into());
+                output.put_u64(code.into());
+            }
+        }
+    }
+}
