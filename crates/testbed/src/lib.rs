@@ -4,6 +4,7 @@
 //! [`run_scenario`] starts a [`cluster`], offers the [`workload`], runs the [`checker`] and returns
 //! this host's [`summary`]. A [`report`] merges the summaries of all hosts.
 
+mod barrier;
 pub mod checker;
 pub mod cluster;
 pub mod faults;
