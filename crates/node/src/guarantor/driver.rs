@@ -158,14 +158,8 @@ impl Driver {
             reservation.record_cosignature();
             pending().await
         };
-        let record_redundancy = async {
-            job.wait_until(JobState::is_signed_by_others).await;
-            reservation.record_redundancy();
-            pending().await
-        };
         tokio::select! {
             biased;
-            never = record_redundancy => never,
             never = record_cosignature => never,
             () = sleep_until(job.release_deadline) => Reason::NotAssigned.into(),
             refusal = job.wait_for(get_group_refusal) => refusal,

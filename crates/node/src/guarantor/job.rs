@@ -160,10 +160,6 @@ impl JobState {
         self.signatures.keys().any(|&signer| signer != self.own_index)
     }
 
-    pub fn is_signed_by_others(&self) -> bool {
-        self.guarantee.is_some()
-    }
-
     /// Returns this guarantor's signature, or why there will be none.
     pub fn get_signature_outcome(&self) -> Option<Result<ReportSignature, Refusal>> {
         match self.get_signature(self.own_index) {

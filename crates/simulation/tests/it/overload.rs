@@ -416,34 +416,3 @@ fn refine_that_advances_across_a_rotation_is_submitted_once() {
         assert_eq!(builder.attempt_count.load(Relaxed), 1);
     });
 }
-
-#[test]
-#[ignore]
-fn sweep() {
-    let cases = [[50,90,950],[50,110,950],[50,130,950],[50,150,950],[50,130,140],[50,150,170],[50,180,200],[50,130,250],[50,200,300],[80,110,250],[95,95,95],[110,110,110],[130,130,130],[150,160,170],[200,220,240]];
-    let mut line = String::new();
-    for percents in cases {
-        let (mut lost, mut late, mut sum) = (0, 0, 0.0);
-        for seed in 1..4u64 {
-        let mut config = ClusterConfig::new(seed, 6);
-        (config.parameters.rotation_slots, config.parameters.epoch_slots) = (ROTATION_SLOTS, 60);
-        run_with(config, async |cluster| {
-            for (host, percent) in cluster.get_guarantors(0).into_iter().zip(percents) {
-                let state = AtomicUsize::new(seed as usize * 77 + host as usize);
-                let delay_refine = move || {
-                    let x = (state.fetch_add(1, Relaxed) as u64 + 1).wrapping_mul(0x9E3779B97F4A7C15);
-                    let x = ((x ^ (x >> 31)).wrapping_mul(0xBF58476D1CE4E5B9) >> 40) % 41;
-                    delay_current_job((SLOT * percent * (80 + x as u32) / 10000).saturating_sub(SLOT / 2))
-                };
-                cluster.get_host(host).behavior.lock().on_refine = Some(Arc::new(delay_refine));
-            }
-            let offers = offer_to_both_cores(cluster, SLOT / 2, 3 * ROTATION_SLOTS).await;
-            let l = collect_latencies(offers).await;
-            lost += 60 - l.len(); late += 60 - l.iter().filter(|&&l| l <= SLOT).count();
-            sum += l.iter().sum::<Duration>().as_secs_f64() / 6.0 / l.len() as f64 / 3.0;
-        });
-        }
-        line += &format!("{lost:2}/{late:3}/{sum:.1} ");
-    }
-    println!("RESULT {line}");
-}

@@ -119,11 +119,6 @@ impl Reservation<'_> {
         self.scheduler.update(|queue| queue.record_cosignature(self.id));
     }
 
-    /// Notes that others have formed a guarantee, so that this guarantor's shards are only a backup.
-    pub fn record_redundancy(&self) {
-        self.scheduler.update(|queue| queue.record_redundancy(self.id));
-    }
-
     /// Returns when the queue takes back the memory of a finished reservation.
     pub async fn wait_until_evicted(&self) {
         let mut receiver = self.scheduler.queue.subscribe();

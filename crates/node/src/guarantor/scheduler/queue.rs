@@ -95,12 +95,6 @@ struct Entry {
     protection_end: Option<Duration>,
     /// Whether a co-guarantor has signed it.
     is_cosigned: bool,
-    /// Whether other guarantors have formed a guarantee of it.
-    is_redundant: bool,
-}
-fn var(bit: u32) -> bool {
-    static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("V").map_or(0, |v| v.parse().unwrap()));
-    *V & bit != 0
 }
 
 #[derive(Default)]
@@ -115,13 +109,11 @@ struct Account {
     sole_packages: BTreeMap<Slot, Option<WorkPackageHash>>,
     /// Its newest anchor when one of its jobs last ran beyond `MAX_SUSTAINABLE_QUANTA`.
     overload_anchor_slot: Option<Slot>,
-    is_outrun: bool,
 }
 
 /// The least rank runs first. Fields compare in order, and `false` precedes `true`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    is_redundant: bool,
     is_for_earlier_core: bool,
     /// The builder's `recent_run_time`, in quanta.
     used_quanta: u128,
@@ -214,7 +206,6 @@ impl Queue {
             wait_start,
             protection_end: None,
             is_cosigned: false,
-            is_redundant: false,
         };
         self.entries.insert(id, entry);
         id
@@ -222,14 +213,6 @@ impl Queue {
 
     pub fn record_cosignature(&mut self, id: EntryId) {
         self.entries.entry(id).and_modify(|entry| entry.is_cosigned = true);
-    }
-
-    pub fn record_redundancy(&mut self, id: EntryId) {
-        if !var(1) { return; }
-        let entry = self.entries.get_mut(&id).expect("an entry lasts until `remove`");
-        (entry.is_redundant, entry.protection_end) = (true, None);
-        let account = self.accounts.entry(entry.claim.account).or_default();
-        account.is_outrun |= entry.phase == Phase::Running && var(4);
     }
 
     /// Keeps the memory of `id`, which is computed, until it is removed.
@@ -243,7 +226,6 @@ impl Queue {
         entry.phase = Phase::Computed;
         let account = self.accounts.entry(entry.claim.account).or_default();
         account.last_job_time = entry.run_time;
-        account.is_outrun &= entry.is_redundant;
         account.sole_packages.insert(entry.claim.anchor_slot, None);
     }
 
@@ -351,7 +333,7 @@ impl Queue {
     }
 
     fn may_precede(&self, entry: &Entry, claim: &Claim) -> bool {
-        entry.needs_cpu() && !entry.is_redundant
+        entry.needs_cpu()
             && self.time.slot < entry.claim.assignment_end_slot
             && (entry.is_protected() || !entry.is_older_than(claim))
     }
@@ -363,7 +345,7 @@ impl Queue {
         let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
         for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
             let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
-            let is_fresh = (self.is_fresh(&claim) || var(8) && self.is_overdue(&self.entries[&id])) && !self.entries[&id].is_redundant;
+            let is_fresh = self.is_fresh(&claim);
             let preempted = self.entries.values_mut().find(|entry| {
                 entry.phase == Phase::Paused && entry.is_committed() && entry.is_older_than(&claim)
             });
@@ -397,9 +379,9 @@ impl Queue {
                     + self.get_quantum() * SCATTER_QUANTA
             }
         };
-        let is_passed_over = (var(2) || anchor_slot.saturating_add(1) < self.time.slot)
+        let is_passed_over = anchor_slot.saturating_add(1) < self.time.slot
             && account.overload_anchor_slot < Some(anchor_slot);
-        (entry.is_cosigned || is_passed_over) && !entry.is_redundant
+        (entry.is_cosigned || is_passed_over)
             && self.time.instant + remaining_time < catch_up_deadline
             && account.sole_packages.get(&anchor_slot).is_some_and(Option::is_some)
     }
@@ -408,11 +390,10 @@ impl Queue {
         let (claim, quantum) = (&entry.claim, self.get_quantum());
         let recent_run_time = self.accounts[&claim.account].recent_run_time;
         Rank {
-            is_redundant: entry.is_redundant,
             is_for_earlier_core: self.time.slot >= claim.assignment_end_slot,
             used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
             is_preemptible: !entry.is_protected(),
-            overdue_anchor_slot: if self.is_overdue(entry) && !self.accounts[&claim.account].is_outrun { claim.anchor_slot } else { Slot::MAX },
+            overdue_anchor_slot: if self.is_overdue(entry) { claim.anchor_slot } else { Slot::MAX },
             anchor_slot: Reverse(claim.anchor_slot),
             package_hash: claim.package_hash,
         }
