@@ -43,7 +43,7 @@ impl Session {
         if self.pool.list_tickets().iter().all(|ticket| request.held.contains(&ticket.id)) {
             return Ok(Vec::new());
         }
-        self.charge_penalty(peer).await?;
+        self.charge_penalty(peer)?;
         let (pool, files) = (self.pool.clone(), self.handles.files.clone());
         let read = move || {
             let tickets = pool.read_tickets(&files)?.into_iter();

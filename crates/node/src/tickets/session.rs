@@ -45,11 +45,10 @@ pub struct Session {
     pub decided_at: Mutex<Instant>,
     /// Built on first use, and shared between lotteries with the same ring.
     verifier: Arc<OnceCell<Arc<RingVerifier>>>,
-    /// Held while a single proof is verified. That limits those to one CPU, and it puts a peer's
-    /// queued proofs under the penalty for its earlier ones.
-    penalties: tokio::sync::Mutex<Penalties>,
+    penalties: Mutex<Penalties>,
     proof_permits: Semaphore,
-    /// Limits each peer to one of `proof_permits`.
+    /// Limits each peer to one of `proof_permits`, and puts its queued proofs under the penalty for
+    /// its earlier ones.
     proof_turns: PeerTurns,
 }
 
@@ -193,11 +192,10 @@ impl Session {
     ) -> Result<T, RequestError> {
         let queue_check = async move || {
             let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
-            let mut penalties = self.penalties.lock().await;
-            penalties.check(peer, Instant::now())?;
+            self.penalties.lock().check(peer, Instant::now())?;
             let idle_timeout = self.lottery.timing().idle_timeout();
             run_unless_overloaded(&self.handles.load, idle_timeout, check).await.ok_or_else(|| {
-                penalties.charge(peer, Instant::now());
+                self.penalties.lock().charge(peer, Instant::now());
                 Reason::BadTicket.into()
             })
         };
@@ -207,8 +205,8 @@ impl Session {
     }
 
     /// Counts an expensive request of member `peer` like an invalid proof.
-    pub async fn charge_penalty(&self, peer: ValIndex) -> Result<(), RequestError> {
-        let mut penalties = self.penalties.lock().await;
+    pub fn charge_penalty(&self, peer: ValIndex) -> Result<(), RequestError> {
+        let mut penalties = self.penalties.lock();
         penalties.check(peer, Instant::now())?;
         penalties.charge(peer, Instant::now());
         Ok(())

@@ -200,6 +200,27 @@ async fn one_peer_cannot_fill_the_queue_of_proofs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn proof_that_waits_for_a_cpu_delays_no_other_peer() {
+    const STARVED_LATENCY: Duration = Duration::from_secs(60);
+    let cluster = Cluster::start().await;
+    let message = prove_ticket(&cluster.lottery, 0, 0);
+    let (proxy, invalid) =
+        (cluster.lottery.get_proxies(message.ticket.id())[0], corrupt_proof(&message));
+    let [first, second] = [0, 1].map(|seed_id| Peer::new(&cluster, seed_id));
+    cluster.advance_to(0).await;
+    enable_inline_execution_with_latency(|pool| STARVED_LATENCY * u32::from(pool != Pool::Short));
+    let later_submission = async {
+        sleep(Duration::from_secs(1)).await;
+        enable_inline_execution_with_latency(|_| Duration::ZERO);
+        second.send(proxy, kind::SUBMIT_TICKET, &invalid).await
+    };
+    tokio::select! {
+        result = first.send(proxy, kind::SUBMIT_TICKET, &message) => panic!("{result:?}"),
+        result = later_submission => assert_eq!(result, Err(Reason::BadTicket)),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_maker_of_a_ticket_instructs_its_proxies() {
     let cluster = Cluster::start().await;
     let message = prove_ticket(&cluster.lottery, 0, 0);
