@@ -164,6 +164,7 @@ impl Probe {
             (kind::UPDATE_GROUP, true, 1..) => match codec::decode(message).ok()? {
                 GroupUpdate::Signed(signed) => self.check_signature(signed.report_hash),
                 GroupUpdate::Guaranteed(guarantee) => self.record_guarantee(&guarantee),
+                GroupUpdate::Computing(_) | GroupUpdate::Deferring => {}
                 GroupUpdate::Assured(batch) => {
                     batch.iter().find(|assurance| self.is_own(assurance, context.subject))?;
                     // A retried update repeats an old assurance.

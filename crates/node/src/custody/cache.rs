@@ -113,12 +113,15 @@ impl PackageCache {
 
     /// `delay` after each large package, touches the memory that the next one will need. The
     /// allocator retains it, so the page faults do not happen on that package's critical path.
-    pub async fn prefault_memory(&self, delay: Duration) {
+    /// Unless `is_idle`, the next package already has its memory, and more would never be used.
+    pub async fn prefault_memory(&self, delay: Duration, is_idle: impl Fn() -> bool) {
         loop {
             self.large_insertion.notified().await;
             sleep(delay).await;
-            let len = self.get_prefault_len();
-            run_blocking(Pool::Background, move || touch_pages(len)).await;
+            if is_idle() {
+                let len = self.get_prefault_len();
+                run_blocking(Pool::Background, move || touch_pages(len)).await;
+            }
         }
     }
 
@@ -194,7 +197,11 @@ fn touch_pages(len: usize) {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use coreguard_protocol::SEGMENT_LEN;
+    use coreguard_runtime::enable_inline_execution_with_latency;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -231,6 +238,21 @@ mod tests {
         assert!(bundles.eq((0..8).map(|index| index >= 6)));
         let exports = roots.iter().map(|(_, root)| cache.get_exports(root).is_some());
         assert!(exports.eq((0..8).map(|index| index >= 1)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn memory_is_prefaulted_only_while_no_package_is_computed() {
+        thread_local!(static JOB_COUNT: Cell<usize> = const { Cell::new(0) });
+        enable_inline_execution_with_latency(|_| {
+            JOB_COUNT.set(JOB_COUNT.get() + 1);
+            Duration::ZERO
+        });
+        let (cache, delay) = (PackageCache::new(MIN_PREFAULTED_LEN), Duration::from_secs(1));
+        for (is_idle, expected_count) in [(false, 0), (true, 1)] {
+            insert_bundle(&cache, 1, MIN_PREFAULTED_LEN);
+            let _ = timeout(2 * delay, cache.prefault_memory(delay, || is_idle)).await;
+            assert_eq!(JOB_COUNT.get(), expected_count);
+        }
     }
 
     #[tokio::test]

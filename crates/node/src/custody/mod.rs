@@ -119,12 +119,7 @@ impl Custody {
             load,
         });
         supervisor.spawn_service("cache expiry", this.clone().expire_cache());
-        supervisor.spawn_service("prefault", this.clone().prefault_memory());
         this
-    }
-
-    async fn prefault_memory(self: Arc<Self>) {
-        self.cache.prefault_memory(self.chain.timing.prefault_delay).await;
     }
 
     async fn expire_cache(self: Arc<Self>) {

@@ -22,7 +22,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Distributor, ScatterTask,
+    Distributor, GroupView, Presence, ScatterTask,
     plan::get_required_count,
     targets::{Duty, Target, list_targets},
 };
@@ -113,7 +113,7 @@ impl Distributor {
     /// that a late second signer need not transfer its own before the quorum. It uses only an idle
     /// uplink, and charges the retry budget, since the owners will send the same shards.
     /// See `journal/waiting-signer.md`.
-    pub async fn take_over_early<G>(
+    pub async fn take_over_early<G: GroupView>(
         &self,
         task: &mut ScatterTask<'_, G>,
         shards: &EncodedPackage,
@@ -132,8 +132,12 @@ impl Distributor {
         sleep(MIN_TAKEOVER_DELAY.max(shard_time * third_count as u32 / 2)).await;
 
         let targets = list_targets(parameters, task.header.core, task.group, task.own_index, None);
+        let is_absent = |owner| task.group_view.borrow().get_presence(owner) == Presence::Absent;
+        // The shards of an absent owner are no duplicates.
+        let absent_owner = task.group.into_iter().find(|&owner| is_absent(owner));
         let validators: Vec<_> = (targets.iter())
             .filter(|target| target.duty != Duty::Own)
+            .filter(|target| absent_owner.is_none_or(|owner| target.owner == owner))
             .map(|target| target.validators.start)
             // A late guarantor needs its downlink for the bundle.
             .filter(|validator| !task.group.contains(validator))

@@ -1,14 +1,15 @@
 //! Drives a job through its stages: refine, code, log, sign, form the guarantee and scatter.
 
-use std::{future::pending, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Reason, Refusal, ReportGuarantee, VerifiedGuarantee, WorkReport, WorkReportHash, hex::to_hex,
-    messages::ReportSignature,
+    messages::{GroupUpdate, GuaranteeKey, ReportSignature, Stage},
 };
 use coreguard_refine::{ComputedReport, Refiner};
-use tokio::time::{sleep_until, timeout_at};
+use coreguard_runtime::{Pool, run_blocking};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     Handles,
@@ -18,12 +19,12 @@ use super::{
     handle::Job,
     job::JobState,
     overload::OverloadCounters,
-    scheduler::{Reservation, Scheduler},
+    scheduler::{GroupProgress, Reservation, Scheduler},
 };
 use crate::{
     Event, Milestone, chain::Chain, custody::Custody, distribution::Distributor,
     events::EventSender, limits::LoadMonitor, request::RequestError, signer::Signer,
-    supervisor::Supervisor,
+    supervisor::Supervisor, timing::PROGRESS_INTERVAL,
 };
 
 pub struct Driver {
@@ -70,12 +71,18 @@ impl Driver {
         self.supervisor.spawn("package", self.clone().run_job(job));
     }
 
+    pub async fn prefault_memory(self: Arc<Self>) {
+        let is_idle = || self.scheduler.is_idle();
+        self.custody.cache.prefault_memory(self.chain.timing.prefault_delay, is_idle).await;
+    }
+
     async fn run_job(self: Arc<Self>, job: Arc<Job>) {
         let (package_hash, core) = (to_hex(&job.package.hash()), job.core);
         let result = tokio::select! {
             biased;
             result = self.run_stages(&job) => result.map_err(|error| error.0),
             never = self.group.audit_assurances(&job) => match never {},
+            never = self.find_earlier_guarantee(&job) => match never {},
         };
         job.update(|state| state.handle_end(result));
         if let Err(refusal) = result {
@@ -94,11 +101,28 @@ impl Driver {
         self.events.emit(Event::PackageFinished(Box::new(timeline)));
     }
 
+    /// A package that is anchored before this rotation may also be with the previous group, whose
+    /// guarantee reaches this validator with its shard.
+    async fn find_earlier_guarantee(&self, job: &Job) -> Infallible {
+        let is_inherited = job.package.anchor_slot() < job.assignment.guarantee_slot();
+        while is_inherited && job.get_progress().stage < Stage::Signed {
+            let (catalog, key) =
+                (self.custody.catalog.clone(), GuaranteeKey::Package(job.package.hash()));
+            let guarantees = run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await;
+            if guarantees.is_ok_and(|guarantees| !guarantees.is_empty()) {
+                job.update(JobState::handle_earlier_guarantee);
+                break;
+            }
+            sleep(PROGRESS_INTERVAL).await;
+        }
+        pending().await
+    }
+
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
         let bundle = job.update(JobState::begin_computation);
 
-        let reservation = self.scheduler.reserve(job.claim);
+        let reservation = self.scheduler.reserve(job.claim, job.read(JobState::get_group_progress));
         let mut scatter_task = job.to_scatter_task(&bundle);
         let computation = Computation {
             chain: &self.chain,
@@ -153,17 +177,36 @@ impl Driver {
             let refusal = state.get_guarantee_outcome()?.err()?;
             matches!(refusal.reason, Reason::Overloaded | Reason::RateLimited).then_some(refusal)
         };
-        let record_cosignature = async {
-            job.wait_until(JobState::is_cosigned).await;
-            reservation.record_cosignature();
+        let follow_group = async {
+            let mut progress = GroupProgress::default();
+            loop {
+                job.wait_until(|state| state.get_group_progress() != progress).await;
+                progress = job.read(JobState::get_group_progress);
+                reservation.set_group_progress(progress);
+            }
+        };
+        let announce_end = async {
+            reservation.wait_until_running().await;
+            if let Some(end) = reservation.get_announced_end() {
+                let remaining_ms = (end - Instant::now()).as_millis() as u32;
+                self.group.announce(job, GroupUpdate::Computing(remaining_ms)).await;
+            }
             pending().await
         };
+        let announce_deferral = async {
+            reservation.wait_until_deferred().await;
+            self.group.announce(job, GroupUpdate::Deferring).await;
+            pending().await
+        };
+        let set_advancing = |is_advancing| job.update(|state| state.set_is_advancing(is_advancing));
         tokio::select! {
             biased;
-            never = record_cosignature => never,
+            never = follow_group => never,
+            never = announce_end => never,
+            never = announce_deferral => never,
             () = sleep_until(job.release_deadline) => Reason::NotAssigned.into(),
             refusal = job.wait_for(get_group_refusal) => refusal,
-            () = reservation.follow_queue(|has_cpu| job.update(|state| state.set_has_cpu(has_cpu))) => {
+            () = reservation.follow_queue(set_advancing) => {
                 Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay)
             }
         }

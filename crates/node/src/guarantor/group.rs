@@ -2,7 +2,7 @@
 //!
 //! Each guarantor ends up with everything, so any of them can finish the builder's receipt.
 
-use std::{convert::Infallible, future::pending, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, SendHalf, TrafficClass};
 use coreguard_protocol::{
@@ -11,7 +11,8 @@ use coreguard_protocol::{
 };
 use coreguard_refine::is_report_of;
 use coreguard_runtime::Backoff;
-use tokio::time::{sleep, timeout, timeout_at};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{Handles, handle::Job};
@@ -48,6 +49,19 @@ impl GroupUpdates {
         let guarantee = job.wait_for(|state| state.guarantee().cloned()).await;
         job.collector.audit(&self.chain, &guarantee).await;
         pending().await
+    }
+
+    /// Sends `update` to both co-guarantors, once. A failure only costs time.
+    pub async fn announce(&self, job: &Job, update: GroupUpdate) {
+        let announce = async |receiver| {
+            let peer = job.assignment.get_peer(receiver);
+            let mut stream =
+                self.endpoint.open(&peer, kind::UPDATE_GROUP, TrafficClass::Critical).await?;
+            stream.send_all([codec::encode(&job.package.hash()), codec::encode(&update)]).await?;
+            stream.finish();
+            stream.receive_end().await
+        };
+        join_all(job.assignment.get_co_guarantors().map(announce)).await;
     }
 
     /// Sends `signed` and later updates to both co-guarantors until `work` ends.
@@ -189,6 +203,11 @@ impl GroupUpdates {
                 GroupUpdate::Assured(batch) => {
                     job.collector.insert(batch, Provenance::Forwarded(sender))
                 }
+                GroupUpdate::Computing(remaining_ms) => {
+                    let end = Instant::now() + Duration::from_millis(remaining_ms.into());
+                    job.update(|state| state.handle_expected_end(sender, end));
+                }
+                GroupUpdate::Deferring => job.update(|state| state.handle_deferral(sender)),
             }
         }
         request.sender.finish();

@@ -135,7 +135,10 @@ impl Job {
         if !claim.is_valid() {
             return Err(Reason::BadGuarantee);
         }
-        self.update(|state| state.handle_signature(signer, signed));
+        self.update(|state| {
+            state.handle_signature(signer, signed);
+            state.handle_expected_end(signer, Instant::now());
+        });
         Ok(())
     }
 

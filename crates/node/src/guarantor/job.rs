@@ -1,13 +1,15 @@
 //! One package in one assignment: a state machine without I/O. The driver and the job's streams feed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coreguard_protocol::{
     Reason, Refusal, ValIndex, ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReportHash,
     messages::{self, Progress, ReportSignature},
 };
 use jam_std_common::GUARANTEE_MIN_SIGNATURES;
+use tokio::time::Instant;
 
+use super::scheduler::GroupProgress;
 use crate::distribution::{GroupView, Presence};
 
 pub struct JobState {
@@ -17,6 +19,11 @@ pub struct JobState {
     stage: Stage,
     /// Verified signatures of the group, possibly of different reports.
     signatures: BTreeMap<ValIndex, ReportSignature>,
+    /// When each co-guarantor has signed, or expects to.
+    expected_ends: BTreeMap<ValIndex, Instant>,
+    deferring_guarantors: BTreeSet<ValIndex>,
+    /// Whether a group of an earlier rotation has guaranteed the package.
+    has_earlier_guarantee: bool,
     /// The latest share to each co-guarantor that has not signed.
     shares: BTreeMap<ValIndex, ShareState>,
     /// The co-guarantors can form it in any stage.
@@ -29,7 +36,7 @@ enum Stage {
     /// The bundle waits for the driver.
     Verified(VerifiedBundle),
     Computing {
-        has_cpu: bool,
+        is_advancing: bool,
     },
     Signed,
     /// The package has a quorum, which may be unverified.
@@ -60,6 +67,9 @@ impl JobState {
             was_signed,
             stage: Stage::Receiving(Reception::default()),
             signatures: BTreeMap::new(),
+            expected_ends: BTreeMap::new(),
+            deferring_guarantors: BTreeSet::new(),
+            has_earlier_guarantee: false,
             shares: BTreeMap::new(),
             guarantee: None,
         }
@@ -83,14 +93,14 @@ impl JobState {
 
     /// Returns the bundle, which must be [verified](Self::is_verified).
     pub fn begin_computation(&mut self) -> VerifiedBundle {
-        match std::mem::replace(&mut self.stage, Stage::Computing { has_cpu: false }) {
+        match std::mem::replace(&mut self.stage, Stage::Computing { is_advancing: false }) {
             Stage::Verified(bundle) => bundle,
             _ => unreachable!("only the driver leaves `Stage::Verified`"),
         }
     }
 
-    pub fn set_has_cpu(&mut self, has_cpu: bool) {
-        self.stage = Stage::Computing { has_cpu };
+    pub fn set_is_advancing(&mut self, is_advancing: bool) {
+        self.stage = Stage::Computing { is_advancing };
     }
 
     /// Keeps the first signature of `signer`, which must be verified.
@@ -100,6 +110,20 @@ impl JobState {
         if signer == self.own_index {
             self.stage = Stage::Signed;
         }
+    }
+
+    /// Keeps the earliest `end` of `co_guarantor`, which therefore cannot prolong a deferral.
+    pub fn handle_expected_end(&mut self, co_guarantor: ValIndex, end: Instant) {
+        let earliest = self.expected_ends.entry(co_guarantor).or_insert(end);
+        *earliest = end.min(*earliest);
+    }
+
+    pub fn handle_deferral(&mut self, co_guarantor: ValIndex) {
+        self.deferring_guarantors.insert(co_guarantor);
+    }
+
+    pub fn handle_earlier_guarantee(&mut self) {
+        self.has_earlier_guarantee = true;
     }
 
     /// Keeps the first guarantee, and returns it.
@@ -156,8 +180,13 @@ impl JobState {
         self.signatures.get(&signer).copied()
     }
 
-    pub fn is_cosigned(&self) -> bool {
-        self.signatures.keys().any(|&signer| signer != self.own_index)
+    pub fn get_group_progress(&self) -> GroupProgress {
+        let last_end = self.expected_ends.values().max().copied();
+        GroupProgress {
+            is_cosigned: self.signatures.keys().any(|&signer| signer != self.own_index),
+            expected_end: last_end.filter(|_| self.expected_ends.len() == GUARANTEE_MIN_SIGNATURES),
+            is_guaranteed: self.guarantee.is_some() || self.has_earlier_guarantee,
+        }
     }
 
     /// Returns this guarantor's signature, or why there will be none.
@@ -211,7 +240,7 @@ impl JobState {
                 (if *has_extrinsics { Importing } else { Receiving }, *received_len)
             }
             _ if self.signatures.contains_key(&self.own_index) => (Signed, 0),
-            Stage::Computing { has_cpu: true } => (Refining, 1),
+            Stage::Computing { is_advancing: true } => (Refining, 1),
             _ => (Refining, 0),
         };
         Progress { stage, count: count as u32 }
@@ -223,6 +252,7 @@ impl GroupView for JobState {
         match self.shares.get(&guarantor) {
             Some(ShareState::Failed(_)) => Presence::Absent,
             _ if self.signatures.contains_key(&guarantor) => Presence::Signed,
+            _ if self.deferring_guarantors.contains(&guarantor) => Presence::Absent,
             _ => Presence::Unsigned,
         }
     }

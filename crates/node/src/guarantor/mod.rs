@@ -116,6 +116,7 @@ impl Guarantor {
             group.clone(),
             overload.clone(),
         ));
+        supervisor.spawn_service("prefault", driver.clone().prefault_memory());
         let (chain, jobs) = (handles.chain, JobTable::default());
         Ok(Self { chain, admission, jobs, bundles, scheduler, driver, group, overload })
     }

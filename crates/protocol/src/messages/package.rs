@@ -134,6 +134,11 @@ pub enum GroupUpdate {
     Guaranteed(Box<ReportGuarantee>),
     /// Assurances that the sender collected since its last update.
     Assured(Vec<Assurance>),
+    /// The sender has started to compute the report, and expects to sign after this many milliseconds.
+    /// This update and the next have streams of their own, because earlier releases refuse them.
+    Computing(u32),
+    /// The sender leaves the report, and its third of the shards, to the other two.
+    Deferring,
 }
 
 /// How far a package has come at one guarantor.

@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub use self::queue::{AccountKey, CATCH_UP_SLOTS, Claim, Phase};
+pub use self::queue::{AccountKey, CATCH_UP_SLOTS, Claim, GroupProgress, Phase};
 use self::queue::{EntryId, MAX_STARTED_COUNT, Queue, Time};
 use crate::chain::Chain;
 
@@ -48,8 +48,12 @@ impl Scheduler {
         self.update(|queue| queue.check_admission(claim, receiving_count))
     }
 
-    pub fn reserve(&self, claim: Claim) -> Reservation<'_> {
-        let id = self.update(|queue| queue.insert(claim));
+    pub fn reserve(&self, claim: Claim, progress: GroupProgress) -> Reservation<'_> {
+        let id = self.update(|queue| {
+            let id = queue.insert(claim);
+            queue.set_group_progress(id, progress);
+            id
+        });
         let (control, is_running) = (RefineControl::default(), watch::Sender::new(false));
         Reservation { scheduler: self, id, control, is_running }
     }
@@ -57,6 +61,11 @@ impl Scheduler {
     /// Returns the core and the phase of each package in the queue.
     pub fn list_phases(&self) -> Vec<(CoreIndex, Phase)> {
         self.queue.borrow().iterate_phases().collect()
+    }
+
+    /// Returns whether no package runs or waits for a CPU.
+    pub fn is_idle(&self) -> bool {
+        !self.queue.borrow().iterate_phases().any(|(_, phase)| phase.needs_cpu())
     }
 
     fn update<T>(&self, input: impl FnOnce(&mut Queue) -> T) -> T {
@@ -72,14 +81,19 @@ impl Scheduler {
 
 impl Reservation<'_> {
     /// Pauses and resumes the reservation's jobs as the queue directs, and tells `on_change` whether
-    /// they run. Returns when the queue cancels the reservation. No job starts unless this is polled.
+    /// the package advances. Returns when the queue cancels the reservation. No job starts unless this is polled.
     pub async fn follow_queue(&self, on_change: impl Fn(bool)) {
         let mut receiver = self.scheduler.queue.subscribe();
+        let mut was_advancing = false;
         loop {
-            let is_running = match receiver.borrow_and_update().get_phase(self.id) {
-                Phase::Cancelled => return,
-                phase => phase == Phase::Running,
+            let (phase, is_deferred) = {
+                let queue = receiver.borrow_and_update();
+                (queue.get_phase(self.id), queue.is_deferred(self.id))
             };
+            if phase == Phase::Cancelled {
+                return;
+            }
+            let is_running = phase == Phase::Running;
             if is_running != *self.is_running.borrow() {
                 if is_running {
                     self.control.resume()
@@ -87,7 +101,10 @@ impl Reservation<'_> {
                     self.control.pause()
                 }
                 self.is_running.send_replace(is_running);
-                on_change(is_running);
+            }
+            let is_advancing = is_running || is_deferred;
+            if std::mem::replace(&mut was_advancing, is_advancing) != is_advancing {
+                on_change(is_advancing);
             }
             let interval = if is_running { Duration::MAX } else { SCHEDULE_INTERVAL };
             if timeout(interval, receiver.changed()).await.is_err() {
@@ -98,6 +115,10 @@ impl Reservation<'_> {
 
     pub async fn wait_until_running(&self) {
         drop(self.is_running.subscribe().wait_for(|&is_running| is_running).await);
+    }
+
+    pub async fn wait_until_deferred(&self) {
+        drop(self.scheduler.queue.subscribe().wait_for(|queue| queue.is_deferred(self.id)).await);
     }
 
     /// Runs `job` once the reservation has a CPU. It pauses at each checkpoint of its argument.
@@ -114,9 +135,13 @@ impl Reservation<'_> {
         self.scheduler.queue.borrow().has_spare_cpu()
     }
 
-    /// Notes that a co-guarantor has signed, so that this guarantor's signature completes a guarantee.
-    pub fn record_cosignature(&self) {
-        self.scheduler.update(|queue| queue.record_cosignature(self.id));
+    /// See [`Queue::get_announced_end`].
+    pub fn get_announced_end(&self) -> Option<Instant> {
+        self.scheduler.queue.borrow().get_announced_end(self.id)
+    }
+
+    pub fn set_group_progress(&self, progress: GroupProgress) {
+        self.scheduler.update(|queue| queue.set_group_progress(self.id, progress));
     }
 
     /// Returns when the queue takes back the memory of a finished reservation.

@@ -28,6 +28,9 @@ const SCATTER_QUANTA: u32 = 2;
 /// A builder whose packages run for longer asks for more than one per slot can get. Its backlog
 /// would outlast the overload, so it goes first only to complete a co-guarantor's signature.
 const MAX_SUSTAINABLE_QUANTA: u32 = 5;
+/// A guarantor that needs more quanta than this for a package, its wait included, leaves the package
+/// to two co-guarantors that expect to sign earlier. Below that, its scatter is worth its CPU time.
+const MAX_REDUNDANT_QUANTA: u32 = 2;
 /// A builder's history is forgotten after this many slots without a package.
 const ACCOUNT_RETENTION_SLOTS: Slot = 8;
 
@@ -59,6 +62,20 @@ pub struct Claim {
     pub memory_len: usize,
 }
 
+/// How far other guarantors have come with a package.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GroupProgress {
+    pub is_cosigned: bool,
+    /// When both co-guarantors will have signed, by their own estimates.
+    pub expected_end: Option<Instant>,
+    /// Whether this group or an earlier one has formed a guarantee.
+    pub is_guaranteed: bool,
+}
+fn var(bit: u32) -> bool {
+    static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("V").map_or(16, |v| v.parse().unwrap()));
+    *V & bit != 0
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Queued,
@@ -71,6 +88,12 @@ pub enum Phase {
     Cancelled,
 }
 
+impl Phase {
+    pub fn needs_cpu(self) -> bool {
+        matches!(self, Self::Queued | Self::Running | Self::Paused)
+    }
+}
+
 pub struct Queue {
     slot_duration: Duration,
     cpu_count: usize,
@@ -79,6 +102,8 @@ pub struct Queue {
     next_id: u64,
     entries: BTreeMap<EntryId, Entry>,
     accounts: BTreeMap<AccountKey, Account>,
+    /// A new account starts with it, so that a busy group divides its work right after a rotation.
+    last_forecast: Forecast,
 }
 
 struct Entry {
@@ -93,8 +118,12 @@ struct Entry {
     /// Present if it is committed: the `run_time` up to which no package of its builder preempts it.
     /// Otherwise no package that takes longer than a slot would ever finish.
     protection_end: Option<Duration>,
-    /// Whether a co-guarantor has signed it.
-    is_cosigned: bool,
+    group: GroupProgress,
+    insertion_instant: Instant,
+    /// Present from its start.
+    expected_end: Option<Instant>,
+    /// Whether it gets no CPU because both co-guarantors are ahead.
+    is_deferred: bool,
 }
 
 #[derive(Default)]
@@ -105,15 +134,28 @@ struct Account {
     recent_run_time: Duration,
     /// The `run_time` of its last computed job.
     last_job_time: Duration,
+    forecast: Forecast,
+    /// No package is deferred before this slot, because the co-guarantors' last estimate was wrong.
+    first_deferral_slot: Slot,
     /// For each anchor within `CATCH_UP_SLOTS`, its package, while that is the only one and not computed.
     sole_packages: BTreeMap<Slot, Option<WorkPackageHash>>,
     /// Its newest anchor when one of its jobs last ran beyond `MAX_SUSTAINABLE_QUANTA`.
     overload_anchor_slot: Option<Slot>,
 }
 
+/// The `run_time` that a builder's next job should have here, to be compared within the group.
+#[derive(Clone, Copy, Default)]
+struct Forecast {
+    job_time: Duration,
+    /// Whether it comes from a job that others guaranteed first.
+    is_lower_bound: bool,
+}
+
 /// The least rank runs first. Fields compare in order, and `false` precedes `true`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    is_deferred: bool,
+    is_guaranteed: bool,
     is_for_earlier_core: bool,
     /// The builder's `recent_run_time`, in quanta.
     used_quanta: u128,
@@ -135,6 +177,7 @@ impl Queue {
             next_id: 0,
             entries: BTreeMap::new(),
             accounts: BTreeMap::new(),
+            last_forecast: Forecast::default(),
         }
     }
 
@@ -205,14 +248,17 @@ impl Queue {
             run_time: Duration::ZERO,
             wait_start,
             protection_end: None,
-            is_cosigned: false,
+            group: GroupProgress::default(),
+            insertion_instant: wait_start,
+            expected_end: None,
+            is_deferred: false,
         };
         self.entries.insert(id, entry);
         id
     }
 
-    pub fn record_cosignature(&mut self, id: EntryId) {
-        self.entries.entry(id).and_modify(|entry| entry.is_cosigned = true);
+    pub fn set_group_progress(&mut self, id: EntryId, progress: GroupProgress) {
+        self.entries.entry(id).and_modify(|entry| entry.group = progress);
     }
 
     /// Keeps the memory of `id`, which is computed, until it is removed.
@@ -226,11 +272,18 @@ impl Queue {
         entry.phase = Phase::Computed;
         let account = self.accounts.entry(entry.claim.account).or_default();
         account.last_job_time = entry.run_time;
+        account.forecast = Forecast { job_time: entry.run_time, is_lower_bound: false };
+        self.last_forecast = account.forecast;
         account.sole_packages.insert(entry.claim.anchor_slot, None);
     }
 
     pub fn remove(&mut self, id: EntryId) {
-        self.entries.remove(&id);
+        let Some(entry) = self.entries.remove(&id) else { return };
+        let account = self.accounts.entry(entry.claim.account).or_default();
+        if entry.is_started() && entry.group.is_guaranteed && entry.run_time > account.forecast.job_time {
+            account.forecast = Forecast { job_time: entry.run_time, is_lower_bound: true };
+            self.last_forecast = account.forecast;
+        }
     }
 
     /// Starts, pauses, resumes and cancels entries. Call it after each input, and periodically while
@@ -239,6 +292,7 @@ impl Queue {
         let previous_phases = self.list_phases();
         self.cancel_starved_entries();
         self.limit_unguaranteed_memory();
+        self.update_deferrals();
         let mut order: Vec<_> = (self.entries.iter())
             .filter(|(_, entry)| entry.needs_cpu())
             .map(|(&id, entry)| (self.get_rank(entry), id))
@@ -246,8 +300,8 @@ impl Queue {
         order.sort_unstable();
 
         let (mut running_count, mut may_start) = (0, true);
-        for (position, &(_, id)) in order.iter().enumerate() {
-            let has_cpu = running_count < self.cpu_count;
+        for (position, &(rank, id)) in order.iter().enumerate() {
+            let has_cpu = running_count < self.cpu_count && (!rank.is_deferred || var(32));
             let phase = match self.entries[&id].phase {
                 Phase::Running | Phase::Paused if has_cpu => Phase::Running,
                 Phase::Running | Phase::Paused => Phase::Paused,
@@ -270,6 +324,19 @@ impl Queue {
         self.entries[&id].phase
     }
 
+    /// Returns whether `id` is left to the co-guarantors.
+    pub fn is_deferred(&self, id: EntryId) -> bool {
+        self.entries[&id].is_deferred
+    }
+
+    /// Returns when `id`, which has started, should end. Returns `None` if the co-guarantors should
+    /// not rely on that, or if it is too soon for them to save much.
+    pub fn get_announced_end(&self, id: EntryId) -> Option<Instant> {
+        let entry = &self.entries[&id];
+        let Forecast { job_time, is_lower_bound } = self.accounts[&entry.claim.account].forecast;
+        entry.expected_end.filter(|_| !is_lower_bound && job_time > self.get_quantum())
+    }
+
     /// Returns the core and the phase of each entry.
     pub fn iterate_phases(&self) -> impl Iterator<Item = (CoreIndex, Phase)> {
         self.entries.values().map(|entry| (entry.claim.account.0, entry.phase))
@@ -280,8 +347,8 @@ impl Queue {
         self.entries.values().filter(|entry| entry.phase == Phase::Running).count() < self.cpu_count
     }
 
-    fn list_phases(&self) -> Vec<Phase> {
-        self.entries.values().map(|entry| entry.phase).collect()
+    fn list_phases(&self) -> Vec<(Phase, bool)> {
+        self.entries.values().map(|entry| (entry.phase, entry.is_deferred)).collect()
     }
 
     fn get_quantum(&self) -> Duration {
@@ -297,6 +364,29 @@ impl Queue {
         });
         for id in Vec::from_iter(starved.map(|(&id, _)| id)) {
             self.entries.entry(id).and_modify(Entry::cancel);
+        }
+    }
+
+    /// A guarantee needs two reports, so the member that would end last saves its CPU time. All three
+    /// compare the same announced ends, so at most one does. See `journal/saturation.md`.
+    fn update_deferrals(&mut self) {
+        let (Time { instant: now, slot }, quantum) = (self.time, self.get_quantum());
+        for id in Vec::from_iter(self.entries.keys().copied()) {
+            let entry = &self.entries[&id];
+            let (Some(group_end), key) = (entry.group.expected_end, entry.claim.account) else {
+                continue;
+            };
+            let own_end = entry.expected_end.unwrap_or(now + self.accounts[&key].forecast.job_time);
+            let has_expired = now >= group_end + quantum * SCATTER_QUANTA;
+            let is_last = entry.needs_cpu() && var(16)
+                && entry.run_time < quantum
+                && own_end > group_end.max(entry.insertion_instant + quantum * MAX_REDUNDANT_QUANTA);
+            let account = self.accounts.entry(key).or_default();
+            if entry.is_deferred && has_expired && !entry.group.is_guaranteed {
+                account.first_deferral_slot = slot.saturating_add(CATCH_UP_SLOTS);
+            }
+            let is_deferred = is_last && !has_expired && slot >= account.first_deferral_slot;
+            self.entries.entry(id).and_modify(|entry| entry.is_deferred = is_deferred);
         }
     }
 
@@ -316,7 +406,8 @@ impl Queue {
     }
 
     fn record_arrival(&mut self, claim: &Claim) {
-        let account = self.accounts.entry(claim.account).or_default();
+        let create_account = || Account { forecast: self.last_forecast, ..Account::default() };
+        let account = self.accounts.entry(claim.account).or_insert_with(create_account);
         account.newest_anchor_slot = account.newest_anchor_slot.max(claim.anchor_slot);
         account.last_arrival_slot = self.time.slot;
         let sole =
@@ -334,6 +425,8 @@ impl Queue {
 
     fn may_precede(&self, entry: &Entry, claim: &Claim) -> bool {
         entry.needs_cpu()
+            && !entry.is_deferred
+            && !entry.group.is_guaranteed
             && self.time.slot < entry.claim.assignment_end_slot
             && (entry.is_protected() || !entry.is_older_than(claim))
     }
@@ -345,7 +438,7 @@ impl Queue {
         let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
         for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
             let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
-            let is_fresh = self.is_fresh(&claim);
+            let is_fresh = self.is_fresh(&claim) || var(8) && self.is_overdue(&self.entries[&id]);
             let preempted = self.entries.values_mut().find(|entry| {
                 entry.phase == Phase::Paused && entry.is_committed() && entry.is_older_than(&claim)
             });
@@ -379,9 +472,9 @@ impl Queue {
                     + self.get_quantum() * SCATTER_QUANTA
             }
         };
-        let is_passed_over = anchor_slot.saturating_add(1) < self.time.slot
+        let is_passed_over = (var(2) || anchor_slot.saturating_add(1) < self.time.slot)
             && account.overload_anchor_slot < Some(anchor_slot);
-        (entry.is_cosigned || is_passed_over)
+        (entry.group.is_cosigned || is_passed_over)
             && self.time.instant + remaining_time < catch_up_deadline
             && account.sole_packages.get(&anchor_slot).is_some_and(Option::is_some)
     }
@@ -390,6 +483,8 @@ impl Queue {
         let (claim, quantum) = (&entry.claim, self.get_quantum());
         let recent_run_time = self.accounts[&claim.account].recent_run_time;
         Rank {
+            is_deferred: entry.is_deferred,
+            is_guaranteed: entry.group.is_guaranteed,
             is_for_earlier_core: self.time.slot >= claim.assignment_end_slot,
             used_quanta: recent_run_time.as_nanos() / quantum.as_nanos(),
             is_preemptible: !entry.is_protected(),
@@ -408,7 +503,9 @@ impl Queue {
             if started_count < MAX_STARTED_COUNT
                 && let Some(permit) = self.memory.try_acquire(self.entries[&id].claim.memory_len)
             {
-                self.entries.entry(id).and_modify(|entry| entry.memory = Some(permit));
+                let end = self.time.instant + self.accounts[&self.entries[&id].claim.account].forecast.job_time;
+                (self.entries.entry(id))
+                    .and_modify(|entry| (entry.memory, entry.expected_end) = (Some(permit), Some(end)));
                 return true;
             }
             let victim = later_entries.find(|(rank, id)| {
@@ -433,7 +530,7 @@ impl Entry {
     }
 
     fn is_committed(&self) -> bool {
-        self.protection_end.is_some()
+        self.protection_end.is_some() && !self.is_deferred && !self.group.is_guaranteed
     }
 
     fn is_protected(&self) -> bool {
@@ -450,6 +547,6 @@ impl Entry {
     }
 
     fn needs_cpu(&self) -> bool {
-        self.is_started() || self.phase == Phase::Queued
+        self.phase.needs_cpu()
     }
 }
