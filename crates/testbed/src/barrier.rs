@@ -18,7 +18,11 @@ pub enum Barrier {
 
 impl Barrier {
     /// Host 0 listens on `address`.
-    pub async fn open(address: SocketAddr, host_index: usize, host_count: usize) -> io::Result<Self> {
+    pub async fn open(
+        address: SocketAddr,
+        host_index: usize,
+        host_count: usize,
+    ) -> io::Result<Self> {
         if host_index > 0 {
             return Ok(Self::OtherHost(address));
         }
@@ -43,7 +47,8 @@ impl Barrier {
             let result = match self {
                 Self::FirstHost(task) => task.join_all().await.remove(0).map(drop),
                 Self::OtherHost(address) => {
-                    async { TcpStream::connect(address).await?.read(&mut [0]).await.map(drop) }.await
+                    async { TcpStream::connect(address).await?.read(&mut [0]).await.map(drop) }
+                        .await
                 }
             };
             if let Err(error) = result {

@@ -65,7 +65,7 @@ pub trait GroupView {
 /// How likely a guarantor is to push its own third, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Presence {
-    /// It is unreachable, or has refused the bundle.
+    /// It is unreachable, has refused the bundle, or has deferred the package.
     Absent,
     Unsigned,
     Signed,

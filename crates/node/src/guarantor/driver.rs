@@ -4,7 +4,8 @@ use std::{convert::Infallible, future::pending, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
-    Reason, Refusal, ReportGuarantee, VerifiedGuarantee, WorkReport, WorkReportHash, hex::to_hex,
+    Reason, Refusal, ReportGuarantee, VerifiedGuarantee, WorkReport, WorkReportHash,
+    hex::to_hex,
     messages::{GroupUpdate, GuaranteeKey, ReportSignature, Stage},
 };
 use coreguard_refine::{ComputedReport, Refiner};

@@ -192,6 +192,60 @@ fn group_with_a_starved_and_a_slow_member_skips_no_package() {
     }
 }
 
+#[test]
+fn two_slow_members_divide_the_packages() {
+    for extra_percents in [[0, 100, 120], [0, 120, 140], [85, 85, 85]] {
+        run_with(build_config(), async |cluster| {
+            slow_down_group(cluster, extra_percents);
+            let offers = offer_to_both_cores(cluster, SLOT / 2, 2 * ROTATION_SLOTS).await;
+            let (offered_count, latencies) = (offers.len(), collect_latencies(offers).await);
+            assert_eq!(latencies.len(), offered_count, "{extra_percents:?}: {latencies:?}");
+        });
+    }
+}
+
+#[test]
+fn last_member_of_a_busy_group_computes_only_when_another_fails() {
+    run_with(build_config(), async |cluster| {
+        slow_down_group(cluster, [0, 0, 2]);
+        let (builder, group) =
+            (Builder::new(cluster, get_builder_key(), 0), cluster.get_guarantors(0));
+        // It gives the first two members their forecasts, and the third a lower bound.
+        builder.offer(cluster, SLOT * 3 / 5).await.unwrap().unwrap();
+        for is_failing in [false, true] {
+            cluster.wait_slots(1).await;
+            let package = builder.prepare(cluster, 1_000, SLOT * 3 / 5);
+            let offer = builder.submit_in_background(package.clone());
+            sleep(SLOT / 4).await;
+            let status = cluster.get_host(group[2]).get_status().unwrap();
+            assert_eq!(
+                (status.core_queues[&0].running_count, status.core_queues[&0].waiting_count),
+                (0, 1)
+            );
+            cluster.kill(is_failing.then_some(group[1]));
+            assert_all_within(vec![offer], if is_failing { 2 * SLOT } else { SLOT }).await;
+            assert_eq!(cluster.observer.has_signed(group[2], &package), is_failing);
+        }
+    });
+}
+
+#[test]
+fn resent_package_with_a_receipt_does_not_delay_one_of_the_earlier_core() {
+    run_with(build_config(), async |cluster| {
+        let [earlier, current] = [0, 1].map(|core| Builder::new(cluster, get_builder_key(), core));
+        let baseline = earlier.offer(cluster, SLOT / 4).await.unwrap().unwrap();
+        cluster.wait_for_slot(cluster.get_slot() + ROTATION_SLOTS - 1).await;
+        let resent = current.prepare(cluster, 1_000, SLOT / 4);
+        current.submit_in_background(resent.clone()).await.unwrap().unwrap();
+        sleep(SLOT * 2 / 3).await;
+        let offers = vec![earlier.offer(cluster, SLOT / 4)];
+        cluster.wait_for_rotation().await;
+        let resend = current.submit_in_background(resent);
+        assert_all_within(offers, baseline + Duration::from_millis(100)).await;
+        assert_all_within(vec![resend], SLOT).await;
+    });
+}
+
 /// As `scenarios/rotation.toml`: large packages that are due just before a rotation.
 #[test]
 fn throttled_guarantors_delay_no_package_beyond_its_slot_across_rotations() {

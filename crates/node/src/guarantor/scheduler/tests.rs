@@ -12,6 +12,9 @@ const SLOT_MS: u64 = 6_000;
 const MEMORY_CAPACITY: usize = 100;
 /// The assignment of [`Harness::build_claim`] ends here.
 const ASSIGNMENT_END_SLOT: Slot = 10;
+const COSIGNED: GroupProgress =
+    GroupProgress { is_cosigned: true, expected_end: None, is_guaranteed: false };
+const GUARANTEED: GroupProgress = GroupProgress { is_guaranteed: true, ..COSIGNED };
 
 struct Harness {
     queue: Queue,
@@ -63,6 +66,27 @@ impl Harness {
     fn finish(&mut self, id: EntryId) {
         self.queue.finish(id);
         self.queue.schedule();
+    }
+
+    /// Returns a harness at the start of slot 1, whose one job of builder 1 took `job_ms`.
+    fn with_last_job(job_ms: u64) -> Self {
+        let mut harness = Self::new(1);
+        let id = harness.insert(1, 0, 1);
+        harness.advance_to(job_ms);
+        harness.finish(id);
+        harness.advance_to(SLOT_MS);
+        harness
+    }
+
+    fn set_group_progress(&mut self, id: EntryId, progress: GroupProgress) {
+        self.queue.set_group_progress(id, progress);
+        self.queue.schedule();
+    }
+
+    /// Says that both co-guarantors expect to have signed `id` at `end_ms`.
+    fn set_group_end(&mut self, id: EntryId, end_ms: u64) {
+        let expected_end = Some(self.start_instant + Duration::from_millis(end_ms));
+        self.set_group_progress(id, GroupProgress { expected_end, ..GroupProgress::default() });
     }
 
     fn get_phases<const N: usize>(&self, ids: [EntryId; N]) -> [Phase; N] {
@@ -186,7 +210,7 @@ fn cosigned_packages_go_first_by_oldest_anchor_while_they_can_end_in_time() {
     harness.advance_to(5 * SLOT_MS);
     let ids = [5, 4, 3, 0].map(|anchor| harness.insert(1, anchor, 1));
     let newest = harness.insert(1, 6, 1);
-    ids[1..].iter().for_each(|&id| harness.queue.record_cosignature(id));
+    ids[1..].iter().for_each(|&id| harness.queue.set_group_progress(id, COSIGNED));
     for id in [ids[0], ids[2], ids[1], newest, ids[3]] {
         assert_eq!(harness.queue.get_phase(id), Running);
         harness.finish(id);
@@ -212,7 +236,7 @@ fn backlog_of_two_packages_per_slot_does_not_go_first() {
     let mut harness = Harness::new(1);
     harness.advance_to(2 * SLOT_MS);
     let backlog = [1, 2].map(|hash| harness.insert(1, 0, hash));
-    harness.queue.record_cosignature(backlog[0]);
+    harness.queue.set_group_progress(backlog[0], COSIGNED);
     let newest = harness.insert(1, 2, 1);
     assert_eq!(harness.queue.get_phase(newest), Running);
 }
@@ -279,4 +303,73 @@ fn package_that_would_end_after_the_release_deadline_is_sent_to_the_next_group()
     harness.finish(first);
     harness.insert(1, 9, 2);
     assert_eq!(harness.get_retry_ms(1, 9), Some(1_001));
+}
+
+#[test]
+fn guaranteed_package_follows_all_others_even_of_an_earlier_core() {
+    let mut harness = Harness::new(1);
+    harness.advance_to(10 * SLOT_MS);
+    let earlier = harness.insert(1, 9, 1);
+    let resent =
+        harness.insert_claim(Claim { assignment_end_slot: 20, ..harness.build_claim(2, 9, 2) });
+    assert_eq!(harness.get_phases([earlier, resent]), [Paused, Running]);
+    harness.set_group_progress(resent, GUARANTEED);
+    assert_eq!(harness.get_phases([earlier, resent]), [Running, Paused]);
+    harness.finish(earlier);
+    assert_eq!(harness.queue.get_phase(resent), Running);
+}
+
+#[test]
+fn only_the_last_member_defers_and_only_a_long_job_that_has_barely_started() {
+    for (job_ms, elapsed_ms, group_ms, expected) in [
+        (4_000, 0, 3_999, Paused),
+        (4_000, 0, 4_000, Running),
+        (4_000, 1_500, 3_999, Running),
+        (3_000, 0, 2_000, Running),
+    ] {
+        let mut harness = Harness::with_last_job(job_ms);
+        let id = harness.insert(1, 1, 1);
+        harness.advance_to(SLOT_MS + elapsed_ms);
+        harness.set_group_end(id, SLOT_MS + group_ms);
+        assert_eq!(harness.queue.get_phase(id), expected, "{job_ms}, {elapsed_ms}, {group_ms}");
+    }
+}
+
+#[test]
+fn deferred_package_leaves_the_cpu_to_the_next() {
+    let mut harness = Harness::with_last_job(4_000);
+    let ids = [1, 2].map(|hash| harness.insert(1, 1, hash));
+    harness.set_group_end(ids[0], SLOT_MS + 3_000);
+    assert_eq!(harness.get_phases(ids), [Paused, Running]);
+}
+
+#[test]
+fn false_announcement_delays_one_package_in_five_slots() {
+    let mut harness = Harness::with_last_job(4_000);
+    for (slot, expected) in [(1, Paused), (3, Running), (6, Running), (7, Paused)] {
+        let start_ms = u64::from(slot) * SLOT_MS;
+        harness.advance_to(start_ms);
+        let id = harness.insert(1, slot, 1);
+        harness.set_group_end(id, start_ms + 3_000);
+        harness.advance_to(start_ms + 5_999);
+        assert_eq!(harness.queue.get_phase(id), expected, "{slot}");
+        harness.advance_to(start_ms + 6_000);
+        assert_eq!(harness.queue.get_phase(id), Running);
+        harness.queue.remove(id);
+    }
+}
+
+#[test]
+fn end_is_announced_also_for_a_new_builder_but_not_after_an_unfinished_job() {
+    let mut harness = Harness::with_last_job(2_000);
+    let outrun = harness.insert(2, 1, 1);
+    let expected = harness.start_instant + Duration::from_millis(SLOT_MS + 2_000);
+    assert_eq!(harness.queue.get_announced_end(outrun), Some(expected));
+    harness.advance_to(SLOT_MS + 4_000);
+    harness.set_group_progress(outrun, GUARANTEED);
+    harness.queue.remove(outrun);
+    let next = harness.insert(2, 1, 2);
+    assert_eq!(harness.queue.get_announced_end(next), None);
+    harness.set_group_end(next, SLOT_MS + 7_000);
+    assert_eq!(harness.queue.get_phase(next), Paused);
 }

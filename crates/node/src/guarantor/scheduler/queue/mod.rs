@@ -4,11 +4,15 @@
 //! depends on the packages, the slot and coarse CPU times, and not on the order of arrival.
 //! `journal/scheduler.md` has the reasons for the rules.
 
+mod deferral;
+
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Public, Reason, Refusal, Slot, WorkPackageHash};
 use coreguard_runtime::{ByteBudget, BytePermit};
 use tokio::time::Instant;
+
+use self::deferral::Forecast;
 
 /// A started job keeps its thread and its program's memory while it is paused.
 pub const MAX_STARTED_COUNT: usize = 4;
@@ -28,9 +32,6 @@ const SCATTER_QUANTA: u32 = 2;
 /// A builder whose packages run for longer asks for more than one per slot can get. Its backlog
 /// would outlast the overload, so it goes first only to complete a co-guarantor's signature.
 const MAX_SUSTAINABLE_QUANTA: u32 = 5;
-/// A guarantor that needs more quanta than this for a package, its wait included, leaves the package
-/// to two co-guarantors that expect to sign earlier. Below that, its scatter is worth its CPU time.
-const MAX_REDUNDANT_QUANTA: u32 = 2;
 /// A builder's history is forgotten after this many slots without a package.
 const ACCOUNT_RETENTION_SLOTS: Slot = 8;
 
@@ -70,10 +71,6 @@ pub struct GroupProgress {
     pub expected_end: Option<Instant>,
     /// Whether this group or an earlier one has formed a guarantee.
     pub is_guaranteed: bool,
-}
-fn var(bit: u32) -> bool {
-    static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("V").map_or(16, |v| v.parse().unwrap()));
-    *V & bit != 0
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +117,7 @@ struct Entry {
     protection_end: Option<Duration>,
     group: GroupProgress,
     insertion_instant: Instant,
-    /// Present from its start.
+    /// The forecast of its end, from its start on.
     expected_end: Option<Instant>,
     /// Whether it gets no CPU because both co-guarantors are ahead.
     is_deferred: bool,
@@ -143,18 +140,11 @@ struct Account {
     overload_anchor_slot: Option<Slot>,
 }
 
-/// The `run_time` that a builder's next job should have here, to be compared within the group.
-#[derive(Clone, Copy, Default)]
-struct Forecast {
-    job_time: Duration,
-    /// Whether it comes from a job that others guaranteed first.
-    is_lower_bound: bool,
-}
-
 /// The least rank runs first. Fields compare in order, and `false` precedes `true`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     is_deferred: bool,
+    /// Its report is then only a backup for the signers' scatter.
     is_guaranteed: bool,
     is_for_earlier_core: bool,
     /// The builder's `recent_run_time`, in quanta.
@@ -272,22 +262,17 @@ impl Queue {
         entry.phase = Phase::Computed;
         let account = self.accounts.entry(entry.claim.account).or_default();
         account.last_job_time = entry.run_time;
-        account.forecast = Forecast { job_time: entry.run_time, is_lower_bound: false };
-        self.last_forecast = account.forecast;
         account.sole_packages.insert(entry.claim.anchor_slot, None);
+        self.record_forecast(id, false);
     }
 
     pub fn remove(&mut self, id: EntryId) {
-        let Some(entry) = self.entries.remove(&id) else { return };
-        let account = self.accounts.entry(entry.claim.account).or_default();
-        if entry.is_started() && entry.group.is_guaranteed && entry.run_time > account.forecast.job_time {
-            account.forecast = Forecast { job_time: entry.run_time, is_lower_bound: true };
-            self.last_forecast = account.forecast;
-        }
+        self.record_outrun_job(id);
+        self.entries.remove(&id);
     }
 
     /// Starts, pauses, resumes and cancels entries. Call it after each input, and periodically while
-    /// an entry waits. Returns whether any phase changed.
+    /// an entry waits. Returns whether any phase or deferral changed.
     pub fn schedule(&mut self) -> bool {
         let previous_phases = self.list_phases();
         self.cancel_starved_entries();
@@ -301,7 +286,7 @@ impl Queue {
 
         let (mut running_count, mut may_start) = (0, true);
         for (position, &(rank, id)) in order.iter().enumerate() {
-            let has_cpu = running_count < self.cpu_count && (!rank.is_deferred || var(32));
+            let has_cpu = running_count < self.cpu_count && !rank.is_deferred;
             let phase = match self.entries[&id].phase {
                 Phase::Running | Phase::Paused if has_cpu => Phase::Running,
                 Phase::Running | Phase::Paused => Phase::Paused,
@@ -322,19 +307,6 @@ impl Queue {
 
     pub fn get_phase(&self, id: EntryId) -> Phase {
         self.entries[&id].phase
-    }
-
-    /// Returns whether `id` is left to the co-guarantors.
-    pub fn is_deferred(&self, id: EntryId) -> bool {
-        self.entries[&id].is_deferred
-    }
-
-    /// Returns when `id`, which has started, should end. Returns `None` if the co-guarantors should
-    /// not rely on that, or if it is too soon for them to save much.
-    pub fn get_announced_end(&self, id: EntryId) -> Option<Instant> {
-        let entry = &self.entries[&id];
-        let Forecast { job_time, is_lower_bound } = self.accounts[&entry.claim.account].forecast;
-        entry.expected_end.filter(|_| !is_lower_bound && job_time > self.get_quantum())
     }
 
     /// Returns the core and the phase of each entry.
@@ -364,29 +336,6 @@ impl Queue {
         });
         for id in Vec::from_iter(starved.map(|(&id, _)| id)) {
             self.entries.entry(id).and_modify(Entry::cancel);
-        }
-    }
-
-    /// A guarantee needs two reports, so the member that would end last saves its CPU time. All three
-    /// compare the same announced ends, so at most one does. See `journal/saturation.md`.
-    fn update_deferrals(&mut self) {
-        let (Time { instant: now, slot }, quantum) = (self.time, self.get_quantum());
-        for id in Vec::from_iter(self.entries.keys().copied()) {
-            let entry = &self.entries[&id];
-            let (Some(group_end), key) = (entry.group.expected_end, entry.claim.account) else {
-                continue;
-            };
-            let own_end = entry.expected_end.unwrap_or(now + self.accounts[&key].forecast.job_time);
-            let has_expired = now >= group_end + quantum * SCATTER_QUANTA;
-            let is_last = entry.needs_cpu() && var(16)
-                && entry.run_time < quantum
-                && own_end > group_end.max(entry.insertion_instant + quantum * MAX_REDUNDANT_QUANTA);
-            let account = self.accounts.entry(key).or_default();
-            if entry.is_deferred && has_expired && !entry.group.is_guaranteed {
-                account.first_deferral_slot = slot.saturating_add(CATCH_UP_SLOTS);
-            }
-            let is_deferred = is_last && !has_expired && slot >= account.first_deferral_slot;
-            self.entries.entry(id).and_modify(|entry| entry.is_deferred = is_deferred);
         }
     }
 
@@ -438,7 +387,7 @@ impl Queue {
         let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
         for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
             let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
-            let is_fresh = self.is_fresh(&claim) || var(8) && self.is_overdue(&self.entries[&id]);
+            let is_fresh = self.is_fresh(&claim);
             let preempted = self.entries.values_mut().find(|entry| {
                 entry.phase == Phase::Paused && entry.is_committed() && entry.is_older_than(&claim)
             });
@@ -472,7 +421,7 @@ impl Queue {
                     + self.get_quantum() * SCATTER_QUANTA
             }
         };
-        let is_passed_over = (var(2) || anchor_slot.saturating_add(1) < self.time.slot)
+        let is_passed_over = anchor_slot.saturating_add(1) < self.time.slot
             && account.overload_anchor_slot < Some(anchor_slot);
         (entry.group.is_cosigned || is_passed_over)
             && self.time.instant + remaining_time < catch_up_deadline
@@ -503,9 +452,10 @@ impl Queue {
             if started_count < MAX_STARTED_COUNT
                 && let Some(permit) = self.memory.try_acquire(self.entries[&id].claim.memory_len)
             {
-                let end = self.time.instant + self.accounts[&self.entries[&id].claim.account].forecast.job_time;
-                (self.entries.entry(id))
-                    .and_modify(|entry| (entry.memory, entry.expected_end) = (Some(permit), Some(end)));
+                let end = self.forecast_end(&self.entries[&id]);
+                (self.entries.entry(id)).and_modify(|entry| {
+                    (entry.memory, entry.expected_end) = (Some(permit), Some(end))
+                });
                 return true;
             }
             let victim = later_entries.find(|(rank, id)| {
