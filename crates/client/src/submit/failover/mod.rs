@@ -330,11 +330,12 @@ impl Failover {
     }
 
     fn get_timeouts(&self, attempt: &Attempt) -> Timeouts {
-        let refining = (self.attempts.values()).filter(|other| {
-            other.is_refining && other.release_deadline == attempt.release_deadline
-        });
+        let is_current = |attempt: &Attempt| attempt.release_deadline.is_none();
+        let refining =
+            self.attempts.values().filter(|other| other.is_refining && is_current(other));
         // Two members of one group can sign, or else are both faulty, and then the third cannot help.
-        let is_confirmed = refining.count() >= SIGNER_COUNT;
+        // After a rotation, the next group can.
+        let is_confirmed = is_current(attempt) && refining.count() >= SIGNER_COUNT;
         let queue_factor = match (attempt.release_deadline, is_confirmed) {
             // The guarantor's new core goes first there.
             (Some(_), _) => 1.0,

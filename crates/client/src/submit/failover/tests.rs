@@ -306,6 +306,14 @@ fn guarantors_that_claim_to_refine_are_left_once_they_can_no_longer_sign() {
 }
 
 #[test]
+fn refine_that_has_lasted_a_slot_goes_to_the_next_group_at_the_rotation() {
+    let mut harness = Harness::new();
+    assert!(harness.report_progress(0, Stage::Refining, 1, 25).contains(&start(1)));
+    assert_eq!(harness.report_progress(1, Stage::Refining, 1, 25), NO_ACTIONS);
+    assert!(harness.set_group([3, 4, 5]).contains(&start(3)));
+}
+
+#[test]
 fn scatter_that_gains_assurances_is_left_alone_for_a_slot() {
     let mut harness = Harness::new();
     assert_eq!(harness.report_progress(0, Stage::Scattering, 10, 24), NO_ACTIONS);
