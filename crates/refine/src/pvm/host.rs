@@ -1,6 +1,6 @@
 //! One run of a program, and its host calls. Each has the Gray Paper's name and order of checks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io::Write};
 
 use coreguard_protocol::{
     Package, SEGMENT_LEN,
@@ -55,7 +55,7 @@ pub fn run_program(
     package: &Package,
     bundle: &[u8],
     item_index: usize,
-    exports: &mut [u8],
+    exports: &mut dyn Write,
     deadline: &Deadline<'_>,
 ) -> Result<PvmRun, RefineFailure> {
     let data =
@@ -75,7 +75,7 @@ pub fn run_program(
         interpreter: Backend::new(BackendKind::Interpreter)?,
         remaining_gas: input.item.refine_gas_limit,
         call_count: 0,
-        exports: exports.as_chunks_mut().0,
+        exports,
         export_count: 0,
         log: ProgramLog::default(),
         machines: BTreeMap::new(),
@@ -100,7 +100,7 @@ struct Host<'a> {
     interpreter: Backend,
     remaining_gas: u64,
     call_count: u32,
-    exports: &'a mut [[u8; SEGMENT_LEN]],
+    exports: &'a mut dyn Write,
     export_count: u16,
     log: ProgramLog,
     machines: BTreeMap<u64, InnerMachine>,
@@ -251,7 +251,8 @@ impl Host<'_> {
             return Code::StorageFull.into();
         }
         segment.resize(SEGMENT_LEN, 0);
-        self.exports[usize::from(self.export_count)].copy_from_slice(&segment);
+        (self.exports.write_all(&segment))
+            .map_err(|error| RefineFailure(format!("cannot write an export: {error}")))?;
         self.export_count += 1;
         Ok(index)
     }

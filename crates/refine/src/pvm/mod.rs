@@ -151,7 +151,7 @@ impl<'a> Pvm<'a> {
             warn_interpreting("workers need Linux");
         }
         let interpreter = Backend::new(BackendKind::Interpreter)?;
-        let mut exports = vec![0; get_max_exports_len()];
+        let mut exports = Vec::new();
         // A builder chooses the code that `polkavm` decodes, and must not be able to end a validator.
         let run = catch_unwind(AssertUnwindSafe(|| {
             run_program(
@@ -181,10 +181,6 @@ impl<'a> Pvm<'a> {
         });
         Ok(ItemOutput { result, exports, gas_used })
     }
-}
-
-fn get_max_exports_len() -> usize {
-    jam_types::max_exports() as usize * SEGMENT_LEN
 }
 
 fn warn_interpreting(cause: &str) {

@@ -2,28 +2,33 @@
 
 use std::{
     ffi::c_void,
-    io::{self, Write},
+    fs::File,
+    io::{self, BufWriter, Write},
     mem,
+    os::fd::FromRawFd,
     panic::catch_unwind,
     time::Duration,
 };
 
 use coreguard_protocol::{
-    Package, SEGMENT_LEN,
+    Package,
     codec::{self, Encode},
 };
-use memmap2::{Advice, MmapMut};
 use polkavm::BackendKind;
 
 use super::{
     Greeting, PROCESS_NAME, REQUEST_VARIABLE, Reply, Request,
     confinement::{filter_system_calls, limit_process},
+    memory::map_bundle,
     signals::{reset_signals, start_recompiler},
 };
 use crate::{
     RefineControl,
-    pvm::{backend::Backend, deadline::Deadline, get_max_exports_len, host::run_program},
+    pvm::{backend::Backend, deadline::Deadline, host::run_program},
 };
+
+/// It stays in a CPU's own cache.
+const EXPORT_BUFFER_LEN: usize = 256 << 10;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -58,11 +63,9 @@ fn serve_request(request: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
     rustix::thread::set_name(PROCESS_NAME)?;
     reset_signals()?;
     limit_process(request.max_memory_len)?;
-    // SAFETY: the parent uses the file only before this process starts and after it ends.
-    let mut memory = unsafe { MmapMut::map_mut(libc::STDIN_FILENO) }?;
-    // A write faults in one page, and this maps them in groups. A failure only costs time.
-    let exports_len = usize::from(request.export_count) * SEGMENT_LEN;
-    let _ = memory.advise_range(Advice::PopulateRead, 0, exports_len);
+    // SAFETY: the descriptor is open, and nothing else in this process uses it.
+    let file = unsafe { File::from_raw_fd(libc::STDIN_FILENO) };
+    let bundle = map_bundle(&file)?;
 
     let recompiler = request.prefers_recompiler.then(start_recompiler);
     let confinement = filter_system_calls().map_err(|error| format!("seccomp failed: {error}"));
@@ -73,14 +76,20 @@ fn serve_request(request: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         _ => Backend::new(BackendKind::Interpreter)?,
     };
 
-    let (exports, bundle) = memory.split_at_mut(get_max_exports_len());
-    let bundle = &bundle[..request.bundle_len as usize];
-    let package = Package::decode_from_bundle(bundle)?;
+    let package = Package::decode_from_bundle(&bundle)?;
+    let mut exports = BufWriter::with_capacity(EXPORT_BUFFER_LEN, file);
     // The parent pauses and ends this process with signals.
     let control = RefineControl::default();
     let deadline = Deadline::start(&control, Duration::MAX);
-    let run =
-        run_program(&backend, &package, bundle, request.item_index as usize, exports, &deadline);
+    let run = run_program(
+        &backend,
+        &package,
+        &bundle,
+        request.item_index as usize,
+        &mut exports,
+        &deadline,
+    );
+    exports.flush()?;
     Ok(send_message::<Reply>(run.map_err(|failure| failure.0))?)
 }
 

@@ -11,11 +11,15 @@ use seccompiler::{
     SeccompRule,
 };
 
-/// Limits the memory of this process, and makes it end with its parent.
+use super::memory::BUNDLE_OFFSET;
+
+/// Limits the memory of this process, keeps it from writing to the bundle, and makes it end with its parent.
 pub fn limit_process(max_memory_len: u64) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // `Resource::As` would also count the 36 GiB of addresses that the recompiler reserves.
-    for (resource, limit) in [(Resource::Data, max_memory_len), (Resource::Core, 0)] {
+    let limits =
+        [(Resource::Data, max_memory_len), (Resource::Fsize, BUNDLE_OFFSET), (Resource::Core, 0)];
+    for (resource, limit) in limits {
         let limit = Some(getrlimit(resource).current.map_or(limit, |old| old.min(limit)));
         setrlimit(resource, Rlimit { current: limit, maximum: limit })?;
     }
@@ -24,8 +28,8 @@ pub fn limit_process(max_memory_len: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// Makes every system call fail, except those that allocate private memory, write to the parent's
-/// pipes or exit.
+/// Makes every system call fail, except those that allocate private memory, write to the standard
+/// streams or exit.
 pub fn filter_system_calls() -> Result<(), Box<dyn Error>> {
     let build_rule = |index, operator, value: i32| {
         let condition =
@@ -35,8 +39,8 @@ pub fn filter_system_calls() -> Result<(), Box<dyn Error>> {
     // `Resource::Data` does not count shared mappings and stacks.
     let flag_mask = libc::MAP_ANONYMOUS | libc::MAP_SHARED | libc::MAP_GROWSDOWN;
     let is_private = build_rule(3, SeccompCmpOp::MaskedEq(flag_mask as u64), libc::MAP_ANONYMOUS)?;
-    let is_pipe =
-        [libc::STDOUT_FILENO, libc::STDERR_FILENO].map(|fd| build_rule(0, SeccompCmpOp::Eq, fd));
+    let is_standard_stream = [libc::STDIN_FILENO, libc::STDOUT_FILENO, libc::STDERR_FILENO]
+        .map(|fd| build_rule(0, SeccompCmpOp::Eq, fd));
     let unconditional_calls = [
         libc::SYS_brk,
         libc::SYS_clock_gettime,
@@ -48,7 +52,7 @@ pub fn filter_system_calls() -> Result<(), Box<dyn Error>> {
     ];
     let rules = unconditional_calls.into_iter().map(|call| (call, Vec::new())).chain([
         (libc::SYS_mmap, vec![is_private]),
-        (libc::SYS_write, is_pipe.into_iter().collect::<Result<_, _>>()?),
+        (libc::SYS_write, is_standard_stream.into_iter().collect::<Result<_, _>>()?),
     ]);
     // An error, unlike a signal, lets a binary's own allocator do without its optional calls.
     let filter: BpfProgram = SeccompFilter::new(

@@ -1,7 +1,7 @@
 //! Runs one work item in a process that has no key, files or network.
 //!
 //! The worker is this executable again, which [`child`] takes over before `main`. Its standard
-//! input is a memory file with the exports and then the bundle. On its standard output it
+//! input is a memory file, in which it maps the bundle and writes the exports. On its standard output it
 //! sends a [`Greeting`] and a [`Reply`], each after its length. See `journal/pvm-workers.md`.
 
 #![allow(unsafe_code, reason = "system calls that `rustix` does not wrap, and a constructor")]
@@ -43,10 +43,6 @@ const MAX_MESSAGE_LEN: usize = 2 << 20;
 #[derive(Encode, Decode)]
 struct Request {
     item_index: u32,
-    /// The memory file may be longer, from an earlier package.
-    bundle_len: u32,
-    /// The number that the item declares.
-    export_count: u16,
     prefers_recompiler: bool,
     max_memory_len: u64,
 }
@@ -105,8 +101,6 @@ impl Workers {
         };
         let request = Request {
             item_index: item_index as u32,
-            bundle_len: bundle.encoded().len() as u32,
-            export_count: bundle.package().contents().items[item_index].export_count,
             prefers_recompiler: config.mode == PvmMode::Recompiler,
             max_memory_len: config.max_memory_len,
         };
@@ -142,7 +136,7 @@ impl Workers {
             });
         };
         let run = reply.map_err(RefineFailure)?;
-        let exports = memory.read_exports(&run).map_err(|error| {
+        let exports = memory.read_exports(run.get_exports_len()).map_err(|error| {
             RefineFailure(format!("cannot read the PVM worker's exports: {error}"))
         })?;
         Ok((run, exports))
@@ -158,7 +152,7 @@ fn spawn_worker(memory: &SharedMemory, request: &Request) -> io::Result<Child> {
     command.arg0(&*PROCESS_NAME.to_string_lossy()).env_clear();
     command.env(REQUEST_VARIABLE, hex::encode(request.encode()));
     command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
-    command.stdin(memory.clone_file()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
+    command.stdin(memory.rewind_file()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
 }
 
 /// Returns `None` if the worker has ended.
