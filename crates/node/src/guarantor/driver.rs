@@ -8,7 +8,7 @@ use coreguard_protocol::{
     hex::to_hex,
     messages::{GroupUpdate, GuaranteeKey, ReportSignature, Stage},
 };
-use coreguard_refine::{ComputedReport, Refiner};
+use coreguard_refine::{ComputedReport, Refiner, is_report_of};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -110,7 +110,9 @@ impl Driver {
             let (catalog, key) =
                 (self.custody.catalog.clone(), GuaranteeKey::Package(job.package.hash()));
             let guarantees = run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await;
-            if guarantees.is_ok_and(|guarantees| !guarantees.is_empty()) {
+            // Another core's group can sign a report that repeats the package's hash.
+            let mut guarantees = guarantees.into_iter().flatten();
+            if guarantees.any(|guarantee| is_report_of(&job.package, guarantee.report())) {
                 job.update(JobState::handle_earlier_guarantee);
                 break;
             }

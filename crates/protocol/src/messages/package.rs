@@ -167,7 +167,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Returns whether the package has a CPU.
+    /// Returns whether the package has a CPU, at this guarantor or at both others.
     pub fn is_computing(self) -> bool {
         self.stage == Stage::Refining && self.count > 0
     }
