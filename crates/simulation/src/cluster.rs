@@ -292,6 +292,13 @@ impl Cluster {
         );
     }
 
+    /// Stalls the replies of host `index` on the streams of `kinds`.
+    pub fn stall_replies(&self, index: HostIndex, kinds: &'static [u8]) {
+        self.get_host(index).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            (!kinds.contains(&context.kind) || context.is_initiator).then_some(message)
+        }));
+    }
+
     /// Returns a new host for index `validator`. No record names it yet.
     pub fn add_host(&mut self, validator: ValIndex) -> HostIndex {
         let index = self.list_hosts().end;

@@ -1,11 +1,11 @@
-//! Derives from the hosts' disks the values that a node's gauges may have.
+//! Derives from the hosts' disks the values that a node's gauges may have, and what is undecided.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use coreguard_protocol::{
     Decision, Parameters, Slot, Statement, Votes, codec, messages::ListPosition,
 };
-use coreguard_store::{Key, Stats, Store, Summary};
+use coreguard_store::{Key, Stats, Store, StoredRecord, Summary};
 
 use crate::{Cluster, HostIndex};
 
@@ -83,29 +83,11 @@ impl Cluster {
         if unsure.is_empty() {
             return 0;
         }
-        let disks = Vec::from_iter((0..parameters.validator_count).map(|validator| {
-            let store = self.open_disk_copy(self.get_holder(validator, slot));
-            let store = store.expect("the node has opened the same disk");
-            (Closure::load(&store), store)
-        }));
+        let disks = self.open_current_disks();
         unsure.retain(|position| {
-            let (mut votes, mut core) = (Votes::default(), None);
-            for (closure, store) in &disks {
-                let records = store.find(Key::Report(position.report_hash.0)).unwrap_or_default();
-                core = core.or(records.first().map(|record| record.entry.core));
-                let statement = if closure.withdrawn.contains(position) {
-                    Statement::Excluded
-                } else if !records.is_empty() {
-                    Statement::Held
-                } else if position.anchor_slot < closure.closed_end
-                    && !closure.unsure.contains(position)
-                {
-                    Statement::Excluded
-                } else {
-                    Statement::Absent
-                };
-                votes.add(statement, 1);
-            }
+            let votes = count_votes(&disks, position);
+            let mut records = disks.iter().flat_map(|(_, store)| find_records(store, position));
+            let core = records.next().map(|record| record.entry.core);
             let rotation = parameters.get_rotation(position.anchor_slot);
             let stored = store.list(rotation, core, None, usize::MAX);
             votes.decide(parameters, false) == Decision::AdmitWithinQuota
@@ -114,4 +96,51 @@ impl Cluster {
         });
         BTreeSet::from_iter(unsure.iter().map(|position| position.anchor_slot)).len() as u64
     }
+
+    /// Returns whether host `index` has a shard of a report that its successor lacks, and that more
+    /// than a third but fewer than two thirds hold. No rule admits or excludes such a report.
+    pub(crate) fn has_undecided_shard(&self, index: HostIndex) -> bool {
+        let (parameters, disks) = (self.parameters(), self.open_current_disks());
+        let successor_disk = &disks[usize::from(self.get_host(index).validator)];
+        let store = self.open_disk_copy(index).expect("the node has opened the same disk");
+        let summaries = self.list_retained_reports(&store).into_iter();
+        summaries.filter(|summary| summary.has_shard).any(|summary| {
+            let (anchor_slot, report_hash) = (summary.anchor_slot, summary.report_hash.into());
+            let position = &ListPosition { anchor_slot, report_hash };
+            let holder_count = count_votes(&disks, position).get_count(Statement::Held);
+            (parameters.confirmation_threshold()..parameters.two_thirds()).contains(&holder_count)
+                && get_statement(successor_disk, position) != Statement::Held
+        })
+    }
+
+    /// Returns a copy of each current validator's disk, by index.
+    fn open_current_disks(&self) -> Vec<(Closure, Store)> {
+        Vec::from_iter((0..self.parameters().validator_count).map(|validator| {
+            let store = self.open_disk_copy(self.get_holder(validator, self.get_slot()));
+            let store = store.expect("the node has opened the same disk");
+            (Closure::load(&store), store)
+        }))
+    }
+}
+
+fn find_records(store: &Store, position: &ListPosition) -> Vec<StoredRecord> {
+    store.find(Key::Report(position.report_hash.0)).unwrap_or_default()
+}
+
+fn get_statement((closure, store): &(Closure, Store), position: &ListPosition) -> Statement {
+    if closure.withdrawn.contains(position) {
+        Statement::Excluded
+    } else if !find_records(store, position).is_empty() {
+        Statement::Held
+    } else if position.anchor_slot < closure.closed_end && !closure.unsure.contains(position) {
+        Statement::Excluded
+    } else {
+        Statement::Absent
+    }
+}
+
+fn count_votes(disks: &[(Closure, Store)], position: &ListPosition) -> Votes {
+    let mut votes = Votes::default();
+    disks.iter().for_each(|disk| votes.add(get_statement(disk, position), 1));
+    votes
 }

@@ -12,11 +12,13 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use super::{MAX_RESYNC_SLOTS, faults::FaultInjector, workload::Workload};
+use super::{MAX_RESYNC_SLOTS, checks, faults::FaultInjector, workload::Workload};
 use crate::{Cluster, FaultyPeer, HostIndex, TestPackage};
 
 /// A read's timeout is 20 slots or more.
 const MAX_SILENT_SLOTS: Slot = 10;
+/// Covers two rounds of the backfill, with their timeouts.
+const MISLED_SLOTS: Slot = 16;
 /// Exceeds the length of a run.
 const LONG_ERROR_SLOTS: Slot = 1_200;
 
@@ -163,4 +165,42 @@ pub async fn erode_holders(
         .await;
     cluster.restart(silent_hosts).await;
     reads.await.expect("a read does not panic");
+}
+
+/// A reliable host returns after an outage. The unreliable third claims that it missed nothing, and
+/// most or all other hosts do not answer its questions about history.
+pub async fn mislead_backfill(
+    cluster: &mut Cluster,
+    workload: &mut Workload,
+    injector: &FaultInjector,
+) {
+    *workload.counters.entry("backfills beside a third that lists nothing").or_default() += 1;
+    let mut hosts = injector.list_reliable_hosts();
+    hosts.retain(|&host| {
+        cluster.get_holder(cluster.get_host(host).validator, cluster.get_slot()) == host
+    });
+    let host = hosts.swap_remove(cluster.rng.random_range(0..hosts.len()));
+    cluster.kill([host]);
+    workload.run(cluster, 1.0).await;
+    workload.wait_for_submissions(cluster).await;
+    let open_slots = cluster.parameters().get_settled_slot(cluster.get_slot()) - cluster.get_slot();
+    let outage_slots = cluster.rng.random_range(open_slots / 2..=3 * open_slots / 2);
+    cluster.wait_slots(outage_slots).await;
+
+    let stalled_count = hosts.len() - usize::from(cluster.rng.random_ratio(1, 4));
+    let stalled_hosts = hosts.into_iter().choose_multiple(&mut cluster.rng, stalled_count);
+    tracing::info!(host, ?stalled_hosts, outage_slots, "misleading a backfill");
+    for &stalled_host in &stalled_hosts {
+        cluster.stall_replies(stalled_host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]);
+    }
+    let liars = injector.list_unreliable_hosts();
+    let peers = Vec::from_iter(liars.iter().map(|&liar| FaultyPeer::start(cluster, liar)));
+    cluster.restart([host]).await;
+    for _ in 0..MISLED_SLOTS {
+        cluster.wait_slots(1).await;
+        checks::check_completeness_claim(cluster, workload, host);
+    }
+    drop(peers);
+    stalled_hosts.iter().for_each(|&host| cluster.get_host(host).behavior.lock().rewrite = None);
+    cluster.restart(liars).await;
 }

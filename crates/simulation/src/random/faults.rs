@@ -19,9 +19,7 @@ use tokio::time::sleep;
 use super::{
     Counters, checks, collusion::Collusion, false_messages, retirement, workload::Workload,
 };
-use crate::{
-    Behavior, Cluster, FaultyPeer, HostIndex, Route, TestPackage, Violation, delay_current_job,
-};
+use crate::{Behavior, Cluster, FaultyPeer, HostIndex, Route, Violation, delay_current_job};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -79,8 +77,6 @@ const REVEAL_SLOTS: Slot = 60;
 pub struct FaultInjector {
     pub counters: Counters,
     pub collusion: Collusion,
-    /// The packages of `collusion.withheld`.
-    pub withheld_packages: Vec<Arc<TestPackage>>,
     /// The hosts that have not stopped for good.
     hosts: Vec<HostIndex>,
     /// The endpoints that run in place of a node, each with its stalled streams.
@@ -108,7 +104,6 @@ impl FaultInjector {
         Self {
             counters: Counters::new(),
             collusion: Collusion::new(cluster.list_hosts().filter(is_unreliable).collect()),
-            withheld_packages: Vec::new(),
             faulty_peers: BTreeMap::new(),
             active: BTreeMap::new(),
             unreliable: unreliable.collect(),
@@ -246,7 +241,6 @@ impl FaultInjector {
         host: HostIndex,
     ) {
         let Some((package, forgery)) = self.collusion.draw_withheld(cluster) else { return };
-        self.withheld_packages.push(package.clone());
         workload.add_interrupted(cluster, package);
         let count = cluster.rng.random_range(1..=cluster.parameters().recovery_threshold());
         let mut recipients =

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
-use coreguard_protocol::{EpochIndex, Slot};
+use coreguard_protocol::{EpochIndex, Slot, ValIndex};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -24,6 +24,10 @@ use self::{faults::FaultInjector, follower::Follower, workload::Workload};
 use crate::{Cluster, ClusterConfig, Outcome, Violation, simulate};
 
 const ROUND_COUNT: usize = 8;
+/// A third of these validators outnumbers a client's or a validator's usual samples.
+const LARGE_VALIDATOR_COUNT: ValIndex = 42;
+/// One seed in this many has that many validators.
+const LARGE_SEED_INTERVAL: u64 = 64;
 /// The last epoch at which `Turnover::DuringFaults` replaces a validator.
 const MAX_REPLACEMENT_EPOCH: EpochIndex = 3;
 /// A node whose clock was wrong retries twice per slot, and lost peers are redialed with a backoff.
@@ -72,11 +76,15 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         if cluster.rng.random_ratio(1, 3) {
             episodes::erode_holders(cluster, &mut workload, &mut injector).await;
         }
+        let is_large = cluster.parameters().validator_count == LARGE_VALIDATOR_COUNT;
+        if cluster.rng.random_ratio(1, if is_large { 2 } else { 16 }) {
+            episodes::mislead_backfill(cluster, &mut workload, &injector).await;
+        }
         // With the lower probability, faults outlast a package's distribution window.
         let heal_probability =
             *[0.7, 0.7, 0.3].choose(&mut cluster.rng).expect("there are choices");
         let mut ticket_count = 0;
-        for _ in 0..ROUND_COUNT {
+        for _ in 0..if is_large { 1 } else { ROUND_COUNT } {
             let slot_count = cluster.rng.random_range(1.0..6.0);
             workload.run(cluster, 1.0).await;
             injector.inject(cluster, &mut workload).await;
@@ -95,7 +103,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         check_recovery(cluster, &mut workload).await;
         let followed_count = follower.check_complete(cluster, &workload).await;
         workload.check_final_failures(cluster, &follower);
-        retirement::wait_until_released(cluster, &mut workload, &injector.withheld_packages).await;
+        retirement::wait_until_released(cluster, &mut workload).await;
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
         cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;
@@ -110,7 +118,11 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
 
 fn draw_config(seed: u64) -> (ClusterConfig, Turnover) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut config = ClusterConfig::new(seed, 3 * rng.random_range(2..=4));
+    let validator_count = match seed % LARGE_SEED_INTERVAL == LARGE_SEED_INTERVAL - 1 {
+        true => LARGE_VALIDATOR_COUNT,
+        false => 3 * rng.random_range(2..=4),
+    };
+    let mut config = ClusterConfig::new(seed, validator_count);
     let parameters = &mut config.parameters;
     parameters.slot_ms = rng.random_range(2..=6) * 1_000;
     parameters.rotation_slots = rng.random_range(2..=7);

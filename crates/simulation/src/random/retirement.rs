@@ -1,11 +1,11 @@
 //! The operator's procedure for replaced validators, with a check of each permission to stop.
 
-use std::{slice::from_ref, sync::Arc};
+use std::slice::from_ref;
 
 use coreguard_protocol::Slot;
 
 use super::workload::Workload;
-use crate::{Cluster, HostIndex, TestPackage, Violation};
+use crate::{Cluster, HostIndex, Violation};
 
 const RELEASE_POLL_INTERVAL_SLOTS: Slot = 8;
 const MAX_RELEASE_POLL_COUNT: usize = 8;
@@ -48,25 +48,9 @@ pub async fn list_released_hosts(
     hosts
 }
 
-/// Returns whether liars have split the validators over `package`, so that it can be neither certified
-/// nor excluded, and `host` has a shard of it that its successor lacks.
-fn has_undecided_shard(cluster: &Cluster, host: HostIndex, package: &Arc<TestPackage>) -> bool {
-    let (parameters, slot) = (cluster.parameters(), cluster.get_slot());
-    let has_shard = |host| cluster.has_shards(host, from_ref(package));
-    let is_held = |&validator: &_| has_shard(cluster.get_holder(validator, slot));
-    let holder_count = (0..parameters.validator_count).filter(is_held).count();
-    (parameters.confirmation_threshold()..parameters.two_thirds()).contains(&holder_count)
-        && has_shard(host)
-        && !is_held(&cluster.get_host(host).validator)
-}
-
-/// Requires that each replaced validator that still runs is told to stop, unless it has an undecided
-/// shard of one of `withheld_packages`.
-pub async fn wait_until_released(
-    cluster: &mut Cluster,
-    workload: &mut Workload,
-    withheld_packages: &[Arc<TestPackage>],
-) {
+/// Requires that each replaced validator that still runs is told to stop, unless it has a shard of an
+/// undecided report.
+pub async fn wait_until_released(cluster: &mut Cluster, workload: &mut Workload) {
     let oldest_anchor =
         |cluster: &Cluster| cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
     // `status` lists it from the end of its last epoch until the end of retention.
@@ -75,7 +59,7 @@ pub async fn wait_until_released(
         let earlier_slot = slot.saturating_sub(2 * cluster.parameters().epoch_slots);
         cluster.get_holder(validator, earlier_slot) > host
             && cluster.get_holder(validator, oldest_anchor(cluster)) <= host
-            && !withheld_packages.iter().any(|package| has_undecided_shard(cluster, host, package))
+            && !cluster.has_undecided_shard(host)
     };
     let mut hosts = cluster.list_running_hosts();
     for _ in 0..MAX_RELEASE_POLL_COUNT {

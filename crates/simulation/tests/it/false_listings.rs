@@ -8,7 +8,7 @@ use coreguard_protocol::{
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
 
-use crate::{history_admission::stall_replies, support::*};
+use crate::support::*;
 
 /// Makes `host` answer every listing request with `listing`, and never answer a lookup if `is_mute`.
 fn falsify_listings(cluster: &Cluster, host: HostIndex, listing: ListResponse, is_mute: bool) {
@@ -78,9 +78,8 @@ fn empty_listings_of_a_third_do_not_make_a_backfill_skip_a_page() {
         cluster.wait_slots(30).await;
         let _peers = [6, 7, 8].map(|host| FaultyPeer::start(cluster, host));
         // The honest seals time out, so the three faulty ones are the only answers.
-        (1..6).for_each(|host| {
-            stall_replies(cluster, host, &[kind::LIST_GUARANTEES, kind::GET_SEAL])
-        });
+        (1..6)
+            .for_each(|host| cluster.stall_replies(host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]));
         cluster.wipe_disk(0);
         cluster.restart([0]).await;
         assert!(!cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);

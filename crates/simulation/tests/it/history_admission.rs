@@ -28,13 +28,6 @@ use crate::{faulty_third::push_shard, support::*, sync::look_up};
 /// `MAX_REPORTS_PER_SLOT * rotation_slots + MAX_REPORT_BURST`.
 const QUOTA: usize = 6 * 4 + 24;
 
-/// Makes `host` never reply on streams of `kinds`.
-pub fn stall_replies(cluster: &Cluster, host: HostIndex, kinds: &'static [u8]) {
-    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-        (!kinds.contains(&context.kind) || context.is_initiator).then_some(message)
-    }));
-}
-
 /// Replaces the first `retired_count` guarantors of one group. Their keys then sign and list a second
 /// report for a certified package. Every current validator is honest.
 fn check_late_guarantee_of_retired_keys(retired_count: usize) {
@@ -130,7 +123,7 @@ fn check_backfill_with_empty_listings(validator_count: HostIndex) {
             .map(|host| FaultyPeer::start(cluster, host))
             .collect();
         for host in 1..first_faulty_host {
-            stall_replies(cluster, host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]);
+            cluster.stall_replies(host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]);
         }
         cluster.restart([0]).await;
         let has_skipped_package = |cluster: &Cluster| {

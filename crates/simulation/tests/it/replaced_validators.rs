@@ -13,7 +13,7 @@ use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, TestPackage,
 };
 
-use crate::{history_admission::stall_replies, support::*};
+use crate::support::*;
 
 const PREDECESSOR: HostIndex = 2;
 
@@ -95,7 +95,7 @@ fn replaced_validator_may_not_stop_because_it_was_temporarily_down() {
 /// two other holders does not answer CE 214 for the successor's first `stall_slots`.
 fn check_handover_with_slow_confirmation(stall_slots: Slot) {
     run_replacement(async |cluster, _, successor| {
-        stall_replies(cluster, 4, &[kind::GET_SEAL]);
+        cluster.stall_replies(4, &[kind::GET_SEAL]);
         for host in [0, 1] {
             cluster.wipe_disk(host);
         }
@@ -221,7 +221,7 @@ fn successor_of_a_silent_holder_does_not_help_to_close_a_slot() {
     run_replacement(async |cluster, package, successor| {
         cluster.kill([PREDECESSOR]);
         for host in [3, 4] {
-            stall_replies(cluster, host, &[kind::GET_SEAL]);
+            cluster.stall_replies(host, &[kind::GET_SEAL]);
         }
         [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
         cluster.restart([0, 1, 5, successor]).await;
