@@ -23,8 +23,17 @@ The same scenario, without the streams that 6912f48 lacks. 278 of seeds 0 to 399
 | A history is called complete without a certified package | 6 | 33 |
 
 The last check then also counted packages that were certified after their slot was sealed, which it now omits.
-Not found: the tripled quota, the skipped page (it needs 42 validators), the invalid forwarded assurances, and the
-failing commits after an unreadable last block as distinct from a failing start.
+
+That version did not find four faults. Later ones do, each in a build of the current code that has the fault again.
+
+| Fault | How it was restored | Failing seeds |
+|---|---|---|
+| Invalid forwarded assurances stop a scatter | No audit of forwarded assurances | 8 of 0 to 59, of which 18 drew the episode |
+| Confirmation multiplies a quota | No quota in a round | 2 of 0 to 59, of which 3 drew it |
+| A backfill skips a page | 14 peers close a slot, as they ended a page in 6912f48 | 10 of the first 24 with 42 validators; the first is 447 |
+| Commits fail after an unreadable last block, while a start succeeds | `append_direct` and `trim` do not skip that block | 31 of 0 to 99 |
+
+The slow reads beside a silent third are no wrong answer, so only `simulation::silent_holders` checks them.
 
 ## New faults that it found
 Seed numbers name other runs after any change of the protocol, so the tests in the last column replace them.
@@ -41,14 +50,16 @@ Two of my own checks were too strict: a release cannot be required while a withh
 complete does not cover a later certificate (485).
 
 ## Later additions
-Two episodes of faulty guarantors (`random/faulty_guarantors.rs`) cover two of the faults that it had not found. In one build without the
-audit of forwarded assurances and without the quota of a round, 8 of seeds 0 to 59 failed on the first (of 18 that drew it), and 2 on the
-second (of 3). The skipped page stays a behaviour test: it needs 42 validators, and the sampling that had the fault no longer exists.
+Two episodes of faulty guarantors (`random/faulty_guarantors.rs`) and `mislead_backfill` were written for three of those faults. One seed
+in 64 has 42 validators and a single round of faults, and costs about twice an ordinary one. The first `mislead_backfill` found its fault
+in only 1 of 20 tries. It now lasts 16 slots in place of 1 to 10, and more often has a long outage and no honest answer.
 
-Three checks were weaker than they had to be.
+Five checks were weaker than they had to be.
 
 | Check | Before | Now |
 |---|---|---|
 | A signer was current | One more slot for any host whose wall clock is behind | Only after a start with more than a third of the clocks behind, when floors come from disks |
 | A complete history | Omitted a package whose first *receipt* was late | Omits it only if no quorum had assured it in time either. A validator may rightly have excluded that one. |
-| A replaced validator is released | Skipped if any guarantee was withheld | Always made, except for a host with a shard of a report that [liars have split](withdrawal.md#what-remains) |
+| A replaced validator is released | Skipped if any guarantee was withheld | Always made, unless the disks show a report that [no rule decides](withdrawal.md#what-remains), and that the host has a shard of and its successor lacks. That covers forged reports too. |
+| `ExpiredCursor` | Always accepted | The cursor's slot must have expired by the network's true time. |
+| A follower after an expired cursor | Skipped all earlier slots | Starts again from slot 0, and must return every retained package. |
