@@ -47,7 +47,11 @@ impl Log {
 
     /// Returns the intact items of the file `name`. They are not necessarily durable.
     pub(crate) fn read(directory: &Directory, salt: Salt, name: &str) -> Result<Vec<Bytes>, Error> {
-        let data = directory.read_file(name)?.unwrap_or_default();
+        Ok(Self::decode_items(salt, &directory.read_file(name)?.unwrap_or_default()))
+    }
+
+    /// Returns the intact items of a file's `data`.
+    pub(crate) fn decode_items(salt: Salt, data: &Bytes) -> Vec<Bytes> {
         let (mut items, mut offset) = (Vec::new(), 0);
         while let Some(skipped_len) = salt.find_marker(&data[offset..]) {
             offset += skipped_len;
@@ -55,7 +59,7 @@ impl Log {
             offset += item.as_ref().map_or(1, |item| frame::HEADER_LEN + item.len());
             items.extend(item);
         }
-        Ok(items)
+        items
     }
 
     /// Atomically and durably replaces the file `name` with a log of `items`.

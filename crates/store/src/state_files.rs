@@ -1,19 +1,24 @@
 //! Named values and logs, for state other than guarantees and shards.
 
-use bytes::{BufMut, Bytes};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::directory::{Directory, STATE, join_name};
-use crate::error::check_max_len;
-use crate::frame::{self, Salt};
+use crate::frame::Salt;
 use crate::log::Logs;
 use crate::{Error, Log};
+
+/// [`StateFiles::append_state`] replaces a file that has this many values.
+const MAX_APPENDED_VALUE_COUNT: usize = 1_024;
 
 /// The `state` and `logs` subdirectories of a data directory.
 pub struct StateFiles {
     directory: Directory,
     salt: Salt,
-    state_lock: Mutex<()>,
+    /// The files that values are appended to, with their value counts. Held during every write.
+    appended_files: Mutex<BTreeMap<String, (Log, usize)>>,
     logs: Logs,
 }
 
@@ -25,24 +30,41 @@ impl StateFiles {
 
     pub(crate) fn new(directory: Directory, salt: Salt) -> Self {
         let logs = Logs::new(directory.clone(), salt);
-        Self { directory, salt, state_lock: Mutex::default(), logs }
+        Self { directory, salt, appended_files: Mutex::default(), logs }
     }
 
     /// Returns the value last written under `name`, or [`Error::DamagedFile`].
     pub fn read_state(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let (directory, name) = (&self.directory, join_name(STATE, name)?);
         let Some(data) = directory.read_file(&name)? else { return Ok(None) };
-        let value = self.salt.decode_frame(&data, 0);
+        let value = Log::decode_items(self.salt, &data).pop();
         value.map(Some).ok_or_else(|| Error::DamagedFile { path: directory.get_path(&name) })
     }
 
     /// Atomically and durably replaces the value under `name`, at the cost of two syncs.
     pub fn write_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
-        check_max_len("a state value", value.len(), frame::MAX_BODY_LEN)?;
-        let mut data = Vec::new();
-        self.salt.encode_frame(&mut data, 0, |body| body.put_slice(value));
-        let _state_lock = self.state_lock.lock();
-        self.directory.replace_file(&join_name(STATE, name)?, &data).map(drop)
+        let mut appended_files = self.appended_files.lock();
+        appended_files.remove(name);
+        self.replace_state(name, value).map(drop)
+    }
+
+    /// As [`Self::write_state`], for a small value that changes often. It usually costs one sync, and
+    /// neither creates nor frees a file. Damage may make [`Self::read_state`] return an earlier value.
+    pub fn append_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+        let mut appended_files = self.appended_files.lock();
+        let entry = match appended_files.remove(name) {
+            Some((log, value_count)) if value_count < MAX_APPENDED_VALUE_COUNT => {
+                log.append(&[value])?;
+                (log, value_count + 1)
+            }
+            _ => (self.replace_state(name, value)?, 1),
+        };
+        appended_files.insert(name.to_owned(), entry);
+        Ok(())
+    }
+
+    fn replace_state(&self, name: &str, value: &[u8]) -> Result<Log, Error> {
+        Log::create(&self.directory, self.salt, &join_name(STATE, name)?, &[value])
     }
 
     /// Opens or creates the log `name`, and returns it with its intact items, all durable.

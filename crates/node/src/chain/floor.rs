@@ -361,7 +361,7 @@ impl FloorKeeper {
         let value = codec::encode(&[floor, self.chain.clock.get_offset()].map(to_milliseconds));
         let files = self.files.clone();
         // The store reports a failing disk, and peers supply the floor after a restart.
-        let _ = run_blocking(Pool::Short, move || files.write_state(FLOOR_STATE, &value)).await;
+        let _ = run_blocking(Pool::Short, move || files.append_state(FLOOR_STATE, &value)).await;
     }
 }
 

@@ -12,9 +12,11 @@ use crate::{Error, Record, identity};
 
 /// With the section size limit, this keeps every offset within 32 bits.
 const MAX_BATCH_LEN: usize = 1 << 30;
-/// A large record makes this many batches direct. A buffered append between two direct ones would
-/// read its first page back, and prefill blocks that the next one overwrites.
-const DIRECT_BATCH_COUNT: u32 = 32;
+/// A batch with a large record makes this many more batches direct, up to the maximum. A buffered
+/// append between two direct ones would read its first page back, and prefill blocks that the next one
+/// overwrites. But a direct append of small records extends the file, and keeps their heads in memory.
+const DIRECT_BATCHES_PER_LARGE_BATCH: u32 = 6;
+const MAX_DIRECT_BATCH_COUNT: u32 = 32;
 /// Several shards of the largest package at 1,023 validators.
 const PROBE_LEN: usize = 1 << 20;
 
@@ -95,7 +97,8 @@ impl Store {
 
         let section = self.select_section(&mut writer, max_anchor_slot)?;
         if is_direct {
-            section.remaining_direct_batches = DIRECT_BATCH_COUNT;
+            section.remaining_direct_batches = MAX_DIRECT_BATCH_COUNT
+                .min(section.remaining_direct_batches + DIRECT_BATCHES_PER_LARGE_BATCH);
         }
         let max_len = identity::HEADER_LEN + batch_len;
         let mut stored = Vec::with_capacity(new_records.len());

@@ -34,6 +34,15 @@ fn mixed_appends_write_little_twice_and_lookups_read_nothing() {
 }
 
 #[test]
+fn a_rare_large_record_leaves_most_appends_buffered() {
+    let disk = ObservedFileSystem(MemoryFileSystem::new(1), Arc::default());
+    let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    disk.1.buffered_write_count.store(0, Relaxed);
+    create_mixed_records(30).chunks(1).for_each(|batch| store.append(batch).unwrap());
+    assert_eq!(disk.1.buffered_write_count.load(Relaxed), 96);
+}
+
+#[test]
 fn the_scrub_finds_damage_in_records_whose_heads_are_cached() {
     let disk = MemoryFileSystem::new(2);
     let (store, records) = (open_store(&disk), &create_mixed_records(1)[..3]);

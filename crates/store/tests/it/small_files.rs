@@ -192,3 +192,40 @@ fn state_is_checksummed_and_names_are_validated() {
         assert!(matches!(store.files().remove_log(name), Err(Error::InvalidName { .. })));
     }
 }
+
+#[test]
+fn appended_state_is_durable_with_one_sync_per_value_in_a_bounded_file() {
+    let disk = MemoryFileSystem::new(9);
+    let store = open_store(&disk);
+    let operation_count = disk.get_operation_count();
+    for value in 0..5_000u32 {
+        store.files().append_state("state", &value.to_be_bytes()).unwrap();
+    }
+    // One write and one sync per value, and five replacements of the file.
+    assert!(disk.get_operation_count() - operation_count < 10_050);
+    assert!(disk.get_used_bytes() < 100_000, "{} bytes", disk.get_used_bytes());
+    disk.crash();
+    drop(store);
+    let files = open_store(&disk).files().clone();
+    assert_eq!(files.read_state("state").unwrap().unwrap()[..], 4_999u32.to_be_bytes());
+
+    files.append_state("state", b"first").unwrap();
+    files.write_state("state", b"second").unwrap();
+    files.append_state("state", b"third").unwrap();
+    assert_eq!(files.read_state("state").unwrap().unwrap()[..], *b"third");
+}
+
+#[test]
+fn a_failed_append_of_state_keeps_the_previous_value_or_the_new_one() {
+    for (seed, kind) in (0..40).zip([FaultKind::SyncError, FaultKind::Halt].into_iter().cycle()) {
+        let disk = MemoryFileSystem::new(seed);
+        let files = open_store(&disk).files().clone();
+        [b"1", b"2"].iter().for_each(|value| files.append_state("state", *value).unwrap());
+        disk.set_fault(Some(Fault { kind, after_operations: seed / 2 % 2 }));
+        files.append_state("state", b"3").unwrap_err();
+        disk.crash();
+        drop(files);
+        let value = open_store(&disk).files().read_state("state").unwrap().unwrap();
+        assert!(matches!(&value[..], b"2" | b"3"), "seed {seed}: {value:?}");
+    }
+}
