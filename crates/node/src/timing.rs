@@ -164,6 +164,8 @@ pub struct Timing {
     pub scatter_linger: Duration,
     /// The least time between two commits of few pushed shards, beyond a short burst.
     pub commit_interval: Duration,
+    /// How long a repaired shard waits for others to share its commit.
+    pub repair_commit_delay: Duration,
     /// From signing a package until its scatter has normally ended and the CPU is idle.
     pub prefault_delay: Duration,
 }
@@ -193,6 +195,7 @@ impl Timing {
             scatter_timeout: slot * SCATTER_SLOTS,
             scatter_linger: slot * 2,
             prefault_delay: slot / 3,
+            repair_commit_delay: slot / 4,
             commit_interval: match parameters.validator_count {
                 ..MIN_PACED_VALIDATOR_COUNT => Duration::ZERO,
                 _ => MAX_COMMIT_INTERVAL.min(slot / 100),

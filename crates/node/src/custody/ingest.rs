@@ -191,10 +191,10 @@ impl Committer {
             })
             .collect();
         let durability = self.catalog.store.append(&records).map_err(RequestError::from);
-        // A record with a shard follows one of its guarantee, or is a push.
-        let guarantee_records = records.iter().filter(|record| record.shard.is_none());
-        let slots = guarantee_records.map(|record| record.entry.anchor_slot);
-        self.seals.invalidate_digests(slots.filter(|&slot| slot < sealed_end));
+        // In a sealed slot, a record with a shard follows one of its guarantee.
+        let new_reports = (records.iter())
+            .filter(|record| record.shard.is_none() || record.entry.anchor_slot >= sealed_end);
+        self.seals.invalidate_digests(new_reports.map(|record| record.entry.anchor_slot));
         for outcome in outcomes.iter_mut().flatten() {
             let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
             match durability {

@@ -5,7 +5,7 @@
 //! | `ingest` | The one path into the store: batches, appends and syncs |
 //! | `verifier` | Checks what ingest stores, and applies the `quota` |
 //! | `catalog` | Looks records up, and `record` defines what they hold |
-//! | `seals` | States what is held of each anchor slot, and how far that is final |
+//! | `seals` | States what is held of each anchor slot, and how far that is final, with a cache of `digests` |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
@@ -15,6 +15,7 @@ mod admission;
 mod adoption;
 mod cache;
 mod catalog;
+mod digests;
 mod handover;
 mod history;
 mod ingest;

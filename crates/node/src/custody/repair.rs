@@ -10,14 +10,17 @@ use coreguard_network::TrafficClass;
 use coreguard_protocol::{Slot, VerifiedGuarantee, messages::ListPosition};
 use coreguard_recovery::{Error, FetchOptions, Source};
 use coreguard_request::Fanout;
-use futures::{Stream, StreamExt, stream};
-use tokio::time::{Instant, timeout_at};
+use futures::{FutureExt, Stream, StreamExt, future::join, stream};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     Synchronizer,
     inventory::Queue,
     recoverability::Verdict,
-    transfers::{Claim, Claims, Lookup},
+    transfers::{Claim, Claims, Lookup, get_total_len},
 };
 use crate::timing::REPAIR_TIMEOUT;
 
@@ -25,9 +28,18 @@ const CONCURRENT_REPAIR_COUNT: usize = 4;
 /// The default for all validators together. When a third of 1,023 repair at once, their requests
 /// then stay below the number that live packages cause.
 const NETWORK_REQUESTS_PER_SLOT: u32 = 49_152;
-/// With its lookups and its own commit, a copy takes the CPU time of this many small requests.
+/// With its lookups and its share of a commit, a copy takes the CPU time of this many small requests.
 const REQUESTS_PER_COPY: usize = 6;
 const HOLDER_SAMPLE_SIZE: usize = 8;
+/// A commit and the recount after it cost more than the copy of a small shard. So repaired shards wait
+/// for each other, for `repair_commit_delay` or until they have this length.
+const SUFFICIENT_COMMIT_LEN: usize = 256 << 10;
+
+/// A verified shard that is not stored yet.
+struct Download<'a> {
+    shards: Vec<(VerifiedGuarantee, Shard)>,
+    claim: Claim<'a>,
+}
 
 #[derive(Clone, Copy)]
 enum Method {
@@ -39,14 +51,34 @@ impl Synchronizer {
     pub(super) async fn repair_shards(self: Arc<Self>) {
         self.wait_for_inventory().await;
         let (this, started) = (&*self, &Claims::default());
-        let repair = |(position, lookup)| async move {
-            if let Some(_claim) = started.try_claim(position)
-                && let Some(verdict) = this.repair(position, lookup).await
-            {
-                this.inventory.verdicts.lock().insert(position, verdict);
+        let (sender, downloads) = mpsc::channel(1);
+        let sender = &sender;
+        let download = |(position, lookup)| async move {
+            let Some(_claim) = started.try_claim(position) else { return };
+            match this.download_shard(position, lookup).await {
+                Ok(download) => drop(sender.send(download).await),
+                Err(Some(verdict)) => this.inventory.verdicts.lock().insert(position, verdict),
+                Err(None) => {}
             }
         };
-        this.follow_missing().for_each_concurrent(CONCURRENT_REPAIR_COUNT, repair).await;
+        let downloader =
+            this.follow_missing().for_each_concurrent(CONCURRENT_REPAIR_COUNT, download).boxed();
+        join(downloader, this.store_downloads(downloads)).await;
+    }
+
+    async fn store_downloads(&self, mut downloads: mpsc::Receiver<Download<'_>>) {
+        while let Some(Download { mut shards, claim }) = downloads.recv().await {
+            let deadline = Instant::now() + self.chain.timing.repair_commit_delay;
+            let mut claims = vec![claim];
+            while get_total_len(&shards) < SUFFICIENT_COMMIT_LEN
+                && let Ok(Some(download)) = timeout_at(deadline, downloads.recv()).await
+            {
+                shards.extend(download.shards);
+                claims.push(download.claim);
+            }
+            // A shard that is not stored stays missing, and is tried again.
+            let _ = self.store_shards(shards).await;
+        }
     }
 
     /// Yields each shard that goes missing. Once none is left, it yields those that are still
@@ -86,20 +118,34 @@ impl Synchronizer {
             / self.settings.repair_requests_per_slot.map_or(default, NonZero::get)
     }
 
-    /// Returns a verdict if peers could not supply the shard. After any other failure it is tried
-    /// again as before.
+    /// Stores one shard at once. Returns a verdict if peers could not supply it.
     pub(super) async fn repair(&self, position: ListPosition, lookup: Lookup) -> Option<Verdict> {
+        match self.download_shard(position, lookup).await {
+            Ok(Download { shards, claim: _claim }) => {
+                let _ = self.store_shards(shards).await;
+                None
+            }
+            Err(verdict) => verdict,
+        }
+    }
+
+    /// Fails with a verdict if peers could not supply the shard. After any other failure it is tried
+    /// again as before.
+    async fn download_shard(
+        &self,
+        position: ListPosition,
+        lookup: Lookup,
+    ) -> Result<Download<'_>, Option<Verdict>> {
         let parameters = self.chain.parameters();
-        // The claim is held only during a download, so that handover never waits for a pacer.
-        drop(self.transfers.claims.try_claim(position)?);
+        // The claim is held only from a download to its commit, so that handover never waits for a pacer.
+        drop(self.transfers.claims.try_claim(position).ok_or(None)?);
         self.load.pace_background(REQUESTS_PER_COPY).await;
         let guarantee = match lookup {
-            Lookup::Held => return None,
+            Lookup::Held => return Err(None),
             Lookup::ShardMissing(guarantee) => guarantee,
-            Lookup::GuaranteeMissing => match self.search_guarantee(position).await.ok()? {
-                Some(guarantee) => guarantee,
-                None => return Some(Verdict::Undecided),
-            },
+            Lookup::GuaranteeMissing => {
+                self.search_guarantee(position).await.or(Err(None))?.ok_or(Verdict::Undecided)?
+            }
         };
         let shard_len = guarantee.get_commitment(parameters).get_shard_len();
 
@@ -110,27 +156,23 @@ impl Synchronizer {
             claim.as_ref().ok_or(Verdict::Undecided)?;
             self.fetch(&guarantee, Method::Copy(TrafficClass::Background)).await
         });
-        if let Ok(shards) = copy.await {
-            self.store_shards(shards).await.ok()?;
-            return None;
+        let (copy, claim) = (copy.await, claim.ok_or(None)?);
+        if let Ok(shards) = copy {
+            return Ok(Download { shards, claim });
         }
-        drop(claim?);
+        drop(claim);
 
         let is_polled = self.inventory.verdicts.lock().get(position) == Some(Verdict::Recoverable);
-        if !is_polled && !self.sample_holders(position).await? {
-            return Some(Verdict::Undecided);
+        if !is_polled && !self.sample_holders(position).await.ok_or(None)? {
+            return Err(Some(Verdict::Undecided));
         }
         let shard_count = parameters.recovery_threshold();
         self.load.pace_background(shard_count).await;
         let request_time = self.get_request_interval() * shard_count as u32;
         self.transfers.requests.wait_for_turn(request_time).await;
         self.wait_for_bandwidth(shard_len * shard_count).await;
-        let _claim = self.claim_if_missing(position).await?;
-        match self.fetch(&guarantee, Method::Reconstruct).await {
-            Ok(shards) => self.store_shards(shards).await.ok()?,
-            Err(verdict) => return Some(verdict),
-        }
-        None
+        let claim = self.claim_if_missing(position).await.ok_or(None)?;
+        Ok(Download { shards: self.fetch(&guarantee, Method::Reconstruct).await?, claim })
     }
 
     async fn claim_if_missing(&self, position: ListPosition) -> Option<Claim<'_>> {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Hash, Slot, VerifiedGuarantee, codec,
+    Slot, VerifiedGuarantee, codec,
     messages::{
         GuaranteeKey, ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
         compute_slot_digests,
@@ -24,14 +24,16 @@ use coreguard_protocol::{
 use coreguard_store::StateFiles;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Catalog, progress::load_state};
+use super::{
+    Catalog,
+    digests::{CachedDigests, DigestCache},
+    progress::load_state,
+};
 use crate::{chain::Chain, request::RequestError};
 
 const CLOSURE_STATE: &str = "closed-slots";
 /// Earlier releases saved how far they had compared their history. Those slots count as closed.
 const SETTLED_END_STATE: &str = "settled-end";
-/// The newest digests, which every other validator asks for.
-const MAX_CACHED_DIGEST_COUNT: usize = 4_096;
 /// Further reports stay held.
 const MAX_WITHDRAWN_COUNT: usize = 65_536;
 
@@ -85,10 +87,7 @@ struct State {
     doubtful_keys: BTreeSet<GuaranteeKey>,
     /// The unsure reports that a round since the start has shown to be uncertified in their window.
     untimely: BTreeSet<ListPosition>,
-    /// The digests of sealed slots for all cores. An empty list has none.
-    digests: BTreeMap<Slot, Option<Hash>>,
-    /// Increases whenever the list of a sealed slot changes.
-    generation: u64,
+    digests: DigestCache,
     /// The anchor slots that are being revised, about which this validator states nothing.
     suspended_slots: Range<Slot>,
 }
@@ -113,25 +112,6 @@ impl State {
         let reports = closure.unsure.iter().map(|each| GuaranteeKey::Report(each.report_hash));
         self.doubtful_keys = self.unsure_keys.values().flatten().copied().chain(reports).collect();
         self.closure = Arc::new(closure);
-    }
-
-    /// Returns the cached digests of `slots`, and the shortest range that has all the other slots.
-    fn collect_digests(&self, slots: Range<Slot>) -> (SlotDigests, Option<Range<Slot>>) {
-        let (mut digests, mut uncached) = (SlotDigests::new(), None::<Range<Slot>>);
-        for slot in slots {
-            match self.digests.get(&slot) {
-                Some(digest) => digests.extend(digest.map(|digest| (slot, digest))),
-                None => uncached.get_or_insert(slot..slot).end = slot + 1,
-            }
-        }
-        (digests, uncached)
-    }
-
-    fn invalidate(&mut self, slots: impl IntoIterator<Item = Slot>) {
-        for slot in slots {
-            self.digests.remove(&slot);
-            self.generation += 1;
-        }
     }
 }
 
@@ -244,8 +224,9 @@ impl Seals {
     /// As [`Self::read_digests`], if that needs no disk.
     pub fn get_cached_digests(&self, scope: &SealScope) -> Option<(SealBounds, SlotDigests)> {
         let (bounds, _) = self.take_snapshot();
-        let (digests, uncached) = self.state.lock().collect_digests(scope.anchor_slots.clone());
-        (scope.cores.is_empty() && uncached.is_none()).then_some((bounds, digests))
+        let CachedDigests { digests, uncached } =
+            self.state.lock().digests.get_range(scope.anchor_slots.clone());
+        (scope.cores.is_empty() && uncached.is_empty()).then_some((bounds, digests))
     }
 
     /// Returns the digests of those lists. It blocks on the disk.
@@ -253,24 +234,20 @@ impl Seals {
         &self,
         scope: &SealScope,
     ) -> Result<(SealBounds, SlotDigests), RequestError> {
-        let generation = self.state.lock().generation;
+        let generation = self.state.lock().digests.get_generation();
         let (bounds, closure) = self.take_snapshot();
         if !scope.cores.is_empty() {
             return Ok((bounds, compute_slot_digests(&self.build_lists(scope, &closure)?)));
         }
-        let (mut digests, uncached) = self.state.lock().collect_digests(scope.anchor_slots.clone());
-        let Some(anchor_slots) = uncached else { return Ok((bounds, digests)) };
-        let scope = SealScope { anchor_slots, cores: BTreeSet::new() };
-        digests.extend(compute_slot_digests(&self.build_lists(&scope, &closure)?));
-
-        let mut state = self.state.lock();
-        if state.generation == generation {
-            let sealed_slots = scope.anchor_slots.take_while(|&slot| slot < bounds.sealed_end);
-            state.digests.extend(sealed_slots.map(|slot| (slot, digests.get(&slot).copied())));
-            while state.digests.len() > MAX_CACHED_DIGEST_COUNT {
-                state.digests.pop_first();
-            }
+        let CachedDigests { mut digests, uncached } =
+            self.state.lock().digests.get_range(scope.anchor_slots.clone());
+        for anchor_slots in uncached.iter().cloned() {
+            let scope = SealScope { anchor_slots, cores: BTreeSet::new() };
+            digests.extend(compute_slot_digests(&self.build_lists(&scope, &closure)?));
         }
+        // Anyone can ask for future slots, which would evict the others.
+        let slots = uncached.into_iter().flatten().take_while(|&slot| slot <= bounds.current_slot);
+        self.state.lock().digests.insert(generation, slots, &digests);
         Ok((bounds, digests))
     }
 
@@ -288,9 +265,9 @@ impl Seals {
         Ok(lists)
     }
 
-    /// Notes that the lists of `slots` may have gained a report, other than by a push.
+    /// Notes that the lists of `slots` may have gained a report.
     pub(super) fn invalidate_digests(&self, slots: impl IntoIterator<Item = Slot>) {
-        self.state.lock().invalidate(slots);
+        self.state.lock().digests.invalidate(slots);
     }
 
     /// Returns whether slots are sealed that have not begun by the time of a quorum. No quorum can
@@ -305,10 +282,7 @@ impl Seals {
     pub(super) fn reopen(&self) -> Result<(), RequestError> {
         let withdrawn = self.get_closure().withdrawn.clone();
         self.publish(Closure { withdrawn, ..Closure::default() })?;
-        let mut state = self.state.lock();
         self.sealed_end.store(0, Ordering::SeqCst);
-        let cached_slots = Vec::from_iter(state.digests.keys().copied());
-        state.invalidate(cached_slots);
         Ok(())
     }
 
@@ -345,7 +319,7 @@ impl Seals {
             let changes = (closure.unsure.symmetric_difference(&old_closure.unsure))
                 .chain(closure.withdrawn.symmetric_difference(&old_closure.withdrawn));
             let mut state = self.state.lock();
-            state.invalidate(changes.map(|position| position.anchor_slot));
+            state.digests.invalidate(changes.map(|position| position.anchor_slot));
             state.set_closure(closure);
         }
         Ok(())

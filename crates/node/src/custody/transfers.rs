@@ -135,7 +135,7 @@ impl Synchronizer {
     }
 }
 
-fn get_total_len(shards: &[(VerifiedGuarantee, Shard)]) -> usize {
+pub fn get_total_len(shards: &[(VerifiedGuarantee, Shard)]) -> usize {
     let get_len = |shard: &Shard| {
         shard.bundle_shard.len() + shard.segment_shards.len() + shard.justification.len()
     };

@@ -142,6 +142,27 @@ fn backfill_survives_peers_that_list_guarantees_and_withhold_them() {
 }
 
 #[test]
+fn repaired_small_shards_share_their_commits() {
+    run(async |cluster| {
+        cluster.kill([0]);
+        let mut packages = Vec::new();
+        for _ in 0..20 {
+            for core in 0..3 {
+                packages.push(certify_small(cluster, core).await);
+            }
+            cluster.wait_slots(1).await;
+        }
+        cluster.wait_slots(30).await;
+        let operation_count = cluster.get_host(0).disk.get_operation_count();
+        cluster.restart([0]).await;
+        wait_for_shards(cluster, 0, &packages, 4).await;
+        // A commit is one write and one sync.
+        let operation_count = cluster.get_host(0).disk.get_operation_count() - operation_count;
+        assert!(operation_count < 2 * packages.len() as u64, "{operation_count} operations");
+    });
+}
+
+#[test]
 fn backfill_obeys_the_bandwidth_cap() {
     run(async |cluster| {
         let work = build_work(cluster, 4_000_000);
