@@ -127,6 +127,10 @@ fn check_clocks_going_back(are_floors_lost: bool, expected: Reason) {
         cluster.get_host(signer).behavior.lock().alters_repeated_refines = true;
         cluster.restart(cluster.list_hosts()).await;
         cluster.wait_slots(2).await;
+        if are_floors_lost {
+            // The network's time does go back, so a co-guarantor may repeat its signature.
+            cluster.follow_host_time(signer);
+        }
         let client = cluster.create_client();
         expect_refusal(expected, submit_to(&client, signer, &package.signed)).await;
     });
