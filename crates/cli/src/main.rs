@@ -91,7 +91,6 @@ fn main() -> ExitCode {
     match command {
         Command::Run(_) | Command::Submit(_) | Command::Fetch(_) => {
             configure_short_lived_allocator();
-            if std::env::var("PE").is_ok() { thread::spawn(|| coreguard_coding::prefault_arena(26 << 20)); }
             // The main thread meanwhile reads its files and connects.
             let _ = thread::Builder::new().spawn(Code::initialize_tables);
         }

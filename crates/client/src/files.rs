@@ -59,34 +59,7 @@ fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
 
 fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     let mut file = create_temporary_file(path, mode)?;
-    let direct_len = if std::env::var("DI").is_ok() { write_direct(file.as_file(), contents)? } else { 0 };
-    file.write_all(&contents[direct_len..])?;
+    file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)
-}
-
-/// Writes a prefix of `contents` past the page cache, and returns its length. The file is synced
-/// anyway, and filling new pages of the cache can take longer than the disk does.
-#[cfg(target_os = "linux")]
-fn write_direct(mut file: &File, contents: &[u8]) -> io::Result<usize> {
-    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
-    const MIN_LEN: usize = 1 << 20;
-    const ALIGNMENT: usize = 4096;
-
-    if contents.len() < MIN_LEN {
-        return Ok(0);
-    }
-    let flags = fcntl_getfl(file)?;
-    if fcntl_setfl(file, flags | OFlags::DIRECT).is_err() {
-        return Ok(0);
-    }
-    // The file system may refuse the alignment. The buffered write reports any other error again.
-    let len = file.write(&contents[..contents.len() / ALIGNMENT * ALIGNMENT]).unwrap_or(0);
-    fcntl_setfl(file, flags)?;
-    Ok(len)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn write_direct(_file: &File, _contents: &[u8]) -> io::Result<usize> {
-    Ok(0)
 }

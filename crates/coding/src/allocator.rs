@@ -58,14 +58,6 @@ pub fn configure_short_lived_allocator() {
     }
 }
 
-/// x
-pub fn prefault_arena(len: usize) {
-    let Some(arena) = ARENA.get() else { return };
-    for offset in (0..len).step_by(2 << 20) {
-        let _ = unsafe { rustix::mm::madvise((arena.addresses.start + offset) as *mut _, 2 << 20, rustix::mm::Advice::LinuxPopulateWrite) };
-    }
-}
-
 fn create_arena() {
     let (protection, flags) =
         (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);

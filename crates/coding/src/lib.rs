@@ -47,7 +47,7 @@ mod shard;
 mod simd;
 
 #[cfg(feature = "allocator")]
-pub use allocator::{Allocator, prefault_arena, configure_allocator, configure_short_lived_allocator};
+pub use allocator::{Allocator, configure_allocator, configure_short_lived_allocator};
 pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;

@@ -57,7 +57,7 @@ impl Recovery {
     ) -> Result<T, Error> {
         let is_large = data_len / self.parameters().recovery_threshold() >= MIN_PREFERRED_SHARD_LEN;
         let (from_guarantors, from_shards) = (pin!(from_guarantors), pin!(from_shards));
-        match self.downlink.as_ref().filter(|_| is_large && std::env::var("GF").is_err()) {
+        match self.downlink.as_ref().filter(|_| is_large) {
             None => race_with_fallback(from_guarantors, guarantors_late, from_shards).await,
             Some(downlink) => {
                 match select(from_shards, pin!(downlink.wait_until_idle(MAX_SHARD_IDLE_TIME))).await

@@ -43,7 +43,6 @@ pub fn build_executor(thread_count: NonZero<usize>) -> io::Result<Runtime> {
             thread::park_timeout(delay);
         }
     };
-    if std::env::var("EI").is_ok() { return Builder::new_current_thread().event_interval(1).enable_all().build(); }
     Builder::new_current_thread().on_thread_park(sleep_before_parking).enable_all().build()
 }
 

@@ -44,7 +44,6 @@ pub async fn run(command: Command) -> Result<Report> {
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package)
         .run_with_guarantee(async |client, guarantee| {
-            if std::env::var("PL").is_ok() { std::thread::spawn(|| coreguard_coding::prefault_arena(26 << 20)); }
             let fetch = async {
                 Ok::<_, anyhow::Error>(match &command {
                     Command::Bundle(_) => {
