@@ -59,7 +59,54 @@ fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
 
 fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     let mut file = create_temporary_file(path, mode)?;
-    file.write_all(contents)?;
+    let direct_len = write_direct(file.as_file(), contents)?;
+    file.write_all(&contents[direct_len..])?;
     file.as_file().sync_all()?;
     Ok(file)
+}
+
+/// Writes a prefix of `contents` with direct I/O, and returns its length. The file is synced anyway,
+/// and allocating page cache for it can take longer than the disk does.
+#[cfg(target_os = "linux")]
+fn write_direct(mut file: &File, contents: &[u8]) -> io::Result<usize> {
+    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+    const MIN_DIRECT_LEN: usize = 1 << 20;
+    const DIRECT_ALIGNMENT: usize = 4096;
+
+    if contents.len() < MIN_DIRECT_LEN {
+        return Ok(0);
+    }
+    let flags = fcntl_getfl(file)?;
+    if fcntl_setfl(file, flags | OFlags::DIRECT).is_err() {
+        return Ok(0);
+    }
+    let aligned_len = contents.len() - contents.len() % DIRECT_ALIGNMENT;
+    // It fails if the address is not aligned. The buffered write then repeats any real error.
+    let written_len = file.write(&contents[..aligned_len]).unwrap_or(0);
+    fcntl_setfl(file, flags)?;
+    Ok(written_len)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn write_direct(_file: &File, _contents: &[u8]) -> io::Result<usize> {
+    Ok(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_file_is_complete_at_any_alignment_of_its_address_and_length() -> io::Result<()> {
+        let (directory, min_len) = (tempfile::tempdir()?, 1 << 20);
+        let path = directory.path().join("output");
+        let buffer = Vec::from_iter((0..=250).cycle().take(2 * min_len));
+        let aligned = &buffer[buffer.as_ptr().align_offset(4096)..];
+        for (offset, len) in [(0, min_len + 4097), (0, min_len), (1, min_len + 1), (1, min_len)] {
+            let contents = &aligned[offset..][..len];
+            replace_file(&path, contents)?;
+            assert!(std::fs::read(&path)? == contents, "offset {offset}, length {len}");
+        }
+        Ok(())
+    }
 }
