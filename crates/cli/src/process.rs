@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, anyhow};
-use coreguard_runtime::build_executor;
+use coreguard_runtime::{build_client_executor, build_executor};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::Runtime,
@@ -40,15 +40,15 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
 /// Until `task` first waits, either signal still ends the process, since `task` may be blocked in
 /// reading standard input.
 pub fn run_until_shutdown<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
-    run_on_threads(NonZeroUsize::MIN, task)
+    run_on_runtime(build_client_executor().context("cannot start the async runtime")?, task)
 }
 
-/// As [`run_until_shutdown`], with `thread_count` executor threads.
-pub fn run_on_threads<T>(
-    thread_count: NonZeroUsize,
+/// As [`run_until_shutdown`], on `runtime`.
+pub fn run_on_runtime<T>(
+    runtime: Runtime,
     task: impl Future<Output = Result<T>>,
 ) -> Result<Option<T>> {
-    build_runtime(thread_count)?.block_on(async {
+    runtime.block_on(async {
         tokio::select! {
             biased;
             result = task => result.map(Some),

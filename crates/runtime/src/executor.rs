@@ -46,6 +46,12 @@ pub fn build_executor(thread_count: NonZero<usize>) -> io::Result<Runtime> {
     Builder::new_current_thread().on_thread_park(sleep_before_parking).enable_all().build()
 }
 
+/// Builds a single-threaded executor for a client whose work is in the future of `block_on`.
+pub fn build_client_executor() -> io::Result<Runtime> {
+    // By default that future waits for 61 polls of the network's task, which buffers megabytes meanwhile.
+    Builder::new_current_thread().event_interval(1).enable_all().build()
+}
+
 /// Shortens [`MAX_WAKE_INTERVAL`] if the kernel limits sockets to small receive buffers.
 fn get_max_wake_interval() -> Duration {
     let limit = fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
@@ -107,6 +113,18 @@ mod tests {
             now += delay + Duration::from_micros(gap_us);
         }
         max_delay.as_micros()
+    }
+
+    #[test]
+    fn client_future_alternates_with_a_busy_task() {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let executor = build_client_executor().unwrap();
+        executor.spawn(std::future::poll_fn(move |context| {
+            sender.send(()).unwrap();
+            context.waker().wake_by_ref();
+            std::task::Poll::<()>::Pending
+        }));
+        assert_eq!(executor.block_on(receiver.recv_many(&mut Vec::new(), 100)), 1);
     }
 
     #[test]

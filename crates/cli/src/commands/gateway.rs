@@ -19,7 +19,7 @@ use crate::{
     http::{bind_listener, serve_requests},
     inputs::{NetworkArg, load_seed},
     output::{Report, print_text},
-    process::{raise_open_file_limit, run_on_threads},
+    process::{build_runtime, raise_open_file_limit, run_on_runtime},
 };
 
 /// One thread moves packets while the other copies an HTTP body.
@@ -56,7 +56,10 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Report> {
     raise_open_file_limit();
     let task = async |client: &Client| serve_gateway(&args, client).await;
-    run_on_threads(THREAD_COUNT, args.network.run_with_link_rate(args.link_mbit, task))?;
+    run_on_runtime(
+        build_runtime(THREAD_COUNT)?,
+        args.network.run_with_link_rate(args.link_mbit, task),
+    )?;
     Ok(Report::default())
 }
 
