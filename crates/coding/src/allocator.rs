@@ -51,10 +51,12 @@ pub fn configure_short_lived_allocator() {
     if let Some(Arena { heap, .. }) = ARENA.get()
         && let Ok(heap) = heap.lock()
     {
-        // SAFETY: the range is the arena's mapping, whose contents this advice does not change.
-        let _ = unsafe {
-            rustix::mm::madvise(heap.bottom().cast(), ARENA_SIZE, rustix::mm::Advice::LinuxHugepage)
-        };
+        use rustix::mm::{Advice, madvise};
+        /// Holds the coding tables, so a small package never waits for a huge page to be zeroed.
+        const SMALL_PAGES_SIZE: usize = 4 << 20;
+        let start = heap.bottom().wrapping_add(SMALL_PAGES_SIZE).cast();
+        // SAFETY: the range is in the arena's mapping, whose contents this advice does not change.
+        let _ = unsafe { madvise(start, ARENA_SIZE - SMALL_PAGES_SIZE, Advice::LinuxHugepage) };
     }
 }
 
