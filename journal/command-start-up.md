@@ -76,3 +76,24 @@ Release builds under `chrt --rr 1`, which removes the wake-up delays but not the
 
 Single fetches range from 55 to 198 ms. Three threads that prefault the fetch's 24 MB with `MADV_POPULATE_WRITE` gained nothing (93, 85 and
 105 ms against 90, 94 and 102), so that was not kept.
+
+## A third pass
+
+A timeline of one `fetch file` under `perf` had two surprises. The client buffered 10 MB of datagrams before it read the first reply, because Tokio polls the future of
+`block_on` only after 61 polls of other tasks, and the network's task wakes itself while datagrams wait. And writing the output took up to 42 ms, nearly all of it to zero new folios of the page cache.
+
+One binary had a switch for each change (commit "Experiment: prefault a fetch's memory, or read large data from the guarantors first"). The variants ran in turn, 11 times each,
+against six validators on a shared 32-core host at a load average of 32. Each row includes the kept rows above it.
+
+| `fetch file` of 12 MB, in ms | Fastest | Median | Slowest | Kept |
+|---|---|---|---|---|
+| Unchanged | 63 | 70 | 80 | |
+| The output is written with direct I/O | 57 | 66 | 84 | Yes |
+| The command's future alternates with the network's task, without a limit on wake-ups | 44 | 58 | 65 | Yes |
+| A thread prefaults 26 MB from the start; or once the guarantee is known | 49; 52 | 60; 57 | 75; 84 | No |
+| The guarantors are asked first, in place of the shards | 66 | 78 | 90 | No |
+
+The cost of direct I/O is that the output's first reader goes to the disk.
+
+A fifth of a small submission's CPU time zeroed one huge page for the coding tables, and the main thread's `mmap` calls waited for it. The arena's first 4 MiB now have small pages.
+On a tmpfs at a load average of 55, three rounds of 21 gave medians of 21.2, 22.6 and 20.0 ms against 22.7, 23.9 and 22.7. The rest of the profile is flat, and on a disk the six flushes in sequence dominate.
