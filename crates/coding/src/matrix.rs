@@ -113,26 +113,6 @@ impl BlockWriter {
         unsafe { self.next_row.copy_from_nonoverlapping(data.as_ptr(), data.len()) };
         self.next_row = self.next_row.wrapping_add(self.row_stride);
         self.remaining_row_count -= 1;
-        prefetch_bytes(self.next_row.wrapping_add(self.row_stride*(1+crate::simd::P[1])), data.len());
+        prefetch_bytes(self.next_row.wrapping_add(self.row_stride), data.len());
     }
-    #[target_feature(enable="avx2")]
-    pub fn push_chunks(&mut self, chunks:&[[u8;64]]) { unsafe {
-        use std::arch::x86_64::*;
-        let (d,n)=(crate::simd::P[1],crate::simd::P[3]);
-        for (i,c) in chunks.iter().enumerate() {
-            let lo=_mm256_permute4x64_epi64::<0xd8>(_mm256_loadu_si256(c.as_ptr().cast()));
-            let hi=_mm256_permute4x64_epi64::<0xd8>(_mm256_loadu_si256(c[32..].as_ptr().cast()));
-            let p=self.next_row.add(64*i);
-            if n==1 {
-            _mm256_stream_si256(p.cast(),_mm256_unpacklo_epi8(lo,hi));
-            _mm256_stream_si256(p.add(32).cast(),_mm256_unpackhi_epi8(lo,hi));
-            } else {
-            if n==2 {_mm_prefetch::<_MM_HINT_T1>(p.wrapping_add(self.row_stride*(2+d)).cast());} else {_mm_prefetch::<_MM_HINT_T0>(p.wrapping_add(self.row_stride*(2+d)).cast());}
-            _mm256_storeu_si256(p.cast(),_mm256_unpacklo_epi8(lo,hi));
-            _mm256_storeu_si256(p.add(32).cast(),_mm256_unpackhi_epi8(lo,hi));
-            }
-        }
-        self.next_row = self.next_row.wrapping_add(self.row_stride);
-        self.remaining_row_count -= 1;
-    }}
 }

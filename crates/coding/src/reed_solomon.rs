@@ -65,7 +65,6 @@ pub(crate) fn encode_rows(
             };
             engine.fft(&mut rows, 0, coset_size, row_count, coset * coset_size);
             for row in 0..row_count {
-                if crate::simd::P[2]>0 && words.len()%64==0 { #[allow(unsafe_code)] unsafe {output.push_chunks(&rows[row])}; continue; }
                 interleave_words(&rows[row], words);
                 output.push_row(words);
             }
@@ -207,7 +206,7 @@ pub(crate) fn create_engine() -> Box<dyn Engine> {
 
 /// Splits `row_len` into near-equal column blocks of whole chunks.
 fn choose_shape(row_count: usize, row_len: usize, coset_size: usize) -> Shape {
-    let block_count = row_len.div_ceil(MAX_BLOCK_LEN.min((if crate::simd::P[0]>0 {crate::simd::P[0]*1024} else {COSET_BLOCK_LEN}) / coset_size)).max(1);
+    let block_count = row_len.div_ceil(MAX_BLOCK_LEN.min(COSET_BLOCK_LEN / coset_size)).max(1);
     // An odd number of chunks per row spreads a butterfly's rows over the cache sets.
     let chunk_count = row_len.div_ceil(block_count).div_ceil(CHUNK_LEN) | 1;
     let block_len = chunk_count.min(row_len.div_ceil(CHUNK_LEN)).max(1) * CHUNK_LEN;

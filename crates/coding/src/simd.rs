@@ -67,5 +67,3 @@ pub(crate) fn prefetch_bytes(address: *const u8, len: usize) {
         unsafe { _mm_prefetch::<_MM_HINT_T0>(address.wrapping_add(offset).cast()) };
     }
 }
-
-pub(crate) static P: std::sync::LazyLock<[usize;4]> = std::sync::LazyLock::new(|| ["PB","PD","PF","PN"].map(|n| std::env::var(n).map_or(0,|v| v.parse().unwrap())));
