@@ -1,5 +1,7 @@
 //! One validator's shard, and the proofs of CE 137, 138 and 140 against the erasure root.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
 use crate::blake2b::{hash_many, hash_one};
@@ -112,11 +114,8 @@ impl Shard {
     /// # Panics
     /// Unless `segment_shards` is empty or holds two or more whole segment shards of `code`.
     pub fn compute_digest(&self, code: Code) -> ShardDigest {
-        self.complete_digest(code, hash_one(None, &self.bundle_shard))
-    }
-
-    fn complete_digest(&self, code: Code, bundle_shard_hash: Hash) -> ShardDigest {
         let roots = compute_roots(&[&self.segment_shards], code.segment_shard_len());
+        let bundle_shard_hash = hash_one(None, &self.bundle_shard);
         ShardDigest { bundle_shard_hash, segment_shards_root: roots[0] }
     }
 }
@@ -151,21 +150,51 @@ impl ShardClaim<'_> {
         let HashedBundleShard { data, hash } = self.hashed?;
         std::ptr::eq(&data[..], &self.shard.bundle_shard[..]).then_some(*hash)
     }
+
+    /// Returns the length of one leaf, and of all leaves, of the tree over the segment shards.
+    fn get_tree_shape(&self) -> (usize, usize) {
+        (self.commitment.code.segment_shard_len(), self.shard.segment_shards.len())
+    }
 }
 
-/// Returns the result of [`Shard::verify`] for each claim. Bundle shards share the SIMD lanes.
+/// Returns the result of [`Shard::verify`] for each claim. The shards share the SIMD lanes.
 pub fn verify_shards(claims: &[ShardClaim]) -> Vec<Result<ShardDigest, Error>> {
+    let paths = Vec::from_iter(
+        claims.iter().map(|claim| claim.shard.parse(&claim.commitment, claim.index)),
+    );
+    let well_formed = claims.iter().zip(&paths).filter(|(_, path)| path.is_ok());
+    let mut digests =
+        compute_digests(&Vec::from_iter(well_formed.map(|(claim, _)| claim))).into_iter();
+    let verify_claim = |(claim, path): (&ShardClaim, Result<CoPath, Error>)| {
+        let path = path?;
+        let digest = digests.next().expect("each well-formed claim has a digest");
+        claim.commitment.check_root(claim.index, &path, digest)
+    };
+    claims.iter().zip(paths).map(verify_claim).collect()
+}
+
+/// As [`Shard::compute_digest`], for the shard of each of `claims`.
+fn compute_digests(claims: &[&ShardClaim]) -> Vec<ShardDigest> {
     let unhashed = (claims.iter())
         .filter(|claim| claim.get_known_hash().is_none())
         .map(|claim| &claim.shard.bundle_shard[..]);
     let mut hashes = hash_many(&Vec::from_iter(unhashed)).into_iter();
-    let verify_claim = |claim: &ShardClaim| {
-        let hash = claim.get_known_hash().or_else(|| hashes.next()).expect("all are hashed");
-        let ShardClaim { commitment, index, shard, .. } = *claim;
-        let path = shard.parse(&commitment, index)?;
-        commitment.check_root(index, &path, shard.complete_digest(commitment.code, hash))
+
+    let mut trees_by_shape = BTreeMap::<_, Vec<&[u8]>>::new();
+    for claim in claims {
+        trees_by_shape.entry(claim.get_tree_shape()).or_default().push(&claim.shard.segment_shards);
+    }
+    let mut roots_by_shape: BTreeMap<_, _> = (trees_by_shape.into_iter())
+        .map(|(shape @ (leaf_len, _), trees)| (shape, compute_roots(&trees, leaf_len).into_iter()))
+        .collect();
+
+    let to_digest = |claim: &&ShardClaim| {
+        Some(ShardDigest {
+            bundle_shard_hash: claim.get_known_hash().or_else(|| hashes.next())?,
+            segment_shards_root: roots_by_shape.get_mut(&claim.get_tree_shape())?.next()?,
+        })
     };
-    claims.iter().map(verify_claim).collect()
+    claims.iter().map(to_digest).collect::<Option<_>>().expect("every shard was hashed")
 }
 
 /// Extends a CE 137 `justification` to that of a CE 138 response.

@@ -115,6 +115,31 @@ fn a_batch_gives_each_shard_its_own_result() {
 }
 
 #[test]
+fn a_batch_of_several_tree_shapes_keeps_the_order_of_its_claims() {
+    run_on_each_level(6, |rng| {
+        // The segment shards of the first two have equal lengths, with leaves of 36 and 12 bytes.
+        let packages = [(342, 19), (1023, 59), (1023, 65), (1023, 65), (1023, 0), (9, 1)].map(
+            |(shard_count, export_count)| {
+                let (bundle, exports) =
+                    (generate_bytes(rng, 6000), generate_exports(rng, export_count));
+                encode_package(create_code(shard_count), &bundle, &exports)
+            },
+        );
+        let shards = Vec::from_iter((0..9).flat_map(|index| {
+            packages.iter().map(move |(package, commitment)| {
+                (*commitment, index, package.get_shard(index).unwrap())
+            })
+        }));
+        assert_eq!(shards[0].2.segment_shards.len(), shards[1].2.segment_shards.len());
+        let claims = Vec::from_iter(shards.iter().map(|&(commitment, index, ref shard)| {
+            ShardClaim { commitment, index, shard, hashed: None }
+        }));
+        let expected = claims.iter().map(|claim| claim.shard.compute_digest(claim.commitment.code));
+        assert!(verify_shards(&claims).into_iter().map(Result::unwrap).eq(expected));
+    });
+}
+
+#[test]
 fn only_valid_bundle_shards_verify() {
     run_on_each_fixture(2, |rng, Fixture { commitment, index, shard, digest }| {
         let (data, justification) =
