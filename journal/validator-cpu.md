@@ -29,6 +29,7 @@ and only fewer instructions help. With a busy sibling thread the same loop takes
 |---|---|
 | A node's message is stored once, in a block that is reused. Leaves are loaded 32 bytes at a time, in place of a ring of transposed blocks. | Trees take 0.92 of their time with AVX-512, and 0.99 with AVX2. |
 | The compiler gets the first and the last half round, and removes their constant and unused values. | With the row above, 0.92 and 0.95. Its own gain with AVX-512 is within the noise. |
+| An assurer hashes the equal-shaped trees of one commit together, so fewer nodes are left above the lanes' subtrees. | Verifying 341 shards in batches of ten takes 0.90 of its time, at both levels. With the rows above, 0.86 and 0.88. |
 | On one CPU, the bundle's shards are hashed after refine. | It moves 10 ms from before the first shard is sent to after it. The signature is not earlier. |
 
 ## What failed
@@ -47,7 +48,16 @@ What remains with mimalloc is the first touch of a cold cache line. A gain of 11
 - **Huge pages** for the arena, or for the heap too, gave executors of 367 and 343 ms against 356, and made no hashing or coding faster. Prefaulting took 32 and 43 ms against 29.
 - **Scalar lanes beside the vectors.** In an instruction loop, three scalar messages beside the 16 vector lanes gave 25 ns per block against 29. With a busy sibling thread they gave 31.5 against 29.6.
 - **Two AVX2 vectors, with three quarters of the state in memory,** gave 37 ns against 41 in such a loop, and 88 against 76 in its slowest tenth. Only Zen 4 was available, which does not use that kernel.
+- **The coder's output** (commit "Experiment: interleave parity words straight into the output, with other prefetches and block sizes"). Writing the interleaved words straight
+  to their row changed nothing, and neither did prefetching further ahead or into L2. Non-temporal stores saved 0.5 to 0.7 ms of 12, and blocks of 128 KiB cost 1 ms. One core's memory bandwidth is the limit.
 - **Committing sparse shards sooner.** A model of the arrivals at an assurer compared the present rule with a commit after 6 to 10 ms without an arrival. The slowest 2% of the packages gained 0 to 13 ms, for 20 to 100% more flushes.
+
+## Not built: a warm first slot
+Page faults by thread show what a first package touches: 12 to 26 MB while its bundle arrives, 26 for the bundle's parity, and 50 for the exports and their shards. From the second
+package on, refine and coding touch under 1 MB. At the 4 to 5 ms per MB of the test machines, that is the whole 400 ms. The upload hides only part of it (`waiting-signer.md`), so it would
+have to be touched before any package is known. That would add 100 MB to each validator of `full-count` and of a devnet, for one slot per start. After a restart, the other two guarantors are warm.
+
+Prefaulting cannot be deleted by reusing buffers. The arena already reuses the working memory, and what grows is the package cache, by 26 MB in each of the first ten slots.
 
 ## Wrong guesses
 - That the trees were 40% above their roofline. That compared a quiet minute with a busy one; the code around the rounds was 15%.
