@@ -13,7 +13,7 @@ use crate::{
     congestion::Path,
     mtu::{MTU_RANGE, MtuCache},
     reordering::PacketFilter,
-    tls::Tls,
+    tls::{QUIC_VERSION, Tls},
 };
 
 /// Exceeds the largest bundle, so that no transfer waits a round trip for credit.
@@ -28,7 +28,7 @@ pub(crate) const INITIAL_STREAM_LIMIT: u32 = 24;
 /// Builds the `quinn-proto` configuration of the endpoint and of each connection.
 pub(crate) struct QuicSettings {
     config: EndpointConfig,
-    tls: Tls,
+    tls: Arc<Tls>,
     server: ServerConfig,
     pub mtu_cache: MtuCache,
 }
@@ -47,8 +47,8 @@ impl QuicSettings {
         if config.link_mbit == 0 {
             return Err(Error::from_setup("link_mbit must be at least 1"));
         }
-        let tls = Tls::new(&config).map_err(Error::from_setup)?;
-        let server = ServerConfig::with_crypto(tls.server.clone());
+        let tls = Arc::new(Tls::new(&config).map_err(Error::from_setup)?);
+        let server = ServerConfig::with_crypto(tls.clone());
         Ok(Self { config, tls, server, mtu_cache: MtuCache::default() })
     }
 
@@ -74,6 +74,7 @@ impl QuicSettings {
         config
             // Not seeded: a restarted endpoint must not reissue the IDs of its stale connections.
             .cid_generator(|| Box::new(RandomConnectionIdGenerator::default()))
+            .supported_versions(vec![QUIC_VERSION])
             // After a restart every peer needs a reset. Each is smaller than its trigger.
             .min_reset_interval(Duration::ZERO)
             // A datagram without that bit belongs to a batch.
@@ -91,7 +92,7 @@ impl QuicSettings {
         path: &Path,
         filter: &PacketFilter,
     ) -> ClientConfig {
-        let crypto: Arc<dyn crypto::ClientConfig> = self.tls.client.clone();
+        let crypto: Arc<dyn crypto::ClientConfig> = self.tls.clone();
         let mut client = ClientConfig::new(Arc::new(filter.wrap_crypto(crypto)));
         client.transport_config(self.build_transport(remote, path));
         client.token_store(Arc::new(NoneTokenStore));

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use quinn_proto::{Side, StreamId, crypto};
+use quinn_proto::{Side, StreamId};
 
 pub(crate) use self::{
     blocks::{BlockRange, BlockReader, BlockWriter, MAX_STREAM_LEN},
@@ -29,9 +29,10 @@ use self::{
         DATA_PREFIX_LEN, HEADER_LEN, MAX_CONTROL_FRAME_LEN, MAX_DATAGRAM_COUNT, SESSION_ID_MASK,
     },
 };
-use crate::{ack_delay::MAX_ACK_DELAY, congestion::BatchOutcome, mtu::MTU_RANGE};
+use crate::{
+    ack_delay::MAX_ACK_DELAY, congestion::BatchOutcome, mtu::MTU_RANGE, tls::BatchSecrets,
+};
 
-const EXPORTER_LABEL: &[u8] = b"EXPORTER-coreguard-batch";
 /// The bytes of a datagram that are not stream data.
 const DATA_OVERHEAD: usize = HEADER_LEN + DATA_PREFIX_LEN + TAG_LEN;
 /// Retransmissions and control frames have the size that every path carries.
@@ -102,15 +103,13 @@ pub(crate) struct Session {
 
 impl Session {
     /// Derives the IDs and keys from a completed handshake.
-    pub fn new(tls: &dyn crypto::Session, side: Side) -> Option<Self> {
-        let export_direction = |sender: Side| {
-            let mut material = [0; 40];
-            tls.export_keying_material(&mut material, EXPORTER_LABEL, &[sender as u8]).ok()?;
+    pub fn new(secrets: &BatchSecrets, side: Side) -> Option<Self> {
+        let split_secret = |sender: Side| {
+            let material = &secrets[sender as usize];
             let id = u64::from_be_bytes(*material.first_chunk()?) & SESSION_ID_MASK;
             Some((id, Cipher::new(*material.last_chunk()?)))
         };
-        let ((remote_id, sealer), (local_id, opener)) =
-            (export_direction(side)?, export_direction(!side)?);
+        let ((remote_id, sealer), (local_id, opener)) = (split_secret(side)?, split_secret(!side)?);
         Some(Self {
             local_id,
             remote_id,

@@ -15,7 +15,6 @@ use super::{
 use crate::{
     Error, TrafficClass,
     batch::{Abort, Ack, BlockInfo, Frame, Header, Session},
-    tls,
 };
 
 /// With this many batch streams of its own on a connection, an endpoint opens QUIC streams.
@@ -101,11 +100,9 @@ impl Engine {
     /// Creates the session of a connection whose handshake has agreed on one.
     pub(super) fn start_session(&mut self, key: ConnectionKey, now: Instant) {
         let connection = &mut self.connections[key];
-        let tls = connection.quic.crypto_session();
-        if connection.error.is_some() || !tls::has_batch_protocol(tls) {
-            return;
-        }
-        if let Some(session) = Session::new(tls, connection.quic.side())
+        let secrets = connection.get_handshake().and_then(|handshake| handshake.batch_secrets);
+        let Some(secrets) = secrets.filter(|_| connection.error.is_none()) else { return };
+        if let Some(session) = Session::new(&secrets, connection.quic.side())
             && let Entry::Vacant(entry) = self.session_keys.entry(session.local_id)
         {
             entry.insert(key);

@@ -16,6 +16,7 @@ use crate::{
     congestion::Path,
     reordering::{PacketFilter, ReorderBuffer},
     scheduler::NextTurn,
+    tls::Handshake,
 };
 
 /// Why this endpoint closed a connection. The value is the QUIC application error code.
@@ -87,6 +88,10 @@ impl Connection {
     pub fn get_resume_time(&self) -> Option<Instant> {
         let is_waiting = self.backlog_bytes == 0 && !self.parked_streams.is_empty();
         is_waiting.then(|| self.path.get_resume_time()).flatten()
+    }
+
+    pub fn get_handshake(&self) -> Option<Handshake> {
+        Handshake::from_session(self.quic.crypto_session())
     }
 
     pub fn is_dialed(&self) -> bool {

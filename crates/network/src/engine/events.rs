@@ -9,7 +9,7 @@ use quinn_proto::{
 };
 
 use super::{ConnectionKey, Engine, connection::CloseReason};
-use crate::{congestion::Path, reordering::PacketFilter, tls};
+use crate::{congestion::Path, reordering::PacketFilter};
 
 /// Past this many pending handshakes, initiators must first prove that they own their address.
 const RETRY_THRESHOLD: usize = 256;
@@ -205,8 +205,7 @@ impl Engine {
         if connection.error.is_some() {
             return;
         }
-        connection.peer =
-            connection.peer.or_else(|| tls::get_peer_id(connection.quic.crypto_session()));
+        connection.peer = connection.peer.or_else(|| Some(connection.get_handshake()?.peer));
         if connection.peer.is_none() {
             return self.close_connection(key, CloseReason::Unanswered, now);
         }

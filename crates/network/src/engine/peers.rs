@@ -11,7 +11,7 @@ use std::{
 use tokio::sync::Notify;
 
 use super::{ConnectionKey, Engine, Wakers, connection::CloseReason, get_now};
-use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role, tls};
+use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role};
 
 /// A connection that ends sooner than this after its dial is redialed at the pace of probes.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -239,7 +239,7 @@ impl Engine {
         // Builders accept no streams, and several of them may share a key.
         let is_mesh_connection = self.is_validator(&id)
             && id != self.settings.get_local_id()
-            && !tls::has_builder_protocol(connection.quic.crypto_session());
+            && connection.get_handshake().is_some_and(|handshake| !handshake.is_builder);
         if is_mesh_connection {
             self.outsiders.remove(&key);
             self.set_account_kind(key, false);

@@ -1,11 +1,14 @@
 //! Mutual TLS 1.3 with self-signed Ed25519 certificates, as JAMNP-S specifies it.
 
+mod session;
+
 use std::sync::Arc;
 
+use ed25519_zebra::VerificationKey;
 use jam_std_common::ed25519;
-use quinn_proto::crypto::{
-    Session,
-    rustls::{HandshakeData, QuicClientConfig, QuicServerConfig},
+use quinn_proto::{
+    Side,
+    crypto::{Session, rustls::QuicServerConfig},
 };
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme,
@@ -22,7 +25,10 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 
-use crate::{EndpointConfig, PeerId, Role, ack_delay::WithAckDelay};
+use crate::{EndpointConfig, PeerId, Role};
+
+/// JAMNP-S uses QUIC version 1.
+pub(crate) const QUIC_VERSION: u32 = 1;
 
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] =
@@ -32,12 +38,15 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const BUILDER_SUFFIX: &str = "/builder";
 /// Validators offer this protocol before the standard one. It adds batch streams.
 const BATCH_SUFFIX: &str = "/batch";
+const BATCH_EXPORTER_LABEL: &[u8] = b"EXPORTER-coreguard-batch";
 
 /// An identity and the TLS configurations that present it.
 pub(crate) struct Tls {
     pub local_id: PeerId,
-    pub client: Arc<WithAckDelay<QuicClientConfig>>,
-    pub server: Arc<WithAckDelay<QuicServerConfig>>,
+    client: Arc<rustls::ClientConfig>,
+    server: Arc<rustls::ServerConfig>,
+    /// Protects Initial and Retry packets, which depend on no session.
+    unauthenticated: QuicServerConfig,
 }
 
 impl Tls {
@@ -58,7 +67,7 @@ impl Tls {
             kx_groups: vec![provider::kx_group::X25519, provider::kx_group::SECP256R1],
             ..provider::default_provider()
         });
-        let verifier = Arc::new(PeerVerifier(provider.clone()));
+        let verifier = Arc::new(PeerVerifier);
         let protocol = format!("jamnp-s/1/{}", hex::encode(&config.network_id[..4]));
         let builder_protocol = format!("{protocol}{BUILDER_SUFFIX}");
         let batch_protocol = format!("{protocol}{BATCH_SUFFIX}");
@@ -83,33 +92,46 @@ impl Tls {
         server.alpn_protocols =
             vec![batch_protocol.into(), protocol.into(), builder_protocol.into()];
 
-        Ok(Self {
-            local_id,
-            client: Arc::new(WithAckDelay(Arc::new(client.try_into()?))),
-            server: Arc::new(WithAckDelay(Arc::new(server.try_into()?))),
-        })
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Self { local_id, client, unauthenticated: server.clone().try_into()?, server })
     }
 }
 
-/// Returns the peer that a completed handshake authenticated.
-pub(crate) fn get_peer_id(session: &dyn Session) -> Option<PeerId> {
-    let certificates = session.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    parse_certificate(certificates.first()?).ok()
+/// What a completed handshake has established.
+#[derive(Clone, Copy)]
+pub(crate) struct Handshake {
+    /// The authenticated peer.
+    pub peer: PeerId,
+    /// Whether the connection's initiator identified itself as a builder.
+    pub is_builder: bool,
+    /// Present if both ends support batch streams.
+    pub batch_secrets: Option<BatchSecrets>,
 }
 
-/// Returns whether the connection's initiator identified itself as a builder.
-pub(crate) fn has_builder_protocol(session: &dyn Session) -> bool {
-    has_protocol_suffix(session, BUILDER_SUFFIX)
-}
+/// The exported secret of each sending [`Side`].
+pub(crate) type BatchSecrets = [[u8; 40]; 2];
 
-/// Returns whether both ends support batch streams.
-pub(crate) fn has_batch_protocol(session: &dyn Session) -> bool {
-    has_protocol_suffix(session, BATCH_SUFFIX)
-}
+impl Handshake {
+    /// Returns `None` while `session` is handshaking.
+    pub fn from_session(session: &dyn Session) -> Option<Self> {
+        session.handshake_data()?.downcast().ok().map(|handshake| *handshake)
+    }
 
-fn has_protocol_suffix(session: &dyn Session, suffix: &str) -> bool {
-    let data = session.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
-    data.and_then(|data| data.protocol).is_some_and(|id| id.ends_with(suffix.as_bytes()))
+    fn from_connection(connection: &rustls::quic::Connection) -> Option<Self> {
+        let protocol = connection.alpn_protocol().unwrap_or_default();
+        let export_secret = |sender: Side| {
+            let context = [sender as u8];
+            connection.export_keying_material([0; 40], BATCH_EXPORTER_LABEL, Some(&context)).ok()
+        };
+        Some(Self {
+            peer: parse_certificate(connection.peer_certificates()?.first()?).ok()?,
+            is_builder: protocol.ends_with(BUILDER_SUFFIX.as_bytes()),
+            batch_secrets: match protocol.ends_with(BATCH_SUFFIX.as_bytes()) {
+                true => Some([export_secret(Side::Client)?, export_secret(Side::Server)?]),
+                false => None,
+            },
+        })
+    }
 }
 
 /// Returns the certificate's Ed25519 key, if its only alternative name is derived from that key.
@@ -126,7 +148,14 @@ fn parse_certificate(der: &CertificateDer) -> Result<PeerId, CertificateError> {
 
 /// Trusts a key because it signed the handshake. Issuers and validity periods are irrelevant.
 #[derive(Debug)]
-struct PeerVerifier(Arc<CryptoProvider>);
+struct PeerVerifier;
+
+/// ring's verification was the largest part of a handshake's curve arithmetic.
+fn verify_signature(peer: PeerId, message: &[u8], signed: &DigitallySignedStruct) -> Option<()> {
+    let signature: [u8; 64] = signed.signature().try_into().ok()?;
+    (signed.scheme == SignatureScheme::ED25519).then_some(())?;
+    VerificationKey::try_from(peer.0.to_bytes()).ok()?.verify(&signature.into(), message).ok()
+}
 
 /// The signature checks, which both verifier traits declare identically.
 macro_rules! define_signature_methods {
@@ -146,8 +175,9 @@ macro_rules! define_signature_methods {
             certificate: &CertificateDer,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            let algorithms = &self.0.signature_verification_algorithms;
-            rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+            verify_signature(parse_certificate(certificate)?, message, signature)
+                .ok_or(CertificateError::BadSignature)?;
+            Ok(HandshakeSignatureValid::assertion())
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
