@@ -186,7 +186,8 @@ impl FloorKeeper {
         let is_pending = |peer: &PeerDetails| {
             poll.readings.get(&peer.id.0).is_none_or(|last| !last.is_floor_equal)
         };
-        let requests = (self.peers.sample(rng).filter(is_pending))
+        let requests = Vec::from_iter(self.peers.sample(rng).filter(is_pending))
+            .into_iter()
             .map(|peer| async move { (peer.id.0, self.fetch_reading(&peer).await) });
         let requests = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
         // A silent peer must not delay the next question to those that have answered.

@@ -1,8 +1,11 @@
 //! The collector for small queries, which are asked once and in order.
 
-use std::time::Duration;
+use std::{iter::Fuse, time::Duration};
 
-use futures::{FutureExt, future::Map};
+use futures::{
+    FutureExt,
+    future::{Map, OptionFuture},
+};
 use tokio::time::Instant;
 
 use super::{Collector, Failure, Hedge, Plan, Policy, gather};
@@ -29,30 +32,25 @@ impl Decision {
 }
 
 /// Requests that [`gather`] starts in order, by [`Policy::Window`].
+///
+/// A request is created when it starts. Most callers need a few of a thousand, each of kilobytes.
 #[must_use]
-pub struct Fanout<F> {
-    requests: Vec<F>,
+pub struct Fanout<I> {
+    requests: I,
     width: usize,
     widening_interval: Option<Duration>,
     first_decision: Decision,
 }
 
-impl<F: Future> Fanout<F> {
-    /// Keeps `width` of `requests` in flight.
-    pub fn new(requests: impl IntoIterator<Item = F>, width: usize) -> Self {
+impl<F: Future, I: Iterator<Item = F>> Fanout<I> {
+    /// Keeps `width` of `requests` in flight. Their `size_hint` must have an upper bound.
+    pub fn new(requests: impl IntoIterator<IntoIter = I>, width: usize) -> Self {
         Self {
-            requests: Vec::from_iter(requests),
+            requests: requests.into_iter(),
             width: width.max(1),
             widening_interval: None,
             first_decision: Decision::Continue,
         }
-    }
-
-    /// Starts all `requests` at once.
-    pub fn all(requests: impl IntoIterator<Item = F>) -> Self {
-        let requests = Vec::from_iter(requests);
-        let width = requests.len();
-        Self::new(requests, width)
     }
 
     /// Doubles the width at each `interval`, which must not be zero.
@@ -75,14 +73,24 @@ impl<F: Future> Fanout<F> {
             round_trip: Duration::ZERO,
             is_retried: false,
         };
-        let (now, peers) = (Instant::now(), vec![(); requests.len()]);
+        let max_count = requests.size_hint().1.expect("the number of requests is bounded");
+        let (now, peers) = (Instant::now(), vec![(); max_count]);
         let mut hedge = Hedge::new(now, plan, peers.len());
-        let mut run = Run { requests: requests.into_iter(), decide, decision: first_decision };
+        let mut run = Run { requests: requests.fuse(), decide, decision: first_decision };
         gather(&mut hedge, &peers, &mut run, now + MAX_DURATION, |(), _| {}).await;
     }
 }
 
-impl<F: Future<Output = Option<T>>, T> Fanout<F> {
+impl<F: Future> Fanout<std::vec::IntoIter<F>> {
+    /// Starts all `requests` at once.
+    pub fn all(requests: impl IntoIterator<Item = F>) -> Self {
+        let requests = Vec::from_iter(requests);
+        let width = requests.len();
+        Self::new(requests, width)
+    }
+}
+
+impl<F: Future<Output = Option<T>>, I: Iterator<Item = F>, T> Fanout<I> {
     /// Returns the first `count` results that are `Some`, or fewer if the requests run out.
     pub async fn collect_answers(self, count: usize) -> Vec<T> {
         let mut answers = Vec::new();
@@ -95,15 +103,17 @@ impl<F: Future<Output = Option<T>>, T> Fanout<F> {
     }
 }
 
-struct Run<F, D> {
-    requests: std::vec::IntoIter<F>,
+struct Run<I, D> {
+    requests: Fuse<I>,
     decide: D,
     decision: Decision,
 }
 
-impl<F: Future, D: FnMut(F::Output) -> Decision> Collector<()> for Run<F, D> {
+impl<F: Future, I: Iterator<Item = F>, D: FnMut(F::Output) -> Decision> Collector<()>
+    for Run<I, D>
+{
     type Reply = F::Output;
-    type Request = Map<F, fn(F::Output) -> Result<F::Output, Failure>>;
+    type Request = Map<OptionFuture<F>, fn(Option<F::Output>) -> Result<F::Output, Failure>>;
 
     fn get_deficit(&self) -> usize {
         usize::from(self.decision != Decision::Stop)
@@ -114,7 +124,7 @@ impl<F: Future, D: FnMut(F::Output) -> Decision> Collector<()> for Run<F, D> {
     }
 
     fn start_request(&mut self, (): ()) -> Self::Request {
-        self.requests.next().expect("no candidate is retried").map(Ok)
+        OptionFuture::from(self.requests.next()).map(|reply| reply.ok_or(Failure::Skipped))
     }
 
     async fn add_reply(&mut self, (): (), reply: F::Output) -> Result<(), Failure> {
@@ -153,6 +163,20 @@ mod tests {
         });
         assert_eq!(Fanout::new(requests, 1).collect_answers(3).await, [1, 3, 5]);
         assert_eq!(request_count.get(), 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_are_created_when_they_start_and_may_be_fewer_than_their_bound() {
+        let created_count = Cell::new(0);
+        let create_requests = || {
+            (0..1_000).filter(|peer| peer % 100 == 0).map(|peer| {
+                created_count.set(created_count.get() + 1);
+                async move { Some(peer) }
+            })
+        };
+        assert_eq!(Fanout::new(create_requests(), 1).collect_answers(2).await, [0, 100]);
+        assert_eq!(created_count.get(), 2);
+        assert_eq!(Fanout::new(create_requests(), 4).collect_answers(11).await.len(), 10);
     }
 
     #[tokio::test(start_paused = true)]
