@@ -35,7 +35,11 @@ const SHORT_THREAD_COUNT: usize = 8;
 /// its RPC server fetches.
 const VALIDATOR_LONG_THREAD_COUNT: usize = 1;
 const BACKGROUND_THREAD_COUNT: usize = 2;
+/// It is added to that of a [`PausablePool`].
 const BACKGROUND_NICENESS: i32 = 10;
+/// On a single CPU, a [`PausablePool`] gets a third of the executor's weight, because other
+/// validators wait for this one's transfers and assurances. See `journal/saturation.md`.
+const SINGLE_CPU_NICENESS: i32 = 5;
 
 static POOLS: [OnceLock<ThreadPool>; 4] = [const { OnceLock::new() }; 4];
 
@@ -45,9 +49,9 @@ impl Pool {
         POOLS[self as usize].get_or_init(|| match self {
             Self::Short => ThreadPool::new("short", SHORT_THREAD_COUNT, || ()),
             Self::Long => ThreadPool::new("long", long_thread_count, || ()),
-            Self::Background => {
-                ThreadPool::new("background", BACKGROUND_THREAD_COUNT, lower_thread_priority)
-            }
+            Self::Background => ThreadPool::new("background", BACKGROUND_THREAD_COUNT, || {
+                lower_thread_priority(BACKGROUND_NICENESS)
+            }),
             Self::Idle => ThreadPool::new("idle", 1, set_idle_policy),
         })
     }
@@ -116,7 +120,7 @@ impl PausablePool {
         if INLINE_LATENCY.get().is_some() {
             return Ok(Self { threads: None });
         }
-        let threads = ThreadPool::new(name, thread_count, || ());
+        let threads = ThreadPool::new(name, thread_count, || lower_thread_priority(0));
         threads.start_threads(usize::MAX)?;
         Ok(Self { threads: Some(threads) })
     }
@@ -165,18 +169,20 @@ pub fn enable_inline_execution_with_latency(model: LatencyModel) {
     INLINE_LATENCY.set(Some(model));
 }
 
-/// Niceness is per thread on Linux only; elsewhere it would slow the whole process.
-fn lower_thread_priority() {
+/// Makes this thread `extra_niceness` nicer than a [`PausablePool`]. Niceness is per thread on Linux
+/// only; elsewhere it would slow the whole process.
+fn lower_thread_priority(extra_niceness: i32) {
+    let niceness = extra_niceness + if get_cpu_count() == 1 { SINGLE_CPU_NICENESS } else { 0 };
     if cfg!(target_os = "linux") {
         // A failure costs latency only.
-        let _ = rustix::process::nice(BACKGROUND_NICENESS);
+        let _ = rustix::process::nice(niceness);
     }
 }
 
 /// Every other thread preempts one under `SCHED_IDLE` at once, which no niceness ensures.
 fn set_idle_policy() {
     // It remains in effect if the policy is refused.
-    lower_thread_priority();
+    lower_thread_priority(BACKGROUND_NICENESS);
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code, reason = "rustix does not wrap sched_setscheduler")]
     // SAFETY: `sched_param` consists of integers, and the call only reads it. ID 0 is this thread.
