@@ -1,83 +1,84 @@
 //! Keeps a host's validators running while the builders and readers of other hosts need them.
+//!
+//! A host that has finished sends empty datagrams to host 0, which answers once all have.
 
-use std::{future::pending, io, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, future::pending, io, net::SocketAddr, time::Duration};
 
-use tokio::{
-    io::AsyncReadExt,
-    net::{TcpListener, TcpStream},
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{net::UdpSocket, time::timeout};
 
-/// The other hosts arrive by connecting to host 0, which closes the connections once all have.
-pub enum Barrier {
-    /// Its one task returns the connections of all other hosts.
-    FirstHost(JoinSet<io::Result<Vec<TcpStream>>>),
-    OtherHost(SocketAddr),
+use crate::cluster::Layout;
+
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Returns once every host has called this. After an I/O error or the loss of host 0's answer, it
+/// waits for all of `max_wait`.
+pub async fn wait_for_hosts(layout: &Layout, max_wait: Duration) {
+    let exchange = async {
+        let first_address = layout.get_barrier_address(0);
+        match layout.host_index {
+            0 => release_hosts(UdpSocket::bind(first_address).await?, layout.host_count - 1).await,
+            index => {
+                let socket = UdpSocket::bind((layout.get_barrier_address(index).ip(), 0)).await?;
+                wait_for_release(socket, first_address).await
+            }
+        }
+    };
+    let wait = async {
+        if let Err(error) = exchange.await {
+            eprintln!("the end of the other hosts is unknown, so this one waits: {error}");
+            pending().await
+        }
+    };
+    if layout.host_count > 1 {
+        let _ = timeout(max_wait, wait).await;
+    }
 }
 
-impl Barrier {
-    /// Host 0 listens on `address`.
-    pub async fn open(
-        address: SocketAddr,
-        host_index: usize,
-        host_count: usize,
-    ) -> io::Result<Self> {
-        if host_index > 0 {
-            return Ok(Self::OtherHost(address));
+async fn release_hosts(socket: UdpSocket, other_host_count: usize) -> io::Result<()> {
+    let mut addresses = BTreeSet::new();
+    while addresses.len() < other_host_count {
+        addresses.insert(socket.recv_from(&mut []).await?.1);
+    }
+    for address in addresses {
+        socket.send_to(&[], address).await?;
+    }
+    Ok(())
+}
+
+async fn wait_for_release(socket: UdpSocket, first_address: SocketAddr) -> io::Result<()> {
+    loop {
+        socket.send_to(&[], first_address).await?;
+        if let Ok(result) = timeout(REPEAT_INTERVAL, socket.recv_from(&mut [])).await
+            && result?.1 == first_address
+        {
+            return Ok(());
         }
-        Ok(Self::accept_hosts(TcpListener::bind(address).await?, host_count - 1))
-    }
-
-    fn accept_hosts(listener: TcpListener, other_host_count: usize) -> Self {
-        let mut task = JoinSet::new();
-        task.spawn(async move {
-            let mut streams = Vec::new();
-            while streams.len() < other_host_count {
-                streams.push(listener.accept().await?.0);
-            }
-            Ok(streams)
-        });
-        Self::FirstHost(task)
-    }
-
-    /// Returns once every host has called this. After an I/O error it waits for all of `max_wait`.
-    pub async fn wait_for_hosts(self, max_wait: Duration) {
-        let exchange = async {
-            let result = match self {
-                Self::FirstHost(task) => task.join_all().await.remove(0).map(drop),
-                Self::OtherHost(address) => {
-                    async { TcpStream::connect(address).await?.read(&mut [0]).await.map(drop) }
-                        .await
-                }
-            };
-            if let Err(error) = result {
-                eprintln!("the end of the other hosts is unknown, so this one waits: {error}");
-                pending().await
-            }
-        };
-        let _ = timeout(max_wait, exchange).await;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::{join_all, select_all};
+    use futures::{
+        FutureExt,
+        future::{select_all, try_join_all},
+    };
 
     use super::*;
 
     #[tokio::test]
     async fn no_host_continues_before_the_last_has_arrived() -> io::Result<()> {
+        let bind = || UdpSocket::bind("127.0.0.1:0");
         for last_index in 0..3 {
-            let listener = TcpListener::bind("127.0.0.1:0").await?;
-            let address = listener.local_addr()?;
-            let first = Barrier::accept_hosts(listener, 2);
-            let barriers = [first, Barrier::OtherHost(address), Barrier::OtherHost(address)];
-            let mut waits =
-                Vec::from(barriers.map(|barrier| Box::pin(barrier.wait_for_hosts(Duration::MAX))));
+            let first_socket = bind().await?;
+            let first_address = first_socket.local_addr()?;
+            let mut waits = vec![
+                release_hosts(first_socket, 2).boxed(),
+                wait_for_release(bind().await?, first_address).boxed(),
+                wait_for_release(bind().await?, first_address).boxed(),
+            ];
             let last_wait = waits.remove(last_index);
-            assert!(timeout(Duration::from_millis(100), select_all(&mut waits)).await.is_err());
-            tokio::join!(last_wait, join_all(waits));
+            assert!(timeout(2 * REPEAT_INTERVAL, select_all(&mut waits)).await.is_err());
+            tokio::try_join!(last_wait, try_join_all(waits))?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 
 use crate::{
     NotRunnable,
-    barrier::Barrier,
+    barrier::wait_for_hosts,
     checker::{ValidatorHistory, check_host},
     cluster::{Cluster, Deployment, Layout, Outcome},
     scenario::{Hardware, Overrides, Scenario},
@@ -61,20 +61,14 @@ pub async fn run_scenario(scenario_text: &str, options: &RunOptions) -> anyhow::
     let time_left = get_time_until(layout.timebase.start_time);
     eprintln!("the validators are ready; slot 0 starts in {time_left:.1?}");
 
-    let barrier = (layout.host_count > 1)
-        .then(|| Barrier::open(layout.nodes[0].address, layout.host_index, layout.host_count));
-    let barrier = OptionFuture::from(barrier).await.transpose();
-    let barrier = barrier.context("cannot listen on the TCP port --base-port")?;
     let stand_in_failure =
         OptionFuture::from(cluster.stand_ins().map(|all| all.wait_for_failure()));
     let mut clients = tokio::select! {
         clients = workload.run(&cluster, directory.join("receipts")) => clients?,
         Some(failure) = stand_in_failure => return Err(failure.into()),
     };
-    if let Some(barrier) = barrier {
-        let give_up_time = layout.timebase.get_time(scenario.slots + GIVE_UP_SLOTS);
-        barrier.wait_for_hosts(get_time_until(give_up_time)).await;
-    }
+    let give_up_time = layout.timebase.get_time(scenario.slots + GIVE_UP_SLOTS);
+    wait_for_hosts(&layout, get_time_until(give_up_time)).await;
     tokio::time::sleep(DRAIN_TIME).await;
     let outcome = cluster.stop().await;
     if let Some(stand_ins) = cluster.stand_ins() {

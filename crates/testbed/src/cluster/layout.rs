@@ -215,7 +215,7 @@ impl Layout {
             .chain(draw_regions(scenario, "builders", rollups.len()))
             .chain(draw_regions(scenario, "readers", reader_count))
             .collect();
-        let (base_port, port_count) = (deployment.base_port, regions.len());
+        let (base_port, port_count) = (deployment.base_port, regions.len() + 1);
         if base_port == 0 || usize::from(base_port) + port_count > 1 << 16 {
             return Err(NotRunnable(format!("base port {base_port} lacks {port_count} ports")));
         }
@@ -242,6 +242,11 @@ impl Layout {
         deployment: &Deployment,
     ) -> Result<Self, NotRunnable> {
         Self::new(scenario, deployment, Path::new(""), get_timestamp() / 1_000 * 1_000)
+    }
+
+    /// Returns the address after the readers' ports, at which hosts wait for each other's end.
+    pub fn get_barrier_address(&self, host_index: usize) -> SocketAddr {
+        self.addresses.get_address(host_index, self.regions.len())
     }
 
     /// Returns the network's specification.
