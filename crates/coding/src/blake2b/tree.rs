@@ -18,7 +18,6 @@ const WORD_LEN: usize = 8;
 const NODE_WORD_COUNT: usize = 9;
 /// The words of `"node" ++ leaf ++ leaf` at 1,023 validators.
 const LEAF_PAIR_WORD_COUNT: usize = 4;
-const STEPS_PER_PASS: usize = 64;
 
 /// One instruction of a stack machine that hashes a tree: pops `digest_count` digests, reads the
 /// next `leaves_len` bytes, and pushes `hash("node" ++ digests ++ leaves)`.
@@ -27,58 +26,37 @@ pub(crate) struct TreeStep {
     pub leaves_len: usize,
 }
 
-impl TreeStep {
-    /// Returns the length of the node's message.
-    fn get_len(&self) -> usize {
-        NODE_PREFIX.len() + self.digest_count * HASH_LEN + self.leaves_len
-    }
-
-    fn is_short_pair(&self) -> bool {
-        self.get_len() <= LEAF_PAIR_WORD_COUNT * WORD_LEN
-    }
-}
-
 /// Runs `program` on up to `L::COUNT` trees of equal length.
 #[inline(always)]
 pub unsafe fn hash_trees<L: Lanes>(trees: &[&[u8]], program: &[TreeStep], roots: &mut [Hash]) {
     let lane_trees = std::array::from_fn(|lane| trees[lane.min(trees.len() - 1)]);
     // The tree is balanced, and the stack holds at most one digest per level.
     let mut stack = vec![[L::splat(0); 4]; program.len().ilog2() as usize + 2];
-    let mut pair_digests = vec![[L::splat(0); 4]; program.len().min(STEPS_PER_PASS)];
     let (mut block, mut stack_len, mut offset) = ([L::splat(0); 16], 0, 0);
-    for steps in program.chunks(STEPS_PER_PASS) {
-        let (mut pair_offset, mut pair_count) = (offset, 0);
-        for step in steps {
-            if step.is_short_pair() {
-                let mut message = MessageReader::new(&[], &lane_trees, pair_offset, step);
-                pair_digests[pair_count] =
-                    hash_short::<L, LEAF_PAIR_WORD_COUNT>(&mut message, &mut block, step.get_len());
-                pair_count += 1;
+    for &TreeStep { digest_count, leaves_len } in program {
+        stack_len -= digest_count;
+        let mut message = MessageReader {
+            digests: &stack[stack_len..][..digest_count],
+            trees: &lane_trees,
+            offset,
+            end: offset + leaves_len,
+            carry: L::splat(u32::from_le_bytes(NODE_PREFIX).into()),
+        };
+        let len = NODE_PREFIX.len() + digest_count * HASH_LEN + leaves_len;
+        if len <= LEAF_PAIR_WORD_COUNT * WORD_LEN {
+            stack[stack_len] = hash_short::<L, LEAF_PAIR_WORD_COUNT>(&mut message, &mut block, len);
+        } else if len <= NODE_PREFIX.len() + 2 * HASH_LEN {
+            stack[stack_len] = hash_short::<L, NODE_WORD_COUNT>(&mut message, &mut block, len);
+        } else {
+            let mut state = initialize_state::<L>();
+            for start in (0..len).step_by(BLOCK_LEN) {
+                let (counter, final_flag) = splat_counter(start + BLOCK_LEN, len);
+                message.read_words(&mut block);
+                compress(&mut state, &block, counter, final_flag);
             }
-            pair_offset += step.leaves_len;
+            stack[stack_len] = truncate_state(&state);
         }
-        let mut pair_index = 0;
-        for step in steps {
-            stack_len -= step.digest_count;
-            let digests = &stack[stack_len..][..step.digest_count];
-            let (mut message, len) =
-                (MessageReader::new(digests, &lane_trees, offset, step), step.get_len());
-            if step.is_short_pair() {
-                stack[stack_len] = pair_digests[pair_index];
-                pair_index += 1;
-            } else if len <= NODE_PREFIX.len() + 2 * HASH_LEN {
-                stack[stack_len] = hash_short::<L, NODE_WORD_COUNT>(&mut message, &mut block, len);
-            } else {
-                let mut state = initialize_state::<L>();
-                for start in (0..len).step_by(BLOCK_LEN) {
-                    let (counter, final_flag) = splat_counter(start + BLOCK_LEN, len);
-                    message.read_words(&mut block);
-                    compress(&mut state, &block, counter, final_flag);
-                }
-                stack[stack_len] = truncate_state(&state);
-            }
-            (stack_len, offset) = (stack_len + 1, offset + step.leaves_len);
-        }
+        (stack_len, offset) = (stack_len + 1, offset + leaves_len);
     }
     let mut lane_roots = [ZERO_HASH; MAX_LANE_COUNT];
     L::store_digests(stack[0], &mut lane_roots);
@@ -109,18 +87,7 @@ struct MessageReader<'a, L> {
     carry: L,
 }
 
-impl<'a, L: Lanes> MessageReader<'a, L> {
-    #[inline(always)]
-    unsafe fn new(
-        digests: &'a [[L; 4]],
-        trees: &'a [&'a [u8]; MAX_LANE_COUNT],
-        offset: usize,
-        step: &TreeStep,
-    ) -> Self {
-        let carry = L::splat(u32::from_le_bytes(NODE_PREFIX).into());
-        Self { digests, trees, offset, end: offset + step.leaves_len, carry }
-    }
-
+impl<L: Lanes> MessageReader<'_, L> {
     /// Reads whole quads, and then a word with only `carry` if `WORD_COUNT` leaves one over.
     #[inline(always)]
     unsafe fn read_words<const WORD_COUNT: usize>(&mut self, words: &mut [L; WORD_COUNT]) {
