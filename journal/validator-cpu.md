@@ -32,6 +32,9 @@ and only fewer instructions help. With a busy sibling thread the same loop takes
 | An assurer hashes the equal-shaped trees of one commit together, so fewer nodes are left above the lanes' subtrees. | Verifying 341 shards in batches of ten takes 0.90 of its time, at both levels. With the rows above, 0.86 and 0.88. |
 | On one CPU, the bundle's shards are hashed after refine. | It moves 10 ms from before the first shard is sent to after it. The signature is not earlier. |
 
+In the sample on a busy host, `2f5afbf` and a build with these changes ran at the same time, three times. The own trees took 143, 144 and 143 ms before, and 140, 138 and 127 after.
+The assurer's hashing took 65, 64 and 67 against 64, 60 and 59. That is about 6%, and less than in one process, probably because a busy sibling thread already filled the stalls that were removed.
+
 ## What failed
 The commit "Experiment: take small blocks from mimalloc, or use huge pages" has the first four rows. Each is one run beside its control.
 
@@ -48,6 +51,8 @@ What remains with mimalloc is the first touch of a cold cache line. A gain of 11
 - **Huge pages** for the arena, or for the heap too, gave executors of 367 and 343 ms against 356, and made no hashing or coding faster. Prefaulting took 32 and 43 ms against 29.
 - **Scalar lanes beside the vectors.** In an instruction loop, three scalar messages beside the 16 vector lanes gave 25 ns per block against 29. With a busy sibling thread they gave 31.5 against 29.6.
 - **Two AVX2 vectors, with three quarters of the state in memory,** gave 37 ns against 41 in such a loop, and 88 against 76 in its slowest tenth. Only Zen 4 was available, which does not use that kernel.
+- **One kernel at a time.** Beside a busy sibling thread, an instruction loop of two kernels' length was up to 15% slower than that of one. But hashing the leaf pairs of 64 steps first
+  (commit "Experiment: hash the leaf pairs of 64 steps before their other nodes") gave ratios of 0.99 to 1.01, and using one kernel for all nodes 1.01 to 1.02.
 - **The coder's output** (commit "Experiment: interleave parity words straight into the output, with other prefetches and block sizes"). Writing the interleaved words straight
   to their row changed nothing, and neither did prefetching further ahead or into L2. Non-temporal stores saved 0.5 to 0.7 ms of 12, and blocks of 128 KiB cost 1 ms. One core's memory bandwidth is the limit.
 - **Committing sparse shards sooner.** A model of the arrivals at an assurer compared the present rule with a commit after 6 to 10 ms without an arrival. The slowest 2% of the packages gained 0 to 13 ms, for 20 to 100% more flushes.
