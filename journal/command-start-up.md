@@ -97,3 +97,10 @@ The cost of direct I/O is that the output's first reader goes to the disk.
 
 A fifth of a small submission's CPU time zeroed one huge page for the coding tables, and the main thread's `mmap` calls waited for it. The arena's first 4 MiB now have small pages.
 On a tmpfs at a load average of 55, three rounds of 21 gave medians of 21.2, 22.6 and 20.0 ms against 22.7, 23.9 and 22.7. The rest of the profile is flat, and on a disk the six flushes in sequence dominate.
+
+`2f5afbf` against the result, both without LTO, on a disk at load averages of 60 to 100. Cells are the medians of three alternating rounds of 11. Both targets are missed on such a host.
+
+| | Before | After |
+|---|---|---|
+| `fetch file`, 12 MB | 117, 106, 99 | 92, 90, 82 |
+| `submit`, 1 KB | 43, 51, 53 | 49, 41, 49 |
