@@ -85,7 +85,7 @@ impl LoadMonitor {
         self.get_queueing_delay() * (package_count as u32) < OVERLOAD_DELAY
     }
 
-    /// Returns whether a package that is already late would delay no other.
+    /// Returns whether work that can wait, such as a late package, would delay no other.
     pub fn has_spare_capacity(&self) -> bool {
         self.get_background_delay() < BACKLOG_DELAY
     }

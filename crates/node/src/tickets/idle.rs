@@ -35,14 +35,14 @@ pub async fn run_when_idle<T: Send + 'static>(
     output.expect("`job` lives until a copy has ended")
 }
 
-/// Runs the pure `job` on [`Pool::Background`], or as [`run_when_idle`] while the node is overloaded.
-/// Even at a low priority, it would then take CPU time that packages are waiting for.
-pub async fn run_unless_overloaded<T: Send + 'static>(
+/// Runs the pure `job` on [`Pool::Background`], or as [`run_when_idle`] while the node has no spare
+/// capacity. Even at a low priority, it would then take CPU time that packages are waiting for.
+pub async fn run_unless_busy<T: Send + 'static>(
     load: &LoadMonitor,
     timeout: Duration,
     job: impl Fn() -> T + Send + Sync + 'static,
 ) -> T {
-    match load.has_capacity(1) {
+    match load.has_spare_capacity() {
         true => run_blocking(Pool::Background, job).await,
         false => run_when_idle(timeout, job).await,
     }
@@ -64,6 +64,7 @@ mod tests {
     use tokio::{task::yield_now, time::advance};
 
     use super::*;
+    use crate::timing::LAG_SAMPLE_INTERVAL;
 
     const TIMEOUT: Duration = Duration::from_secs(6);
 
@@ -83,7 +84,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn urgent_job_waits_for_an_idle_cpu_only_while_the_node_is_overloaded() {
+    async fn urgent_job_waits_for_an_idle_cpu_only_while_the_node_is_busy() {
         const IDLE_LATENCY: Duration = Duration::from_secs(1);
         enable_inline_execution_with_latency(|pool| IDLE_LATENCY * u32::from(pool == Pool::Idle));
         let load = Arc::new(LoadMonitor::new(&Parameters::new(6, Duration::ZERO)));
@@ -91,12 +92,14 @@ mod tests {
         tokio::spawn(async move { task_load.run().await });
         for expected in [Duration::ZERO, IDLE_LATENCY] {
             let start = Instant::now();
-            run_unless_overloaded(&load, TIMEOUT, || ()).await;
+            run_unless_busy(&load, TIMEOUT, || ()).await;
             assert_eq!(start.elapsed(), expected);
             for _ in 0..4 {
                 yield_now().await;
-                advance(TIMEOUT).await;
+                advance(LAG_SAMPLE_INTERVAL + Duration::from_millis(20)).await;
             }
+            // Packages are still admitted.
+            assert!(load.has_capacity(1));
         }
     }
 }

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use super::{
-    idle::{run_unless_overloaded, run_when_idle},
+    idle::{run_unless_busy, run_when_idle},
     session::Session,
 };
 use crate::{Event, request::RequestError};
@@ -176,7 +176,7 @@ impl Session {
         let is_urgent =
             (timing.retry_end() - timing.idle_timeout()..timing.window_end).contains(&self.now());
         let results = if is_urgent || batch.len() < MIN_IDLE_BATCH_LEN {
-            run_unless_overloaded(&self.handles.load, timing.idle_timeout(), verify).await
+            run_unless_busy(&self.handles.load, timing.idle_timeout(), verify).await
         } else {
             run_when_idle(timing.idle_timeout(), verify).await
         };

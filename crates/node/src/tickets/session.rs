@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{
     Handles,
-    idle::{run_unless_overloaded, run_when_idle},
+    idle::{run_unless_busy, run_when_idle},
     proxy::Duty,
     recipient::{MAX_QUEUED_TICKETS_PER_PEER, TicketQueue, process_batches},
 };
@@ -194,7 +194,7 @@ impl Session {
             let _permit = self.proof_permits.try_acquire().map_err(|_| Reason::Overloaded)?;
             self.penalties.lock().check(peer, Instant::now())?;
             let idle_timeout = self.lottery.timing().idle_timeout();
-            run_unless_overloaded(&self.handles.load, idle_timeout, check).await.ok_or_else(|| {
+            run_unless_busy(&self.handles.load, idle_timeout, check).await.ok_or_else(|| {
                 self.penalties.lock().charge(peer, Instant::now());
                 Reason::BadTicket.into()
             })
