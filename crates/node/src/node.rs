@@ -100,6 +100,8 @@ impl Node {
         }
         start_validator_pools().map_err(StartError::Threads)?;
         coreguard_coding::start_helper_threads();
+        // Otherwise each rotation's first-time guarantors would build them on a package's path.
+        coreguard_coding::Code::initialize_tables();
         let Environment { socket, clock, file_system, refiner, .. } = environment;
         let (key, network_id) = (seed.derive_signing_key(), network.id());
         let store_config = StoreConfig {
