@@ -91,3 +91,14 @@ With six validators on an 8-core machine, the kept file cut the validator's own 
 505, 505 and 527 ms before, and 534, 565 and 460 after. A worker with no rounds then took 35 ms, of which the kernel had 15. The gain of mapping in groups was not measured by itself.
 
 The rounds are calibrated once per run, which moves a refine's CPU time between 450 and 580 ms. That is as much as the margin of `full-size-pvm`, and a run that calibrates on a busy host passes too easily.
+
+## Nothing of an earlier package
+No program could read the kept file's old bytes: an export overwrites its whole segment, and the bundle is a slice. But `polkavm`'s sandbox is not the boundary, and code that escaped it had the last package's exports
+and the rest of its bundle in its mapping. Those are not public if that package was never certified.
+
+Zeroing them would cost a further pass over 12 MB. Instead the worker maps only the bundle, privately, and the file is cut to the bundle's end. It writes its exports to the descriptor, which seccomp keeps it from reading and
+`RLIMIT_FSIZE` keeps below the bundle. The parent reads no further than the worker wrote.
+
+## What a worker costs
+Six validators on a busy host ran maximum packages with no rounds, under `perf`. Before the change above, a refine took 38 ms of CPU time, and 8 ms with the native program. The guest's own code had about 9 of those ms, the copies in the worker 6,
+those in the validator 8, and the kernel's mapping, start and exit the rest. Compilation was below 1 ms.

@@ -77,3 +77,5 @@ At `b59e624`, on a host that was also copying files, the fault slots were all in
 packages were due in the last tenth of a slot, had their bundles within 510 ms, and then took 1.2 to 2.0 s for a refine of 0.57 s, on all three guarantors. Their
 processes spent 1.3 s in refine meanwhile, so other packages ran first. The likely cause is the trial that a builder's newer package gets, which lasts a quarter
 of a slot and so outlasts a whole refine here. A running job that is predicted to end within that time should probably keep the CPU. That is not built.
+
+That guess was wrong. [saturation.md](saturation.md#rotationtoml) has the cause.

@@ -68,6 +68,7 @@ The later commit is no worse there. Both saturate once the validators' threads u
 That suggests slower machines, but does not show it: the two commits did not alternate at 1,023 validators, and the earlier run's CPU times were not kept.
 Either way twice the load has no slack at eight validators per machine. Coding (125 ms at 1,023 validators, 48 at 255), the executor (460 against 280)
 and the lottery (about 300 ms in slots 1 and 2) are what 1,023 validators add, and a backlog that starts in those slots never drains.
+[saturation.md](saturation.md) corrects the lottery's part, and has what followed.
 
 ## `full-size` on the shared host
 `full-size.toml --slots 9` had a p99 of 997 ms at `ed3df63`, and 977 at `6912f48` directly afterwards, which has 590 on a steady host. The medians less refine were
