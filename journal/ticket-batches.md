@@ -95,3 +95,16 @@ so one CPU-second of anything else delays them by half a slot. Every ticket fail
 In the last two rows, each run had another machine, and a single proof was not repeated once timers were punctual. The committed version does repeat it.
 On the machine of the 97.5% and of the rows above, it had 100%, 65% and 93.8%, **so 99% is not reached reliably**. Whether the repeat or the machine causes that was not established.
 With 3 s slots it passes. Packages must become cheaper before this has a margin.
+
+## A lower threshold, and the coding tables
+Later runs on one 8-core machine, without LTO. The first two rows are three simultaneous pairs, and the third ran alone on another machine.
+
+| Each row includes those above | Packages inside the slot |
+|---|---|
+| The lock on the penalties is no longer held during a check | 94.4%, 99.4%, 65.6% |
+| Proofs wait for an idle CPU from a queueing delay of 4 ms on, instead of 25 | 98.1%, 100%, 92.5% |
+| The coding tables are built at start-up | 100%, 100%, 100% |
+
+The remaining late packages had been due around rotations. A validator's first package built the tables, which raised all refine threads' time from 80 ms to between 240 and 560 ms in slots 0, 10 and 20. It is now below 100 ms in those slots too.
+
+Every ticket still fails, and its sender is told. Packages leave about 4 CPU-seconds in the window, and 19,602 proofs take 14 even in batches of 60.
