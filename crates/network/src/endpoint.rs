@@ -207,11 +207,6 @@ impl Endpoint {
         self.engine.lock().get_peer_state(peer)
     }
 
-    /// Returns the round-trip time to `peer` without queues, if it is connected.
-    pub fn get_min_rtt(&self, peer: &PeerId) -> Option<Duration> {
-        self.engine.lock().get_min_rtt(peer)
-    }
-
     /// Waits until `peer` is unreachable. It sends nothing, and never returns for a peer that is
     /// neither a validator nor dialed.
     pub async fn wait_until_unreachable(&self, peer: &PeerId) {

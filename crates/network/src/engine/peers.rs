@@ -205,11 +205,6 @@ impl Engine {
         self.peers.get(&id.0).map(Peer::get_state).unwrap_or_default()
     }
 
-    pub fn get_min_rtt(&self, id: &PeerId) -> Option<Duration> {
-        let peer = self.peers.get(&id.0).filter(|peer| peer.get_state().is_connected)?;
-        Some(self.connections[peer.connection?].path.get_min_rtt())
-    }
-
     pub(super) fn is_validator(&self, id: &PeerId) -> bool {
         self.peers.get(&id.0).is_some_and(|peer| peer.is_validator)
     }

@@ -37,10 +37,6 @@ const MIN_EARLY_LEN: usize = 8 << 10;
 /// tail. See `journal/early-scatter.md`.
 const MIN_EARLY_LEN_BESIDE_REFINE: usize = 512 << 10;
 
-pub fn get_switch(name: &str) -> usize {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
 /// The shards that exist at one point of a report's computation.
 pub enum EarlyShards<'a> {
     DuringRefine { bundle_shards: &'a BundleShards, has_spare_cpu: bool },
@@ -94,7 +90,7 @@ impl Distributor {
             EarlyShards::DuringRefine { bundle_shards, has_spare_cpu } => {
                 let min_len =
                     if has_spare_cpu { MIN_EARLY_LEN } else { MIN_EARLY_LEN_BESIDE_REFINE };
-                (bundle_shards, None, bundle_shard_len >= min_len || get_switch("X_DURING") > 0)
+                (bundle_shards, None, bundle_shard_len >= min_len)
             }
             EarlyShards::AfterRefine(bundle_shards, segment_shards) => (
                 bundle_shards,
@@ -106,28 +102,8 @@ impl Distributor {
             return;
         }
         let targets = list_targets(parameters, task.header.core, task.group, task.own_index, None);
-        let own_third = targets.iter().filter(|target| target.duty == Duty::Own);
-        let mut validators: Vec<_> = own_third.map(|target| target.validators.start).collect();
-        let Some(holders) = self.chain.get_epoch_at(self.chain.get_current_slot()) else { return };
-        let get_distance = |validator: &ValIndex| {
-            let rtt = self.endpoint.get_min_rtt(&holders.get_validator(*validator).to_peer().id);
-            rtt.map_or(u128::MAX, |rtt| rtt.as_millis() / 40)
-        };
-        let near_count = validators.len() * get_switch("X_NEAR") / 100;
-        if near_count > 0 {
-            let mut ranked: Vec<_> = validators.iter().copied().enumerate().collect();
-            ranked.sort_by_cached_key(|(_, validator)| get_distance(validator));
-            match get_switch("X_FARFIRST") {
-                0 => ranked[..near_count].sort_unstable(),
-                _ => ranked[..near_count].sort_by_cached_key(|(_, v)| std::cmp::Reverse(get_distance(v))),
-            }
-            validators = ranked.into_iter().map(|(_, validator)| validator).collect();
-        }
-        if segment_shards.is_none() && get_switch("X_DURING") > 0 {
-            validators.truncate(validators.len() * get_switch("X_DURING") / 100);
-        }
-        for validator in validators {
-            self.queue_rows(task, validator, |index| {
+        for target in targets.iter().filter(|target| target.duty == Duty::Own) {
+            self.queue_rows(task, target.validators.start, |index| {
                 [bundle_shards.get_row(index), segment_shards.and_then(|rows| rows.get_row(index))]
             });
         }
@@ -147,7 +123,7 @@ impl Distributor {
             task.header.get_part_lens(parameters).unwrap_or_default();
         let shard_len = bundle_shard_len + segment_shards_len;
         // With long bundle shards, a late signer has sent half of its bytes during its refine.
-        if get_switch("X_NOTAKE") > 0 || shard_len < MIN_EARLY_LEN || bundle_shard_len >= MIN_EARLY_LEN_BESIDE_REFINE {
+        if shard_len < MIN_EARLY_LEN || bundle_shard_len >= MIN_EARLY_LEN_BESIDE_REFINE {
             return pending().await;
         }
         let third_count = usize::from(parameters.validator_count / 3);

@@ -28,7 +28,7 @@ use tokio::{sync::watch, time::Instant};
 
 pub use self::{
     collector::{Collector, Provenance},
-    early::{EarlyShards, get_switch},
+    early::EarlyShards,
     receive::Assurer,
     rows::{MAX_RELAYED_LEN, Rows, is_relayed},
 };

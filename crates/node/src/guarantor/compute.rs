@@ -33,10 +33,6 @@ impl Computation<'_> {
         bundle: &VerifiedBundle,
         scatter_task: &mut ScatterTask<'_, JobState>,
     ) -> Result<ComputedReport, RequestError> {
-        let is_late = job.package.anchor_slot() % 3 == 0 && scatter_task.group[0] != scatter_task.own_index;
-        if is_late {
-            sleep(std::time::Duration::from_millis(crate::distribution::get_switch("X_LATE") as u64)).await;
-        }
         let (code, encoded_bundle) = (self.chain.parameters().code(), bundle.encoded().clone());
         let encode_bundle = async {
             self.reservation.wait_until_running().await;
@@ -69,7 +65,6 @@ impl Computation<'_> {
             self.reservation.wait_until_running().await;
             // Assurers receive their own cores' bundles at about this time, and for about as long.
             let delay = job.get_age().min(self.chain.timing.max_early_delay);
-            let delay = delay + std::time::Duration::from_millis(crate::distribution::get_switch("X_DELAY") as u64);
             let (shards, ()) = tokio::join!(biased; bundle_shards.clone(), sleep(delay));
             let has_spare_cpu = self.reservation.has_spare_cpu();
             let shards = EarlyShards::DuringRefine { bundle_shards: &shards, has_spare_cpu };
