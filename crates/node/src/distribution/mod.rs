@@ -8,6 +8,7 @@
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
 //! | `push` | Delivers shards, directly or through a relay |
+//! | `shards` | Holds the shards that may still be pushed |
 //! | `collector` | Collects and verifies the assurances |
 //! | `receive` | The assurer's side |
 
@@ -18,6 +19,7 @@ mod push;
 mod receive;
 mod rows;
 mod scatter;
+mod shards;
 mod targets;
 
 use std::sync::Arc;

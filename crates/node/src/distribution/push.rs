@@ -18,6 +18,7 @@ use super::{
     Collector, Distributor, Provenance, Rows,
     early::{EarlyPush, EarlyPushes},
     plan::Push,
+    shards::OutgoingShards,
 };
 use crate::{
     custody::Arrival,
@@ -37,7 +38,7 @@ pub struct Pusher<'a> {
     collector: &'a Collector,
     guarantee: VerifiedGuarantee,
     encoded_guarantee: Bytes,
-    shards: Arc<EncodedPackage>,
+    shards: Mutex<OutgoingShards>,
     early_pushes: Mutex<EarlyPushes>,
     /// The validators that refused with `DiskFull`.
     full_disks: Mutex<BTreeSet<ValIndex>>,
@@ -56,7 +57,7 @@ impl<'a> Pusher<'a> {
             collector,
             encoded_guarantee: guarantee.encode(),
             guarantee,
-            shards,
+            shards: Mutex::new(OutgoingShards::All(shards)),
             early_pushes: Mutex::new(early_pushes),
             full_disks: Mutex::default(),
         }
@@ -64,6 +65,19 @@ impl<'a> Pusher<'a> {
 
     pub fn count_full_disks(&self) -> usize {
         self.full_disks.lock().len()
+    }
+
+    /// Frees the shards of the validators that have assured. If one of their assurances later proves
+    /// invalid, that validator must fetch its shard.
+    pub fn release_assured_shards(&self) {
+        let (parameters, assurances) =
+            (self.distributor.chain.parameters(), self.collector.borrow());
+        let unassured =
+            (0..parameters.validator_count).filter(|&index| !assurances.contains(index));
+        let core = self.guarantee.core();
+        self.shards
+            .lock()
+            .retain_shards(unassured.map(|index| parameters.get_shard_index(core, index)));
     }
 
     /// Performs `push`, and adds its assurances to the collector.
@@ -84,7 +98,8 @@ impl<'a> Pusher<'a> {
         validator: ValIndex,
         class: TrafficClass,
     ) -> Result<(), RequestError> {
-        let (endpoint, shard) = (&self.distributor.endpoint, self.get_shard(validator));
+        let (endpoint, shard) =
+            (&self.distributor.endpoint, self.get_shard(validator).ok_or(Reason::NotFound)?);
         let holder = self.get_holders()?.get_validator(validator).to_peer();
         if holder.id == endpoint.local_id() {
             let arrival = Arrival::new(self.guarantee.clone(), Some(shard));
@@ -166,7 +181,7 @@ impl<'a> Pusher<'a> {
     ) -> Result<(), RequestError> {
         let shards: Vec<(ValIndex, ShardParts)> = validators
             .iter()
-            .map(|&validator| (validator, self.get_shard(validator).into()))
+            .filter_map(|&validator| Some((validator, self.get_shard(validator)?.into())))
             .collect();
         let mut stream = self.distributor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
         // Pings for every waiting row would keep an overloaded relay from catching up.
@@ -187,10 +202,10 @@ impl<'a> Pusher<'a> {
         self.distributor.chain.get_assuring_epoch(&self.guarantee)
     }
 
-    fn get_shard(&self, validator: ValIndex) -> Shard {
+    fn get_shard(&self, validator: ValIndex) -> Option<Shard> {
         let shard_index =
             self.distributor.chain.parameters().get_shard_index(self.guarantee.core(), validator);
-        self.shards.get_shard(shard_index).expect("every validator index has a shard")
+        self.shards.lock().get_shard(shard_index)
     }
 
     /// A peer may answer only for the `validators` whose shards it was sent.

@@ -86,6 +86,9 @@ impl Distributor {
             if now >= deadline || is_finished(&collector.borrow()) {
                 break;
             }
+            if collector.borrow().is_settled() {
+                pusher.release_assured_shards();
+            }
             for push in actions.pushes {
                 let target_index = push.target_index;
                 let (delivery, abort_handle) = abortable(pusher.deliver(push, class));
