@@ -45,13 +45,8 @@ pub async fn start_call<M: Method>(
     class: TrafficClass,
     request: &RequestOf<M>,
 ) -> Result<Replies<M>, CallError> {
-    let messages = Vec::from_iter(M::Request::encode(request));
-    let stream = match M::KIND == 213 && std::env::var_os("X_RELAY").is_some() {
-        true => endpoint.open_short(peer, M::KIND, class, messages.iter().map(|m| m.len()).sum()).await?,
-        false => endpoint.open(peer, M::KIND, class).await?,
-    };
-    let (mut sender, receiver) = stream.split();
-    sender.send_all(messages).await?;
+    let (mut sender, receiver) = endpoint.open(peer, M::KIND, class).await?.split();
+    sender.send_all(M::Request::encode(request)).await?;
     sender.finish();
     Ok(Replies { receiver, method: PhantomData })
 }

@@ -183,12 +183,10 @@ impl<'a> Pusher<'a> {
             .iter()
             .filter_map(|&validator| Some((validator, self.get_shard(validator)?.into())))
             .collect();
-        let messages = [self.encoded_guarantee.clone(), codec::encode(&shards)];
-        let len = if std::env::var_os("X_RELAY").is_some() { messages.iter().map(Bytes::len).sum() } else { 1 << 30 };
-        let mut stream = self.distributor.endpoint.open_short(relay, kind::RELAY_SHARDS, class, len).await?;
+        let mut stream = self.distributor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
         // Pings for every waiting row would keep an overloaded relay from catching up.
         stream.set_dormant(true);
-        stream.send_all(messages).await?;
+        stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {
             let RelayReply { assurances, full_disks } = RelayReply::decode(&message)?;
