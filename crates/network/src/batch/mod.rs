@@ -24,7 +24,7 @@ pub(crate) use self::{
 };
 use self::{
     cipher::{Cipher, TAG_LEN},
-    received::{GAP_TIMEOUT, ReceivedBatches},
+    received::ReceivedBatches,
     wire::{
         DATA_PREFIX_LEN, HEADER_LEN, MAX_CONTROL_FRAME_LEN, MAX_DATAGRAM_COUNT, SESSION_ID_MASK,
     },
@@ -37,8 +37,9 @@ use crate::{
 const DATA_OVERHEAD: usize = HEADER_LEN + DATA_PREFIX_LEN + TAG_LEN;
 /// Retransmissions and control frames have the size that every path carries.
 const MIN_DATAGRAM_LEN: usize = *MTU_RANGE.start() as usize;
-/// Added to one and a half round trips before a query, for the receiver's timer and a busy host.
-const QUERY_TIMEOUT: Duration = GAP_TIMEOUT.saturating_add(Duration::from_millis(35));
+/// Added to one and a quarter round trips before a query. Only a query reveals that a full queue
+/// has dropped the end of a batch, and a needless one costs two small datagrams.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_BACKOFF_SHIFT: u32 = 4;
 /// After a batch has lost all its long datagrams, new streams use QUIC for this long, which finds
 /// out whether the path's MTU has fallen.
@@ -69,7 +70,7 @@ struct SentBatch {
 impl SentBatch {
     fn get_query_time(&self, rtt: Duration) -> Instant {
         let may_be_deferred = self.len <= self.datagram_len && self.query_count == 0;
-        let timeout = rtt * 3 / 2 + if may_be_deferred { MAX_ACK_DELAY } else { QUERY_TIMEOUT };
+        let timeout = rtt * 5 / 4 + if may_be_deferred { MAX_ACK_DELAY } else { QUERY_TIMEOUT };
         self.queried_at + timeout * (1 << self.query_count.min(MAX_BACKOFF_SHIFT))
     }
 }
@@ -186,14 +187,16 @@ impl Session {
         self.sent.iter().map(|batch| batch.get_query_time(rtt)).min()
     }
 
-    /// Queues a query for each overdue batch, and returns whether there was one.
+    /// Queues a query for each overdue batch. Returns whether one repeats an unanswered query.
     pub fn queue_queries(&mut self, rtt: Duration, now: Instant) -> bool {
         self.unsent_queries.clear();
+        let mut is_repeated = false;
         for batch in self.sent.iter_mut().filter(|batch| batch.get_query_time(rtt) <= now) {
+            is_repeated |= batch.query_count > 0;
             (batch.queried_at, batch.query_count) = (now, batch.query_count + 1);
             self.unsent_queries.push(batch.number);
         }
-        !self.unsent_queries.is_empty()
+        is_repeated
     }
 
     /// Iterates over the due times of acknowledgements, each with whether it is deferrable.

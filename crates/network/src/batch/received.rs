@@ -10,7 +10,7 @@ use crate::ack_delay::EXTRA_ACK_DELAY;
 
 /// The silence after which overtaken datagrams count as lost. Jitter spreads a batch over more
 /// time, but leaves no such pause between its datagrams.
-pub(super) const GAP_TIMEOUT: Duration = Duration::from_millis(15);
+const GAP_TIMEOUT: Duration = Duration::from_millis(15);
 /// A query for a batch that is no longer recorded only causes a needless retransmission.
 const RECORD_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_RECORD_COUNT: usize = 64;

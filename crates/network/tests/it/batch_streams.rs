@@ -244,7 +244,7 @@ async fn any_one_lost_datagram_costs_a_bounded_time_and_only_itself() {
 
         let max_time = millis(match (host_index, lost_index) {
             // A missing end needs a query, and a lone datagram's acknowledgement may be deferred.
-            (0, 54) => 150,
+            (0, 54) => 110,
             (1, 1) => 450,
             _ => 70,
         });
@@ -252,6 +252,20 @@ async fn any_one_lost_datagram_costs_a_bounded_time_and_only_itself() {
         pair.wait_until_released().await;
         assert!(pair.client.get_stats().lost_bytes + pair.server.get_stats().lost_bytes <= 1_452);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_acknowledgement_costs_one_query() {
+    let count_datagrams = async |delay_ms| {
+        let pair = Pair::start(1).await;
+        spawn_server(&pair.server);
+        pair.network.set_link(1, Link { delay: millis(delay_ms), ..create_link() });
+        let initial_count = pair.client.get_stats().sent_datagrams;
+        create_shard_request().send(&pair.client, &get_details(&pair.server)).await.unwrap();
+        assert_eq!(pair.client.get_stats().lost_bytes, 0);
+        pair.client.get_stats().sent_datagrams - initial_count
+    };
+    assert_eq!(count_datagrams(80).await, count_datagrams(10).await + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -356,7 +370,7 @@ async fn restart_of_either_end_fails_the_stream_and_the_next_one_works() {
     let start = Instant::now();
     let result = create_shard_request().send(&pair.client, &get_details(&server)).await;
     assert!(matches!(result, Err(Error::ConnectionLost(_))), "{result:?}");
-    assert!(start.elapsed() < millis(150), "{:?}", start.elapsed());
+    assert!(start.elapsed() < millis(200), "{:?}", start.elapsed());
     server.set_validators(vec![get_details(&pair.client)]);
     sleep(millis(2_000)).await;
     create_shard_request().send(&pair.client, &get_details(&server)).await.unwrap();
