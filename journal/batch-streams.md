@@ -12,7 +12,7 @@ connection, and a received byte was copied twice in user space before it reached
 | Bulk data beside a QUIC stream that carries the rest and repairs losses | Not built. It keeps all of quinn's visits, and needs a second message format in the node and in the stand-ins. |
 | **A second carrier below the `Stream` API, with one record and one acknowledgement per batch** | CE 204 and 241, their handlers, the interceptors and every fault test stay as they are. The ALPN negotiates it, so a rolling upgrade needs no step. |
 
-Flow control is a fixed limit of 512 KiB per stream. Longer shards, as in networks of about 60 validators or fewer, stay in QUIC streams, which have parity and
+Flow control is a fixed limit of 512 KiB per stream. Longer shards, as in networks of fewer than about 175 validators, stay in QUIC streams, which have parity and
 acknowledge more often. So nothing could be deleted.
 
 ## Congestion control
@@ -32,6 +32,40 @@ A datagram has 40 bytes of overhead against QUIC's 34, which is the 2 ms in `tar
 **Wrong guess: that the receiver can time out a batch's missing end.** That reports tail loss a round trip sooner than QUIC. But a path that stalls inside a batch
 then looks lossy: 0.2 to 0.4% of the bytes were repeated, and one test's send rate fell. Only a later datagram now proves a loss, and the sender's query is one.
 
+**The query's timeout decides the loss at a full queue.** Four senders share a link, as in the test `senders_of_small_shards_back_off_at_a_shared_bottleneck`,
+for ten shard lengths and three rates, with three measured slots each.
+
+| Tail loss is found by | Time, % of the link's | Mean loss, % | Worst case's loss, % |
+|---|---|---|---|
+| QUIC's ping, after 1.5 round trips and 25 ms | 113 | 0.4 | 1.6 |
+| A query after 1.5 round trips and 50 ms | 115 | 0.7 | 4.0 |
+| After 1.5 and 25 ms; after 1 and 25 ms | 116; 115 | 0.5; 0.5 | 4.0; 5.0 |
+| **After 1.25 and 20 ms** | 114 | 0.2 | 1.1 |
+| The receiver's timer of 15 ms; of 40 ms | 115; 115 | 0.2; 0.4 | 2.3; 2.2 |
+
+Single cases are chaotic, so only the trend from 50 to 20 ms is believable. The first table predates this change. At first every query came with a QUIC ping, which finds a
+restart or a rebinding. Overload delays all acknowledgements, so only a repeated query has one now.
+
 **Mistake.** The query's timeout first used the path's latest round-trip time, which includes QUIC's delayed acknowledgements. A lost reply then cost 801 ms instead of under 450.
 
 **Found by review.** Any key can offer the protocol. An outsider could have exceeded its stream limit, and drawn replies to an address that QUIC had not validated. Its batch streams are now reset unread.
+
+## Sending during refine, again
+Cheaper bytes might have reversed the verdict of `waiting-signer.md`, so "Experiment: order the third by distance" repeats it with batches. These are samples of one group
+(340 `data` rollups of `target-internet`, no tickets, `--mtu 1452 --slots 8`) on four 8-core VMs with four placements, one run each. Both co-guarantors of every third
+package start 450 ms late. Cells are means in milliseconds, and *net* is the latency less refine's CPU time.
+
+| Variant | Net | Signature to receipt | Refine waits | Net of late packages |
+|---|---|---|---|---|
+| Unchanged | 898 | 452 | 51 | 1,327 |
+| The nearest 75% of the third first | 890 | 447 | 41 | 1,354 |
+| *Ordered*: the same, farthest of those first | 907 | 457 | 44 | 1,349 |
+| All bundle shards during refine | 874 | 313 | 148 | 1,367 |
+| Ordered, and 75% of them | 886 | 329 | 132 | 1,330 |
+| The same without the waiting signer's takeover | 900 | 345 | 133 | 1,346 |
+| Ordered, and 40% of them | 883 | 361 | 98 | 1,332 |
+
+The gains are within the noise of 25 ms, and late packages, which make the p99, gain nothing. Moving 13 MB each way still costs refine 97 ms. None was kept, so the takeover stays.
+
+**Wrong guess: that the order is worth 50 ms.** That holds if a guarantee is known soon after the shards start. In a trace on a shared host, it came 155 to 520 ms
+later, and then most of the near assurers answered together whatever their order. The quorum then waits for the third guarantor.

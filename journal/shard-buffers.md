@@ -42,3 +42,9 @@ Medians at the lead, first run, `imports`: fetch 270 ms, verify 23, refine 242 a
 encode 427, second signature 395, quorum 586. That is 1.9 s against a roofline of 1.0 s. In one sampled
 slot a machine was 58% busy, and the tunnel that carries its traffic took a third of a core; with
 eight validators and three builders on eight cores, all due within the same 500 ms, they compete.
+
+## A scatter's shards while a validator is down
+A scatter ends when all validators have assured, or two slots after its quorum. So one dead validator made each guarantor hold three packages' encodings of 77 MB.
+It now keeps copies of the unassured shards once the quorum is settled. In a sample of one group of `target-internet` with five validators down, peak memory fell from
+680 to 455 MB, and prefaulting and other background work from 46 to 26 ms per slot (one simultaneous pair on a shared host, eight slots). The cost is that a validator
+which returns within those two slots and pulls its shard makes the guarantor encode the package again.
