@@ -61,5 +61,5 @@ Five checks were weaker than they had to be.
 | A signer was current | One more slot for any host whose wall clock is behind | Only after a start with more than a third of the clocks behind, when floors come from disks |
 | A complete history | Omitted a package whose first *receipt* was late | Omits it only if no quorum had assured it in time either. A validator may rightly have excluded that one. |
 | A replaced validator is released | Skipped if any guarantee was withheld | Always made, unless the disks show a report that [no rule decides](withdrawal.md#what-remains), and that the host has a shard of and its successor lacks. That covers forged reports too. |
-| `ExpiredCursor` | Always accepted | The cursor's slot must have expired by the network's true time. |
+| `ExpiredCursor` | Always accepted | The cursor's slot must have expired by the network's true time. With 78b632a reverted, 1 of about 210 seeds failed on that (3154). |
 | A follower after an expired cursor | Skipped all earlier slots | Starts again from slot 0, and must return every retained package. |
