@@ -166,8 +166,8 @@ impl Endpoint {
     /// As [`Self::open`], for a request whose messages have `len` bytes in all.
     ///
     /// Between validators, a request of up to 512 KiB then takes less CPU time. Its reply must keep
-    /// to that length too, and each direction to 32 writes. A peer that does not know this endpoint
-    /// as a validator cancels it.
+    /// to that length too, and each direction to 32 writes, of which `finish` is one. A peer that does
+    /// not know this endpoint as a validator cancels it.
     pub async fn open_short(
         &self,
         peer: &PeerDetails,
