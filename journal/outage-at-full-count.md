@@ -69,3 +69,4 @@ So **both scenarios still fail on one host**: `outage` recovers two to three slo
 
 So the disk delays the recovery on one host, where 1,023 validators share one journal. The trim every four slots did not bring memory under its bound.
 Memory grows by about 15 MB between slots 9 and 32, or 2 KB per stored report, and no heap profile has been taken of that.
+`one-host-at-full-count.md` continues this, and corrects the guess about the journal.

@@ -13,7 +13,7 @@ use coreguard_protocol::{
     Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash, codec,
     messages::{MAX_BATCH_LEN, MAX_BATCHED_SHARDS, RelayReply, ShardParts},
 };
-use coreguard_request::{call, methods::PushShards};
+use coreguard_request::{call_short, methods::PushShards};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -237,7 +237,7 @@ impl Relay {
         let message = Bytes::from(parts.concat());
         let replies = match holder.id == endpoint.local_id() {
             true => self.assurer.assure_batch(&message).await,
-            false => call::<PushShards>(endpoint, holder, TrafficClass::Shards, &message)
+            false => call_short::<PushShards>(endpoint, holder, TrafficClass::Shards, &message)
                 .await
                 .map_err(RequestError::from),
         };

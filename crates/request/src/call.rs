@@ -2,7 +2,8 @@
 
 use std::marker::PhantomData;
 
-use coreguard_network::{Endpoint, Error, PeerDetails, ReceiveHalf, TrafficClass};
+use bytes::Bytes;
+use coreguard_network::{Endpoint, Error, PeerDetails, ReceiveHalf, Stream, TrafficClass};
 use coreguard_protocol::{Reason, Refusal, codec::DecodeError};
 use tokio::time::error::Elapsed;
 
@@ -45,8 +46,28 @@ pub async fn start_call<M: Method>(
     class: TrafficClass,
     request: &RequestOf<M>,
 ) -> Result<Replies<M>, CallError> {
-    let (mut sender, receiver) = endpoint.open(peer, M::KIND, class).await?.split();
-    sender.send_all(M::Request::encode(request)).await?;
+    send_request(endpoint.open(peer, M::KIND, class).await?, M::Request::encode(request)).await
+}
+
+/// As [`call`], on a stream from [`Endpoint::open_short`].
+pub async fn call_short<M: Method>(
+    endpoint: &Endpoint,
+    peer: &PeerDetails,
+    class: TrafficClass,
+    request: &RequestOf<M>,
+) -> Result<ReplyOf<M>, CallError> {
+    let messages = Vec::from_iter(M::Request::encode(request));
+    let len = messages.iter().map(Bytes::len).sum();
+    let stream = endpoint.open_short(peer, M::KIND, class, len).await?;
+    send_request::<M>(stream, messages.into_iter()).await?.receive_last(usize::MAX).await
+}
+
+async fn send_request<M>(
+    stream: Stream,
+    messages: impl Iterator<Item = Bytes>,
+) -> Result<Replies<M>, CallError> {
+    let (mut sender, receiver) = stream.split();
+    sender.send_all(messages).await?;
     sender.finish();
     Ok(Replies { receiver, method: PhantomData })
 }

@@ -11,6 +11,6 @@ pub mod methods;
 mod progress;
 pub mod seals;
 
-pub use call::{CallError, Replies, call, find_refusal, start_call, to_refusal};
+pub use call::{CallError, Replies, call, call_short, find_refusal, start_call, to_refusal};
 pub use gather::{Decision, Fanout};
 pub use methods::{Method, ReplyOf, RequestOf};

@@ -15,7 +15,7 @@ const MAX_SCRUB_BYTES_PER_SECOND: f64 = 8e6;
 /// A small store is scrubbed no more often than this.
 const MIN_SCRUB_CYCLE_SLOTS: u64 = 64;
 /// Some released pages are needed again, and each then costs a page fault.
-const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 4;
+const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 16;
 const SCRUB_SAVE_INTERVAL_SLOTS: u64 = 16;
 
 impl Synchronizer {

@@ -183,10 +183,13 @@ impl<'a> Pusher<'a> {
             .iter()
             .filter_map(|&validator| Some((validator, self.get_shard(validator)?.into())))
             .collect();
-        let mut stream = self.distributor.endpoint.open(relay, kind::RELAY_SHARDS, class).await?;
+        let messages = [self.encoded_guarantee.clone(), codec::encode(&shards)];
+        // Each reply answers for a member, so a row of 31 stays within a short stream's 32 writes.
+        let (endpoint, len) = (&self.distributor.endpoint, messages.iter().map(Bytes::len).sum());
+        let mut stream = endpoint.open_short(relay, kind::RELAY_SHARDS, class, len).await?;
         // Pings for every waiting row would keep an overloaded relay from catching up.
         stream.set_dormant(true);
-        stream.send_all([self.encoded_guarantee.clone(), codec::encode(&shards)]).await?;
+        stream.send_all(messages).await?;
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {
             let RelayReply { assurances, full_disks } = RelayReply::decode(&message)?;

@@ -42,6 +42,18 @@ async fn check_prompt_delivery(cluster: &mut Cluster, relay: HostIndex, package:
     }
 }
 
+#[test]
+fn rows_and_batches_travel_in_batch_streams() {
+    run_with_relay(async |cluster, relay, package| {
+        check_prompt_delivery(cluster, relay, package).await;
+        let count_streams =
+            |host| cluster.get_host(host).get_status().unwrap().network.opened_batch_streams;
+        // The relay has two other members, and each of three rows has a relay.
+        assert!(count_streams(relay) >= 2);
+        assert!(cluster.list_hosts().map(count_streams).sum::<u64>() > 6);
+    });
+}
+
 /// Makes `relay` drop its row's shards and answer for the whole row with false assurances.
 fn make_relay_lie(cluster: &Cluster, relay: HostIndex) {
     cluster.get_host(relay).behavior.lock().rewrite =
