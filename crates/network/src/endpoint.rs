@@ -15,7 +15,6 @@ use crate::{
     EndpointConfig, Error, PeerDetails, PeerId, Result, Stream, TrafficClass,
     batch::MAX_STREAM_LEN,
     engine::{Engine, EngineHandle, StreamKey, run_driver},
-    get_transfer_time,
     interceptor::{Interception, Interceptor},
     quic::QuicSettings,
 };
@@ -206,14 +205,6 @@ impl Endpoint {
     /// Returns the state of the connection that [`Endpoint::open`] would use for `peer`.
     pub fn get_peer_state(&self, peer: &PeerId) -> PeerState {
         self.engine.lock().get_peer_state(peer)
-    }
-
-    /// Returns how much longer `len` bytes would take to `id` than on this endpoint's link, judged by
-    /// the loss of earlier transfers. It is at most their time on the link, since a path that is much
-    /// slower may only show that the link itself is.
-    pub fn estimate_path_delay(&self, id: &PeerId, len: usize) -> Duration {
-        let slowdown = self.engine.lock().estimate_slowdown(id);
-        get_transfer_time(len, self.get_send_rate_mbit()).mul_f64(slowdown.clamp(1.0, 2.0) - 1.0)
     }
 
     /// Waits until `peer` is unreachable. It sends nothing, and never returns for a peer that is

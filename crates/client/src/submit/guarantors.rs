@@ -135,22 +135,11 @@ impl Client {
     }
 
     /// Returns the guarantors of `core` in `slot`: the reachable ones first, among those the recently
-    /// slow ones last, and otherwise the nearest first.
+    /// slow ones last, and otherwise the nearest first. The bundle and the receipt both pass the lead.
     pub(super) async fn fetch_guarantors(
         &self,
         core: CoreIndex,
         slot: Slot,
-    ) -> Result<Vec<Guarantor>, Error> {
-        self.rank_guarantors(core, slot, 0).await
-    }
-
-    /// The bundle and the receipt both pass the lead, so its distance is a round trip, plus the time
-    /// that a slow path adds to `upload_len` bytes.
-    async fn rank_guarantors(
-        &self,
-        core: CoreIndex,
-        slot: Slot,
-        upload_len: usize,
     ) -> Result<Vec<Guarantor>, Error> {
         self.check_core(core)?;
         let epoch = self.fetch_epoch(self.parameters().get_epoch_index(slot)).await?;
@@ -160,12 +149,10 @@ impl Client {
         self.shuffle(&mut guarantors);
         guarantors.sort_by_cached_key(|guarantor| {
             let round_trip_time = self.get_round_trip_time(guarantor).unwrap_or(UNKNOWN_ROUND_TRIP);
-            let path_delay =
-                self.endpoint.estimate_path_delay(&guarantor.validator.to_peer().id, upload_len);
             (
                 self.is_unreachable(guarantor),
                 self.slow_guarantors.get_time(&guarantor.validator.ed25519),
-                (round_trip_time + path_delay).as_millis() / ROUND_TRIP_RESOLUTION.as_millis(),
+                round_trip_time.as_millis() / ROUND_TRIP_RESOLUTION.as_millis(),
             )
         });
         Ok(guarantors)
@@ -177,10 +164,9 @@ impl Client {
         &self,
         core: CoreIndex,
         slot: Slot,
-        upload_len: usize,
         observer: &Observer<'_>,
     ) -> Result<Vec<Guarantor>, Error> {
-        let guarantors = self.rank_guarantors(core, slot, upload_len).await?;
+        let guarantors = self.fetch_guarantors(core, slot).await?;
         if guarantors.iter().any(|guarantor| self.get_round_trip_time(guarantor).is_some()) {
             return Ok(guarantors);
         }

@@ -105,9 +105,8 @@ impl<'a> Submission<'a> {
         if slot >= window.end {
             return Ok(Ending::WindowClosed);
         }
-        let group =
-            client.fetch_leads(core, slot, self.package.upload_len(), self.observer).await?;
-        let start_time = Instant::now();
+        let (group, start_time) =
+            (client.fetch_leads(core, slot, self.observer).await?, Instant::now());
         let mut nearest_round_trip =
             client.measure_nearest_round_trip(group[1..].into()).boxed().fuse();
         let mut active_core = self.observer.watch_active_core();

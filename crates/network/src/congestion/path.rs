@@ -117,14 +117,6 @@ impl Path {
         Some(feedback)
     }
 
-    /// Returns the bytes per second at which a transfer would start, if loss has limited the path.
-    pub fn estimate_rate(&self, now: Instant) -> Option<f64> {
-        let state = self.0.state.lock();
-        let create_burst =
-            || state.burst.create_successor(state.link_rate, state.get_window_seconds(), now);
-        if state.burst.has_ended(now) { create_burst().path_rate } else { state.rate }
-    }
-
     pub fn get_latest_rtt(&self) -> Duration {
         self.0.state.lock().latest_rtt
     }

@@ -205,13 +205,6 @@ impl Engine {
         self.peers.get(&id.0).map(Peer::get_state).unwrap_or_default()
     }
 
-    /// Returns the link's rate divided by that of the path to `id`, which is 1 for an unknown path.
-    pub fn estimate_slowdown(&self, id: &PeerId) -> f64 {
-        let key = self.peers.get(&id.0).and_then(|peer| peer.connection);
-        let path_rate = key.and_then(|key| self.connections[key].path.estimate_rate(get_now()));
-        path_rate.map_or(1.0, |path_rate| self.uplink.get_link_rate() / path_rate)
-    }
-
     pub(super) fn is_validator(&self, id: &PeerId) -> bool {
         self.peers.get(&id.0).is_some_and(|peer| peer.is_validator)
     }

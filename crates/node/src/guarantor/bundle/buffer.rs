@@ -2,7 +2,7 @@
 //!
 //! They are forwarded in the order of their arrival, so that a hop stays busy while the one before it
 //! retransmits. An *offset* is a byte's index in the bundle, and a *position* its index in that order.
-//! The middle of a chain has the order of its lead.
+//! Every guarantor that reads a share gets the lead's order.
 
 use std::ops::Range;
 
@@ -47,9 +47,7 @@ pub struct BundleWriter<'a> {
 pub struct BundleReader {
     content: watch::Receiver<Content>,
     /// The position of the next byte to read.
-    position: usize,
-    /// Earlier positions, which are read backwards whenever no later byte is waiting.
-    skipped: Range<usize>,
+    pub position: usize,
     /// The reader ends at this position, or with the bundle.
     pub max_end: usize,
 }
@@ -69,34 +67,19 @@ impl Content {
         }
     }
 
-    /// Returns whether the byte at `position` can be read, or will never exist.
-    fn is_readable(&self, position: usize) -> bool {
-        match self.stage {
-            Stage::Arriving(_) => position < self.len,
-            Stage::Verifying => false,
-            Stage::Verified(_) => true,
-        }
-    }
-
     fn record_arrival(&mut self, offsets: Range<usize>) {
-        if self.find_run(self.len).1 != offsets.start {
+        if self.find_offsets(self.len).start != offsets.start {
             self.runs.push((self.len, offsets.start));
         }
         self.len += offsets.len();
     }
 
-    /// Returns the positions of the run that has `position`, and the offset of `position`.
-    fn find_run(&self, position: usize) -> (Range<usize>, usize) {
+    /// Returns the offsets from `position`, which is at most `len`, to the end of its run.
+    fn find_offsets(&self, position: usize) -> Range<usize> {
         let next_index = self.runs.partition_point(|&(start, _)| start <= position);
         let (start, offset) = self.runs[next_index - 1];
         let end = self.runs.get(next_index).map_or(self.len, |&(end, _)| end);
-        (start..end, offset + (position - start))
-    }
-
-    /// Returns the bytes at `positions`, which are in one run, behind their offset.
-    fn encode_part(&self, positions: Range<usize>) -> Bytes {
-        let (_, offset) = self.find_run(positions.start);
-        [&(offset as u32).to_le_bytes(), &self.bytes()[offset..][..positions.len()]].concat().into()
+        offset + (position - start)..offset + (end - start)
     }
 }
 
@@ -110,7 +93,7 @@ impl<'a> BundleWriter<'a> {
     /// Returns a reader of the bytes between the package and `max_end`.
     pub fn subscribe(&self, max_end: usize) -> BundleReader {
         let position = self.job.package.encoded().len();
-        BundleReader { content: self.content.subscribe(), position, skipped: 0..0, max_end }
+        BundleReader { content: self.content.subscribe(), position, max_end }
     }
 
     /// Returns the number of bytes that have arrived.
@@ -118,23 +101,23 @@ impl<'a> BundleWriter<'a> {
         self.content.borrow().len
     }
 
-    /// Writes `bytes` at `offset`, as far as they are missing.
-    pub fn insert(&self, offset: usize, bytes: &[u8]) -> Result<(), Reason> {
+    /// Writes `bytes` at `offset`, and returns whether any of them were missing.
+    pub fn insert(&self, offset: usize, bytes: &[u8]) -> Result<bool, Reason> {
         if offset.saturating_add(bytes.len()) > self.max_len
             || self.content.borrow().runs.len() > MAX_RUN_COUNT
         {
             return Err(Reason::Oversize);
         }
-        self.content.send_modify(|content| {
-            if let Stage::Arriving(prefix) = &mut content.stage {
-                let new_ranges = prefix.insert(offset, bytes);
-                new_ranges.into_iter().for_each(|range| content.record_arrival(range));
-            }
+        let has_new_bytes = self.content.send_if_modified(|content| {
+            let Stage::Arriving(prefix) = &mut content.stage else { return false };
+            let ranges = prefix.insert(offset, bytes);
+            ranges.iter().for_each(|range| content.record_arrival(range.clone()));
+            !ranges.is_empty()
         });
         let len = self.len();
         self.job
             .update_reception(|reception| reception.received_len = reception.received_len.max(len));
-        Ok(())
+        Ok(has_new_bytes)
     }
 
     /// Appends the next `len` bytes of the message that `receiver` is reading, which end it.
@@ -154,23 +137,25 @@ impl<'a> BundleWriter<'a> {
         Ok(())
     }
 
-    /// Inserts a message from [`BundleReader::read_part`].
-    pub fn insert_part(&self, mut part: Bytes) -> Result<(), Reason> {
+    /// Inserts the next message of a stream of parts. Returns whether it had missing bytes, or `None`
+    /// at the end of the stream.
+    pub async fn receive_part(
+        &self,
+        receiver: &mut ReceiveHalf,
+    ) -> Result<Option<bool>, RequestError> {
+        Ok(receive_part(receiver).await?.map(|part| self.insert_part(part)).transpose()?)
+    }
+
+    /// Inserts a message from [`BundleReader::read_part`], and returns whether it had missing bytes.
+    pub fn insert_part(&self, mut part: Bytes) -> Result<bool, Reason> {
         let offset = part.try_get_u32_le().map_err(|_| Reason::Malformed)?;
         self.insert(offset as usize, &part)
     }
 
     /// Inserts all parts of a stream.
     pub async fn receive_parts(&self, receiver: &mut ReceiveHalf) -> Result<(), RequestError> {
-        while let Some(part) = receive_part(receiver).await? {
-            self.insert_part(part)?;
-        }
+        while self.receive_part(receiver).await?.is_some() {}
         Ok(())
-    }
-
-    /// Returns once `max_len` bytes have arrived.
-    pub async fn wait_until_full(&self) {
-        drop(self.content.subscribe().wait_for(|content| content.len == self.max_len).await);
     }
 
     /// Checks the extrinsics, and lets `complete` turn the bytes into the bundle.
@@ -204,8 +189,11 @@ impl BundleReader {
     /// Returns a reader of all that follows the package in `bundle`.
     pub fn from_bundle(bundle: &VerifiedBundle) -> Self {
         let (_, content) = watch::channel(Content::new(Stage::Verified(bundle.encoded().clone())));
-        let (position, max_end) = (bundle.package().encoded().len(), bundle.encoded().len());
-        Self { content, position, skipped: 0..0, max_end }
+        Self {
+            content,
+            position: bundle.package().encoded().len(),
+            max_end: bundle.encoded().len(),
+        }
     }
 
     /// Returns whether the source has yet to deliver bytes before `max_end`.
@@ -224,46 +212,44 @@ impl BundleReader {
         Bytes::copy_from_slice(&self.content.borrow().bytes()[offsets])
     }
 
-    /// Returns a reader of the bytes from `position` on, which starts with the newest. A second
-    /// stream of the same bytes in their order then duplicates none of them until the two meet.
-    pub fn start_with_newest(&self, position: usize) -> Self {
-        let skipped = position..self.content.borrow().len.min(self.max_end).max(position);
-        Self { position: skipped.end, skipped, ..self.clone() }
-    }
-
     /// Returns the next bytes behind their offset, or `None` after the last. Fails if the source was
     /// abandoned.
     pub async fn read_part(&mut self) -> Result<Option<Bytes>, Reason> {
-        let (position, has_skipped) = (self.position, !self.skipped.is_empty());
-        if position >= self.max_end && !has_skipped {
-            return Ok(None);
-        }
-        let is_ready =
-            |content: &Content| content.is_readable(if has_skipped { 0 } else { position });
-        let content = self.content.wait_for(is_ready).await.map_err(|_| Reason::Timeout)?;
-        let positions = if position < content.len.min(self.max_end) {
-            let (run, _) = content.find_run(position);
-            self.position = run.end.min(self.max_end).min(position + PART_LEN);
-            position..self.position
-        } else if has_skipped {
-            let Range { start, end } = self.skipped;
-            let (run, _) = content.find_run(end - 1);
-            self.skipped.end = run.start.max(start).max(end.saturating_sub(PART_LEN));
-            self.skipped.end..end
-        } else {
-            return Ok(None);
-        };
-        Ok(Some(content.encode_part(positions)))
+        self.advance(|content, positions| {
+            let offsets = content.find_offsets(positions.start);
+            let len = offsets.len().min(positions.len()).min(PART_LEN);
+            let bytes = &content.bytes()[offsets.start..][..len];
+            (len, [&(offsets.start as u32).to_le_bytes(), bytes].concat().into())
+        })
+        .await
     }
 
     /// As [`Self::read_part`], but skips all bytes that have arrived, and returns the new position.
     pub async fn skip_arrived(&mut self) -> Result<Option<usize>, Reason> {
-        let position = self.position;
-        if position < self.max_end {
-            let content = self.content.wait_for(|content| content.is_readable(position)).await;
-            self.position = content.map_err(|_| Reason::Timeout)?.len.min(self.max_end);
+        self.advance(|_, positions| (positions.len(), positions.end)).await
+    }
+
+    /// Waits for unread bytes. `read` gets their positions, and returns how many it has consumed.
+    async fn advance<T>(
+        &mut self,
+        read: impl FnOnce(&Content, Range<usize>) -> (usize, T),
+    ) -> Result<Option<T>, Reason> {
+        let start = self.position;
+        if start >= self.max_end {
+            return Ok(None);
         }
-        Ok((position < self.position).then_some(self.position))
+        let is_ready = |content: &Content| match content.stage {
+            Stage::Arriving(_) => content.len > start,
+            Stage::Verifying => false,
+            Stage::Verified(_) => true,
+        };
+        let content = self.content.wait_for(is_ready).await.map_err(|_| Reason::Timeout)?;
+        if start >= content.len {
+            return Ok(None);
+        }
+        let (len, output) = read(&content, start..content.len.min(self.max_end));
+        self.position += len;
+        Ok(Some(output))
     }
 }
 

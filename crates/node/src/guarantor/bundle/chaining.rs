@@ -3,17 +3,16 @@
 //! Two copies would occupy the lead's uplink twice as long as the builder's upload. So the middle of
 //! the chain forwards the parts as they arrive, and the end hears from the lead only how many bytes
 //! exist. If the middle does not keep up with those, the end asks the lead for what it still lacks.
-//! The lead sends that newest first, so the two paths add up instead of racing.
 
-use std::{future::pending, pin::pin, sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{CANCELLED, ReceiveHalf, SendHalf, TrafficClass};
 use coreguard_protocol::{Reason, ValIndex, codec, messages::kind};
 use coreguard_request::{methods::ResumeShare, start_call};
-use futures::future::{Either, select};
+use futures::FutureExt;
 use tokio::{
-    sync::{Mutex, mpsc, watch},
+    sync::{Mutex, mpsc},
     time::{sleep, timeout_at},
 };
 
@@ -31,6 +30,8 @@ use crate::{
 /// While the upload lasts, a second copy takes the lead's uplink from the middle of the chain. So
 /// the middle is bypassed only if it forwards less than the upload's rate divided by this.
 const MAX_CHAIN_SLOWDOWN: usize = 3;
+/// If this many parts from the lead do not overtake the chain, the middle is not the bottleneck.
+const MAX_PROBED_PART_COUNT: usize = 8;
 
 /// The parts that the middle of a chain forwards, and `None` after the last.
 pub type ChainedParts = mpsc::Receiver<Option<Bytes>>;
@@ -104,10 +105,10 @@ impl BundleTransfer {
             job.assembly.direct_readers.lock().get(&receiver).and_then(|weak| weak.upgrade());
         let direct = direct.ok_or(Reason::NotFound)?;
         let send = async {
-            let reader = direct.lock().await;
+            let mut reader = direct.lock().await;
+            reader.position = position;
             // It passes the share to the middle, which may read everything and forward nothing.
-            self.send_parts(sender, reader.start_with_newest(position), TrafficClass::Critical)
-                .await
+            self.send_parts(sender, reader.clone(), TrafficClass::Critical).await
         };
         timeout_at(job.release_deadline, send).await?
     }
@@ -121,30 +122,36 @@ impl BundleTransfer {
         lens: &mut ReceiveHalf,
     ) -> Result<(), RequestError> {
         let (middle, start_len) = (get_third(job, lead), writer.len());
-        let round_trips = [lead, middle].map(|index| self.get_round_trip(job, index));
-        let mut chained = pin!(receive_from_middle(job, middle, writer));
-        let receive_all = async {
-            let has_failed = tokio::select! {
-                biased;
-                result = &mut chained => if result.is_ok() { return Ok(()) } else { true },
-                () = wait_for_lag(writer, lens, round_trips) => false,
-            };
-            let direct = self.receive_from_lead(job, lead, writer);
-            if has_failed {
-                return direct.await;
-            }
-            match select(pin!(direct), chained).await {
-                // The lead may have died after it sent everything to the middle.
-                Either::Left((Err(_), chained)) if writer.len() > start_len => Ok(chained.await?),
-                Either::Left((result, _)) => result,
-                Either::Right((Ok(()), _)) => Ok(()),
-                Either::Right((Err(_), direct)) => direct.await,
+        let mut chained = Box::pin(receive_from_middle(job, middle, writer));
+        // Covers the detour, and a retransmission on each of its hops.
+        let mut interval = CHAIN_CHECK_INTERVAL
+            + 2 * (self.get_round_trip(job, lead) + self.get_round_trip(job, middle));
+        let overtake = async {
+            loop {
+                wait_for_lag(writer, lens, interval).await;
+                interval *= 2;
+                let mut direct = self.resume_share(job, lead, writer.len()).await?;
+                for _ in 0..MAX_PROBED_PART_COUNT {
+                    if writer.receive_part(&mut direct).await? != Some(false) {
+                        return Ok::<_, RequestError>(direct);
+                    }
+                }
             }
         };
-        tokio::select! {
+        let overtaken = tokio::select! {
             biased;
-            result = receive_all => result,
-            () = writer.wait_until_full() => Ok(()),
+            result = &mut chained => if result.is_ok() { return Ok(()) } else { None },
+            result = overtake => Some(result),
+        };
+        match overtaken {
+            None => self.receive_from_lead(job, lead, writer).await,
+            Some(Ok(mut direct)) => {
+                drop(chained);
+                writer.receive_parts(&mut direct).await
+            }
+            // The lead may have died after it sent everything to the middle.
+            Some(Err(_)) if writer.len() > start_len => Ok(chained.await?),
+            Some(Err(error)) => Err(error),
         }
     }
 
@@ -155,12 +162,21 @@ impl BundleTransfer {
         lead: ValIndex,
         writer: &BundleWriter<'_>,
     ) -> Result<(), RequestError> {
-        let (peer, position) = (job.assignment.get_peer(lead), writer.len() as u32);
+        writer.receive_parts(&mut self.resume_share(job, lead, writer.len()).await?).await
+    }
+
+    async fn resume_share(
+        &self,
+        job: &Job,
+        lead: ValIndex,
+        position: usize,
+    ) -> Result<ReceiveHalf, RequestError> {
         tracing::debug!(lead, position, "asking the lead for the rest of a chained share");
-        let request = (job.package.hash(), position);
+        let (peer, request) =
+            (job.assignment.get_peer(lead), (job.package.hash(), position as u32));
         let replies =
             start_call::<ResumeShare>(&self.endpoint, &peer, TrafficClass::Critical, &request);
-        writer.receive_parts(&mut replies.await?.into_receiver()).await
+        Ok(replies.await?.into_receiver())
     }
 }
 
@@ -198,51 +214,18 @@ async fn receive_from_middle(
     Ok(())
 }
 
-/// Returns when `writer` lags the lengths on `lens` so far that the lead would fill it sooner.
-async fn wait_for_lag(
-    writer: &BundleWriter<'_>,
-    lens: &mut ReceiveHalf,
-    [lead_round_trip, middle_round_trip]: [Duration; 2],
-) {
-    let announced_len = watch::Sender::new(writer.len());
-    let receive_lens = async {
-        while let Ok(message) = lens.receive(size_of::<u32>()).await
-            && let Ok(len) = codec::decode::<u32>(&message)
-        {
-            announced_len.send_replace(len as usize);
-        }
+/// Returns when `writer` lags the lengths on `lens` by `interval`, and is falling behind quickly or
+/// the lead's upload has ended. A slow builder causes neither.
+async fn wait_for_lag(writer: &BundleWriter<'_>, lens: &mut ReceiveHalf, interval: Duration) {
+    let mut receive_len = async || {
+        let message = lens.receive(size_of::<u32>()).await.ok()?;
+        Some(codec::decode::<u32>(&message).ok()? as usize)
     };
-    // Covers the detour, and a retransmission on each of its hops.
-    let interval = CHAIN_CHECK_INTERVAL + 2 * (lead_round_trip + middle_round_trip);
-    tokio::select! {
-        biased;
-        () = wait_for_slowdown(writer, announced_len.subscribe(), interval) => return,
-        () = receive_lens => {}
-    }
-    // The upload has ended, so the lead's uplink is idle unless the middle has a backlog there. The
-    // detour takes at most a round trip to the middle.
-    sleep(middle_round_trip).await;
-    loop {
-        let previous_len = writer.len();
-        sleep(CHAIN_CHECK_INTERVAL).await;
-        let growth = (writer.len() - previous_len) as f64;
-        let missing_len = announced_len.borrow().saturating_sub(writer.len()) as f64;
-        if missing_len >= growth * (1.0 + lead_round_trip.div_duration_f64(CHAIN_CHECK_INTERVAL)) {
-            return;
-        }
-    }
-}
-
-/// Returns when `writer` lags `announced_lens` by `interval`, and is falling behind quickly. A slow
-/// builder causes neither.
-async fn wait_for_slowdown(
-    writer: &BundleWriter<'_>,
-    mut announced_lens: watch::Receiver<usize>,
-    interval: Duration,
-) {
     let mut previous_len = writer.len();
-    while announced_lens.changed().await.is_ok() {
-        let announced_len = *announced_lens.borrow_and_update();
+    while let Some(mut announced_len) = receive_len().await {
+        while let Some(Some(len)) = receive_len().now_or_never() {
+            announced_len = len;
+        }
         let min_growth = announced_len.saturating_sub(previous_len) / MAX_CHAIN_SLOWDOWN;
         let min_len = announced_len.min(writer.len() + min_growth);
         sleep(interval).await;
@@ -251,6 +234,7 @@ async fn wait_for_slowdown(
         }
         previous_len = announced_len;
     }
+    sleep(interval).await;
 }
 
 /// Returns the co-guarantor that is not `lead`.

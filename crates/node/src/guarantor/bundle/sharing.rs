@@ -42,11 +42,11 @@ impl BundleTransfer {
     /// Sends the package and the bytes of `reader` to both co-guarantors, in the background.
     pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, reader: BundleReader) {
         let mut co_guarantors = job.assignment.get_co_guarantors();
-        // The first to have the bundle is the middle of the chain.
-        co_guarantors.sort_by_cached_key(|&index| {
-            let id = job.assignment.get_peer(index).id;
-            let delay = self.endpoint.estimate_path_delay(&id, reader.max_end);
-            self.endpoint.get_peer_state(&id).rtt.map_or(Duration::MAX, |rtt| rtt / 2 + delay)
+        co_guarantors.sort_by_key(|&index| {
+            self.endpoint
+                .get_peer_state(&job.assignment.get_peer(index).id)
+                .rtt
+                .unwrap_or(Duration::MAX)
         });
         let is_chained =
             is_long(&reader) && co_guarantors.iter().all(|&index| self.is_reachable(job, index));
