@@ -14,7 +14,8 @@ pub struct ImportBuffer {
     /// In bundle order.
     ids: Vec<SegmentId>,
     entries: BTreeMap<SegmentId, Entry>,
-    missing_count: usize,
+    /// The distinct imports that have been inserted, in that order.
+    inserted_ids: Vec<SegmentId>,
     /// Empty once `bundle` has the segments.
     segments: BytesMut,
     bundle: Option<VerifiedBundle>,
@@ -51,8 +52,8 @@ impl ImportBuffer {
         for (position, &id) in ids.iter().enumerate() {
             entries.entry(id).or_default().positions.push(position);
         }
-        let missing_count = entries.len();
-        Ok(Self { package, mappings, ids, entries, missing_count, segments, bundle: None })
+        let inserted_ids = Vec::with_capacity(entries.len());
+        Ok(Self { package, mappings, ids, entries, inserted_ids, segments, bundle: None })
     }
 
     /// Returns the distinct imports in ascending order.
@@ -62,7 +63,12 @@ impl ImportBuffer {
 
     /// Returns the number of distinct imports that have not been inserted.
     pub fn missing_count(&self) -> usize {
-        self.missing_count
+        self.entries.len() - self.inserted_ids.len()
+    }
+
+    /// Returns the distinct imports that have been inserted, in that order.
+    pub fn inserted_ids(&self) -> &[SegmentId] {
+        &self.inserted_ids
     }
 
     /// Returns whether segment `id` has been inserted.
@@ -82,7 +88,7 @@ impl ImportBuffer {
             self.segments[range].copy_from_slice(segment.data());
         }
         *proof = Some(segment.proof().encode());
-        self.missing_count -= 1;
+        self.inserted_ids.push(segment.id());
     }
 
     /// Returns the segments `ids` and their proofs as in a CE 148 reply, if it has all of them.
