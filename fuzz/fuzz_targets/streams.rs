@@ -83,10 +83,9 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ),
         (
             &[kind::SHARE_PACKAGE],
-            &[&(core, [0_u8; 3]).encode(), &package.signed.encoded, &part],
+            &[&(core, [0_u8; 2]).encode(), &package.signed.encoded, &part],
         ),
         (&[kind::FORWARD_SHARE], &[&package_hash, &part]),
-        (&[kind::FORWARD_IMPORTS], &[&package_hash, &vec![(guarantee.segments_root(), 1_u16)].encode(), b"segment", b"proof"]),
         (&[kind::RESUME_SHARE], &[&(package.hash(), 0_u32).encode()]),
         (
             &[kind::COPY_IMPORTS],

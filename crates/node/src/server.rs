@@ -124,9 +124,6 @@ impl Server {
             kind::SHARE_BUNDLE => (Validators, guarantor.handle_bundle_share(request).boxed()),
             kind::SHARE_PACKAGE => (Validators, guarantor.handle_package_share(request).boxed()),
             kind::FORWARD_SHARE => (Validators, guarantor.handle_forwarded_share(request).boxed()),
-            kind::FORWARD_IMPORTS => {
-                (Validators, guarantor.handle_forwarded_imports(request).boxed())
-            }
             kind::UPDATE_GROUP => (Validators, guarantor.handle_group_updates(request).boxed()),
 
             kind::PUSH_SHARD => (Validators, assurer.handle_push(request).boxed()),

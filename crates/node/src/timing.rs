@@ -24,9 +24,6 @@ pub const STRIPE_OVERLAP: Duration = Duration::from_millis(15);
 /// No copy of imports is abandoned for a shorter lag, which a wait for the CPU or the queues of two
 /// busy links can cause.
 pub const MIN_COPY_LAG: Duration = Duration::from_millis(50);
-/// Beyond `MIN_COPY_LAG`, how long a lead may need for its first imports. It covers a holder in a
-/// neighbouring region.
-pub const FORWARDED_IMPORTS_DELAY: Duration = Duration::from_millis(60);
 
 // Distribution
 

@@ -14,8 +14,7 @@ pub struct ImportBuffer {
     /// In bundle order.
     ids: Vec<SegmentId>,
     entries: BTreeMap<SegmentId, Entry>,
-    /// The distinct imports that have been inserted, in that order.
-    inserted_ids: Vec<SegmentId>,
+    missing_count: usize,
     /// Empty once `bundle` has the segments.
     segments: BytesMut,
     bundle: Option<VerifiedBundle>,
@@ -52,8 +51,8 @@ impl ImportBuffer {
         for (position, &id) in ids.iter().enumerate() {
             entries.entry(id).or_default().positions.push(position);
         }
-        let inserted_ids = Vec::with_capacity(entries.len());
-        Ok(Self { package, mappings, ids, entries, inserted_ids, segments, bundle: None })
+        let missing_count = entries.len();
+        Ok(Self { package, mappings, ids, entries, missing_count, segments, bundle: None })
     }
 
     /// Returns the distinct imports in ascending order.
@@ -63,12 +62,7 @@ impl ImportBuffer {
 
     /// Returns the number of distinct imports that have not been inserted.
     pub fn missing_count(&self) -> usize {
-        self.entries.len() - self.inserted_ids.len()
-    }
-
-    /// Returns the distinct imports that have been inserted, in that order.
-    pub fn inserted_ids(&self) -> &[SegmentId] {
-        &self.inserted_ids
+        self.missing_count
     }
 
     /// Returns whether segment `id` has been inserted.
@@ -88,7 +82,7 @@ impl ImportBuffer {
             self.segments[range].copy_from_slice(segment.data());
         }
         *proof = Some(segment.proof().encode());
-        self.inserted_ids.push(segment.id());
+        self.missing_count -= 1;
     }
 
     /// Returns the segments `ids` and their proofs as in a CE 148 reply, if it has all of them.

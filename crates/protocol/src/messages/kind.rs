@@ -110,9 +110,6 @@ pub const FORWARD_SHARE: u8 = 245;
 /// `-> Work-Package Hash ++ len++[Segments-Root ++ Segment Index]`, between co-guarantors. The reply
 /// is that of [`GET_SEGMENTS`], once the acceptor has fetched those imports of the package.
 pub const COPY_IMPORTS: u8 = 246;
-/// `-> Work-Package Hash`, then repeatedly `-> len++[Segments-Root ++ Segment Index]` and the two
-/// messages of a [`GET_SEGMENTS`] reply, from one guarantor of a chain to the next.
-pub const FORWARD_IMPORTS: u8 = 237;
 
 /// `-> FIN`, `<- ProcessInfo`.
 pub const GET_PROCESS_INFO: u8 = 249;

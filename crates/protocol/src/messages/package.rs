@@ -21,7 +21,7 @@ pub const MAX_BATCHED_SHARDS: usize = 256;
 /// A bound on the reply to CE 213.
 pub const MAX_BATCH_REPLY_LEN: usize = MAX_BATCHED_SHARDS * 100;
 
-/// The most segments in one CE 246 request or CE 237 batch.
+/// The most segments in one CE 246 request.
 pub const MAX_COPIED_IMPORTS: usize = 64;
 
 /// The length of that request.
@@ -103,8 +103,6 @@ pub struct SharePlan {
     pub route: ShareRoute,
     /// Whether those bytes are the whole bundle. Otherwise they end with the extrinsics.
     pub has_imports: bool,
-    /// The acceptor's position in a chain of imports (CE 237). With `Direct`, it fetches them itself.
-    pub import_route: ShareRoute,
 }
 
 /// What follows the package in CE 244.

@@ -238,7 +238,7 @@ async fn wait_for_lag(writer: &BundleWriter<'_>, lens: &mut ReceiveHalf, interva
 }
 
 /// Returns the co-guarantor that is not `lead`.
-pub fn get_third(job: &Job, lead: ValIndex) -> ValIndex {
+fn get_third(job: &Job, lead: ValIndex) -> ValIndex {
     let [first, second] = job.assignment.get_co_guarantors();
     if first == lead { second } else { first }
 }

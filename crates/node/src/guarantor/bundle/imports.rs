@@ -7,7 +7,6 @@ use coreguard_protocol::{
     BundlePrefix, ImportBuffer, ImportRegion, ProvenSegment, Reason, SegmentId, VerifiedBundle,
 };
 use coreguard_request::methods::CopyImports;
-use coreguard_runtime::{Pool, run_blocking};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, join_all},
@@ -16,11 +15,10 @@ use tokio::{
     sync::{SetOnce, watch},
     time::timeout,
 };
-use tokio_util::sync::CancellationToken;
 
 use super::{
-    BundleTransfer, import_chain::ImportChain, resolution::ResolvedImports,
-    sharing::wait_until_supplied, stripes::StripedFetch,
+    BundleTransfer, resolution::ResolvedImports, sharing::wait_until_supplied,
+    stripes::StripedFetch,
 };
 use crate::{
     guarantor::handle::Job,
@@ -32,8 +30,6 @@ use crate::{
 pub struct Imports {
     /// Set once the imports are resolved.
     buffer: Arc<SetOnce<watch::Sender<ImportBuffer>>>,
-    /// Cancelled once no more segments are expected from a chain.
-    chain_end: CancellationToken,
     fetch: Shared<BoxFuture<'static, Result<(), Reason>>>,
 }
 
@@ -60,27 +56,23 @@ impl BundleTransfer {
         self: &Arc<Self>,
         job: &Arc<Job>,
         prefix: &mut BundlePrefix,
-        chain: ImportChain,
     ) -> Arc<Imports> {
         if let Some(imports) = job.assembly.imports.borrow().upgrade() {
             return imports;
         }
         let (region, buffer) = (ImportRegion::split_from(prefix), Arc::new(SetOnce::new()));
-        let chain_end = CancellationToken::new();
         let fetch = {
             let (transfer, job, shared_buffer) = (self.clone(), job.clone(), buffer.clone());
-            let (chain_end, guard) = (chain_end.clone(), chain_end.clone().drop_guard());
             async move {
-                let _guard = guard;
                 let resolved = ResolvedImports::resolve(&transfer, &job).await?;
                 let buffer =
                     watch::Sender::new(ImportBuffer::new(region, resolved.mappings.clone())?);
                 // Only this future sets it.
                 let _ = shared_buffer.set(buffer.clone());
-                StripedFetch::new(&transfer, &job, resolved, buffer).run(chain, chain_end).await
+                StripedFetch::new(&transfer, &job, resolved, buffer).run().await
             }
         };
-        let imports = Arc::new(Imports { buffer, chain_end, fetch: fetch.boxed().shared() });
+        let imports = Arc::new(Imports { buffer, fetch: fetch.boxed().shared() });
         job.assembly.imports.send_replace(Arc::downgrade(&imports));
         imports
     }
@@ -99,19 +91,6 @@ impl BundleTransfer {
         });
     }
 
-    /// Waits until the job's imports are resolved, and returns their buffer and `chain_end`.
-    pub(super) async fn find_import_buffer(
-        job: &Job,
-    ) -> Option<(watch::Sender<ImportBuffer>, CancellationToken)> {
-        let mut current = job.assembly.imports.subscribe();
-        let is_started = |imports: &Weak<Imports>| !imports.ptr_eq(&Weak::new());
-        let imports = current.wait_for(is_started).await.ok()?.upgrade()?;
-        // Holding `imports` would keep their fetch from ending with its last source.
-        let (buffer, chain_end) = (imports.buffer.clone(), imports.chain_end.clone());
-        drop(imports);
-        Some((buffer.wait().await.clone(), chain_end))
-    }
-
     /// Replies to a co-guarantor's `call` with the segments `ids`, once the job has them.
     pub(super) async fn send_imports(
         &self,
@@ -121,7 +100,10 @@ impl BundleTransfer {
     ) -> Result<(), RequestError> {
         let peer = call.request.peer;
         let build_reply = async {
-            let mut buffer = { Self::find_import_buffer(job).await?.0 }.subscribe();
+            let mut current = job.assembly.imports.subscribe();
+            let is_started = |imports: &Weak<Imports>| !imports.ptr_eq(&Weak::new());
+            let buffer = current.wait_for(is_started).await.ok()?.upgrade()?.buffer.clone();
+            let mut buffer = { buffer }.wait().await.subscribe();
             drop(buffer.wait_for(|buffer| ids.iter().all(|id| buffer.contains(id))).await.ok()?);
             let reply_len = ProvenSegment::get_max_reply_lens(ids.len()).iter().sum();
             let memory = self.memory.acquire(peer, reply_len).await;
@@ -131,13 +113,4 @@ impl BundleTransfer {
             timeout(MESSAGE_TIMEOUT, build_reply).await?.ok_or(Reason::NotFound)?;
         call.reply(&reply.map(Bytes::from).into()).await
     }
-}
-
-/// Returns the segments in the two messages of `reply`, which must prove exactly `ids`.
-pub async fn verify_segments(
-    ids: Vec<SegmentId>,
-    reply: (Bytes, Bytes),
-) -> Result<Vec<ProvenSegment>, Reason> {
-    let segments = run_blocking(Pool::Short, move || ProvenSegment::verify_reply(&ids, reply));
-    segments.await.ok_or(Reason::BadImportProof)
 }

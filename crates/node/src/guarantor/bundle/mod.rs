@@ -16,12 +16,10 @@
 //! | `resolution` | Matches the imports to guarantees |
 //! | `imports` | Holds the imported segments of a job |
 //! | `stripes` | Fetches them, together with the co-guarantors |
-//! | `import_chain` | Passes them along a group that is too spread out for stripes |
 
 mod buffer;
 mod chaining;
 mod forwarding;
-mod import_chain;
 mod imports;
 mod resolution;
 mod shares;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Mappings, Reason, SegmentId, SegmentTreeRoot, Slot, VerifiedGuarantee,
+    Mappings, Reason, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
     messages::{GuaranteeKey, MAX_GUARANTEES_PER_KEY},
 };
 use coreguard_recovery::SegmentSelection;
@@ -47,14 +47,6 @@ impl ResolvedImports {
         job.record(Milestone::Resolved);
         job.assembly.is_resolved.send_replace(true);
         Ok(resolved)
-    }
-
-    /// Returns the slot of the oldest guarantee that is the newest for its root.
-    pub fn find_oldest_slot(&self) -> Option<Slot> {
-        let find_newest = |guarantees: &Vec<VerifiedGuarantee>| {
-            guarantees.iter().map(VerifiedGuarantee::slot).max()
-        };
-        self.guarantees_by_root.values().filter_map(find_newest).min()
     }
 
     /// Groups `ids`, which are imports of the package, by their root.

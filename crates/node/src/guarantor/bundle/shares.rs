@@ -9,9 +9,7 @@ use coreguard_protocol::{
 };
 use tokio::time::timeout;
 
-use super::{
-    BundleTransfer, buffer::BundleWriter, import_chain::ImportChain, source::ImportOrigin,
-};
+use super::{BundleTransfer, buffer::BundleWriter, source::ImportOrigin};
 use crate::{Milestone, guarantor::handle::Job, request::RequestError, timing::MESSAGE_TIMEOUT};
 
 impl BundleTransfer {
@@ -43,12 +41,12 @@ impl BundleTransfer {
         self: &Arc<Self>,
         job: &Arc<Job>,
         lead: ValIndex,
-        SharePlan { route, has_imports, import_route, .. }: SharePlan,
+        SharePlan { route, has_imports, .. }: SharePlan,
         receiver: &mut ReceiveHalf,
     ) -> Result<(), RequestError> {
         let origin = match has_imports {
             true => ImportOrigin::Source { claimed_mappings: None },
-            false => ImportOrigin::Network(ImportChain::from_route(job, lead, import_route)),
+            false => ImportOrigin::Network,
         };
         let (writer, completion) = self.open_source(job, origin);
         let max_len = writer.max_len;

@@ -39,36 +39,27 @@ enum Body {
 }
 
 impl BundleTransfer {
-    /// Returns the middle and the end of a chain that starts here.
-    pub(super) fn rank_co_guarantors(&self, job: &Job) -> [ValIndex; 2] {
+    /// Sends the package and the bytes of `reader` to both co-guarantors, in the background.
+    pub(super) fn share(self: &Arc<Self>, job: &Arc<Job>, reader: BundleReader) {
         let mut co_guarantors = job.assignment.get_co_guarantors();
         co_guarantors.sort_by_key(|&index| {
-            let state = self.endpoint.get_peer_state(&job.assignment.get_peer(index).id);
-            state.rtt.unwrap_or(Duration::MAX)
+            self.endpoint
+                .get_peer_state(&job.assignment.get_peer(index).id)
+                .rtt
+                .unwrap_or(Duration::MAX)
         });
-        co_guarantors
-    }
-
-    /// Sends the package and the bytes of `reader` to both co-guarantors, in the background.
-    pub(super) fn share(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        reader: BundleReader,
-        has_import_chain: bool,
-    ) {
-        let co_guarantors = self.rank_co_guarantors(job);
         let is_chained =
             is_long(&reader) && co_guarantors.iter().all(|&index| self.is_reachable(job, index));
+        let routes = match is_chained {
+            true => [ShareRoute::ChainMiddle, ShareRoute::ChainEnd],
+            false => [ShareRoute::Direct; 2],
+        };
         // The shares of earlier uploads say nothing about this one, even if they have yet to fail.
         job.assembly.share_generation.fetch_add(1, Relaxed);
         job.update(JobState::clear_shares);
         let has_imports = reader.max_end > job.package.imports_offset();
-        let chain_routes = [ShareRoute::ChainMiddle, ShareRoute::ChainEnd];
-        for (receiver, chain_route) in co_guarantors.into_iter().zip(chain_routes) {
-            let [route, import_route] = [is_chained, has_import_chain]
-                .map(|is_chained| if is_chained { chain_route } else { ShareRoute::Direct });
-            let plan =
-                codec::encode(&SharePlan { core: job.core, route, has_imports, import_route });
+        for (receiver, route) in co_guarantors.into_iter().zip(routes) {
+            let plan = codec::encode(&SharePlan { core: job.core, route, has_imports });
             let messages = vec![plan, job.package.encoded().clone()];
             let to_body = if route == ShareRoute::ChainEnd { Body::Lens } else { Body::Parts };
             self.spawn_share(job, receiver, kind::SHARE_PACKAGE, messages, to_body(reader.clone()));

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use coreguard_protocol::{BundlePrefix, Mappings, PeerId, Reason, Refusal, VerifiedBundle};
 use tokio::time::sleep_until;
 
-use super::{
-    BundleTransfer, buffer::BundleWriter, import_chain::ImportChain, imports::Imports,
-    resolution::ResolvedImports,
-};
+use super::{BundleTransfer, buffer::BundleWriter, imports::Imports, resolution::ResolvedImports};
 use crate::{
     guarantor::{handle::Job, job::JobState},
     limits::MemoryPermit,
@@ -18,7 +15,7 @@ use crate::{
 /// Where the imports of one source come from.
 pub enum ImportOrigin {
     /// The source ends with the extrinsics, and this guarantor fetches the imports.
-    Network(ImportChain),
+    Network,
     /// The source is the whole bundle. `claimed_mappings` must equal this guarantor's own.
     Source { claimed_mappings: Option<Mappings> },
 }
@@ -89,10 +86,9 @@ impl BundleTransfer {
     ) -> (BundleWriter<'a>, impl Future<Output = Result<Completion, RequestError>>) {
         let mut prefix = BundlePrefix::new(job.package.clone());
         let (imports, claimed_mappings, max_len) = match origin {
-            ImportOrigin::Network(chain) => {
+            ImportOrigin::Network => {
                 let has_imports = job.package.import_count() > 0;
-                let imports =
-                    has_imports.then(|| self.get_or_start_imports(job, &mut prefix, chain));
+                let imports = has_imports.then(|| self.get_or_start_imports(job, &mut prefix));
                 (imports, None, job.package.imports_offset())
             }
             ImportOrigin::Source { claimed_mappings } => {

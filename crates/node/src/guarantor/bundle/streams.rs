@@ -90,16 +90,6 @@ impl Guarantor {
         BundleTransfer::receive_forwarded_parts(&job, middle, request).await
     }
 
-    /// Serves CE 237.
-    pub async fn handle_forwarded_imports(
-        &self,
-        request: &mut Request,
-    ) -> Result<(), RequestError> {
-        let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let (job, _) = self.jobs.find_shared_job(package_hash, request.peer).await?;
-        BundleTransfer::receive_forwarded_imports(&job, request).await
-    }
-
     /// Serves CE 202.
     pub async fn handle_share_resumption(
         &self,

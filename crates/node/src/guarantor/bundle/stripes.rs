@@ -6,37 +6,29 @@
 //! rate would overflow the downlink's queue. A guarantor downloads another's stripe too if that
 //! co-guarantor is distant or unreachable, or if the copy fails or lags.
 
-use std::{
-    collections::BTreeSet,
-    mem::replace,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem::replace, sync::OnceLock, time::Duration};
 
 use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{
-    ImportBuffer, ProvenSegment, Reason, Refusal, SEGMENT_LEN, SegmentId, SegmentTreeRoot, Slot,
-    ValIndex, messages::MAX_COPIED_IMPORTS,
+    ImportBuffer, ProvenSegment, Reason, Refusal, SEGMENT_LEN, SegmentId, ValIndex,
+    messages::MAX_COPIED_IMPORTS,
 };
 use coreguard_recovery::{FetchOptions, Source};
 use coreguard_request::{methods::CopyImports, start_call};
+use coreguard_runtime::{Pool, run_blocking};
 use futures::future::{try_join, try_join_all};
 use tokio::{
     sync::watch,
     task::yield_now,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
-use tokio_util::sync::CancellationToken;
 
-use super::{
-    BundleTransfer, import_chain::ImportChain, imports::verify_segments,
-    resolution::ResolvedImports,
-};
+use super::{BundleTransfer, resolution::ResolvedImports};
 use crate::{
     ImportPath, Milestone,
     guarantor::handle::Job,
     request::RequestError,
-    timing::{FORWARDED_IMPORTS_DELAY, MIN_COPY_LAG, STRIPE_OVERLAP},
+    timing::{MIN_COPY_LAG, STRIPE_OVERLAP},
 };
 
 /// Fewer imports occupy a link for under 20 ms, which does not repay the extra hop of a copy.
@@ -46,26 +38,11 @@ const MIN_STRIPED_IMPORTS_PER_ASSURER: usize = 3;
 /// The copies lag if the imports arrive at less than the link rate divided by this. Both co-guarantors may be
 /// copying from one uplink.
 const MAX_COPY_SLOWDOWN: u32 = 3;
-/// Older exports probably come from shards, which a chain could forward only after the whole fetch.
-const MAX_CHAINED_AGE_SLOTS: Slot = 16;
 
 impl BundleTransfer {
     pub(super) fn is_striped(&self, job: &Job) -> bool {
         job.package.import_count() >= MIN_STRIPED_IMPORT_COUNT
             && !self.is_imported_by_lead_alone(job)
-    }
-
-    /// A co-guarantor's stripe is available up to a round trip after the own one. That costs nothing
-    /// while the own stripe occupies the downlink.
-    pub(super) fn is_within_stripe_range(&self, job: &Job, index: ValIndex) -> bool {
-        let stripe_len = job.package.import_count() / job.assignment.group.len();
-        self.get_round_trip(job, index) < self.get_import_time(stripe_len)
-    }
-
-    /// Returns the time for which `segment_count` segments and their proofs occupy the link.
-    fn get_import_time(&self, segment_count: usize) -> Duration {
-        let len = ProvenSegment::get_max_reply_lens(segment_count).iter().sum();
-        get_transfer_time(len, self.endpoint.get_send_rate_mbit())
     }
 
     /// Returns whether a lead sends the imports in its shares, to save two fetches from all assurers.
@@ -79,7 +56,7 @@ impl BundleTransfer {
 /// Fills one `ImportBuffer`.
 pub struct StripedFetch<'a> {
     transfer: &'a BundleTransfer,
-    job: &'a Arc<Job>,
+    job: &'a Job,
     resolved: ResolvedImports,
     buffer: watch::Sender<ImportBuffer>,
     start: Instant,
@@ -96,7 +73,7 @@ struct Stripe {
 impl<'a> StripedFetch<'a> {
     pub fn new(
         transfer: &'a BundleTransfer,
-        job: &'a Arc<Job>,
+        job: &'a Job,
         resolved: ResolvedImports,
         buffer: watch::Sender<ImportBuffer>,
     ) -> Self {
@@ -110,84 +87,17 @@ impl<'a> StripedFetch<'a> {
         }
     }
 
-    /// `chain_end` is cancelled once no more segments are expected from `chain`.
-    pub async fn run(
-        self,
-        mut chain: ImportChain,
-        chain_end: CancellationToken,
-    ) -> Result<(), Reason> {
-        let min_slot = self.job.package.anchor_slot().saturating_sub(MAX_CHAINED_AGE_SLOTS);
-        if self.resolved.find_oldest_slot() < Some(min_slot) {
-            chain = ImportChain::default();
-        }
+    pub async fn run(self) -> Result<(), Reason> {
         let ids = self.buffer.borrow().list_ids();
         let mut cached_roots = BTreeSet::new();
         for ids in ids.chunk_by(|left, right| left.0 == right.0) {
             cached_roots.extend(self.find_cached(&ids[..1]).iter().map(|segment| segment.id().0));
         }
-        let (cached_ids, other_ids): (Vec<_>, Vec<_>) =
-            ids.iter().partition(|(root, _)| cached_roots.contains(root));
-        if let Some(next) = chain.next {
-            // The group has probably exported all of them itself.
-            let is_skipped = other_ids.is_empty();
-            self.transfer.spawn_import_forwarding(
-                self.job,
-                next,
-                self.buffer.subscribe(),
-                is_skipped,
-            );
-        }
-        let fetch_others = async {
-            match chain == ImportChain::default() {
-                true => self.fetch_stripes(&ids, &cached_roots).await,
-                false => self.fetch_through_chain(&other_ids, chain.previous, &chain_end).await,
-            }
-        };
-        tokio::try_join!(biased; fetch_others, self.copy_cached(&cached_ids))?;
-        self.job.record(Milestone::Imported);
-        Ok(())
-    }
-
-    /// Waits for `ids` from `previous`, and downloads those that it does not deliver in time.
-    async fn fetch_through_chain(
-        &self,
-        ids: &[SegmentId],
-        previous: Option<ValIndex>,
-        chain_end: &CancellationToken,
-    ) -> Result<(), Reason> {
-        let download_rest = async {
-            if let Some(previous) = previous {
-                let detour = self.transfer.get_round_trip(self.job, previous) / 2;
-                let lag = self.wait_until_lagging(FORWARDED_IMPORTS_DELAY + detour);
-                chain_end.run_until_cancelled(lag).await;
-                // Few segments may arrive twice. More would overflow the downlink's queue.
-                if self.transfer.get_import_time(self.buffer.borrow().missing_count())
-                    > MIN_COPY_LAG
-                {
-                    chain_end.cancel();
-                }
-            }
-            self.download(ids).await
-        };
-        let mut buffer = self.buffer.subscribe();
-        tokio::select! {
-            biased;
-            _ = buffer.wait_for(|buffer| buffer.missing_count() == 0) => Ok(()),
-            result = download_rest => result,
-        }
-    }
-
-    /// Fetches those of `ids`, which are all imports, whose roots are not in `cached_roots`.
-    async fn fetch_stripes(
-        &self,
-        ids: &[SegmentId],
-        cached_roots: &BTreeSet<SegmentTreeRoot>,
-    ) -> Result<(), Reason> {
-        let (mut own_ids, mut stripes) = (Vec::new(), Vec::new());
-        for (importer, ids) in self.cut_stripes(ids) {
-            let ids = Vec::from_iter(
-                ids.iter().copied().filter(|(root, _)| !cached_roots.contains(root)),
-            );
+        let (mut cached_ids, mut own_ids, mut stripes) = (Vec::new(), Vec::new(), Vec::new());
+        for (importer, ids) in self.cut_stripes(&ids) {
+            let (cached, ids): (Vec<_>, Vec<_>) =
+                ids.iter().partition(|(root, _)| cached_roots.contains(root));
+            cached_ids.extend(cached);
             match !ids.is_empty() && self.is_worth_copying(importer) {
                 true => stripes.push(Stripe { importer, ids }),
                 false => own_ids.extend(ids),
@@ -197,7 +107,14 @@ impl<'a> StripedFetch<'a> {
             let previous_ids = stripes[..index].last().map_or(&own_ids, |previous| &previous.ids);
             self.receive_stripe(previous_ids.len(), &stripes[index..])
         });
-        try_join(self.download(&own_ids), try_join_all(copies)).await.map(drop)
+        tokio::try_join!(
+            biased;
+            self.download(&own_ids),
+            try_join_all(copies),
+            self.copy_cached(&cached_ids),
+        )?;
+        self.job.record(Milestone::Imported);
+        Ok(())
     }
 
     /// Returns each guarantor's stripe. The own one is first, since the co-guarantors wait for it.
@@ -212,12 +129,15 @@ impl<'a> StripedFetch<'a> {
         stripes
     }
 
+    /// A co-guarantor's stripe is available up to a round trip after the own one. That costs nothing
+    /// while the own stripe occupies the downlink.
     fn is_worth_copying(&self, importer: ValIndex) -> bool {
         let Self { transfer, job, .. } = self;
         importer != job.assignment.own_index
             && transfer.is_striped(job)
             && transfer.is_reachable(job, importer)
-            && transfer.is_within_stripe_range(job, importer)
+            && transfer.get_round_trip(job, importer)
+                < self.get_transfer_time(job.package.import_count() / job.assignment.group.len())
     }
 
     /// Copies the first of `stripes`, or else downloads it. It follows `previous_count` segments.
@@ -229,9 +149,8 @@ impl<'a> StripedFetch<'a> {
         let Stripe { importer, ids } = &stripes[0];
         // The first requests leave a round trip before the previous segments have arrived.
         let round_trip = self.transfer.get_round_trip(self.job, *importer);
-        let in_flight_count = (round_trip + STRIPE_OVERLAP)
-            .div_duration_f64(self.transfer.get_import_time(1))
-            as usize;
+        let in_flight_count =
+            (round_trip + STRIPE_OVERLAP).div_duration_f64(self.get_transfer_time(1)) as usize;
         let max_missing_count = stripes.iter().map(|stripe| stripe.ids.len()).sum::<usize>()
             + in_flight_count.min(previous_count.saturating_sub(1));
         let wait_until_due = async || {
@@ -278,8 +197,7 @@ impl<'a> StripedFetch<'a> {
         let mut missing_count = buffer.borrow().missing_count();
         while timeout_at(deadline, buffer.changed()).await.is_ok() {
             let previous_count = replace(&mut missing_count, buffer.borrow().missing_count());
-            let earned =
-                self.transfer.get_import_time(previous_count - missing_count) * MAX_COPY_SLOWDOWN;
+            let earned = self.get_transfer_time(previous_count - missing_count) * MAX_COPY_SLOWDOWN;
             deadline = (deadline + earned).min(Instant::now() + max_lag);
         }
     }
@@ -324,7 +242,8 @@ impl<'a> StripedFetch<'a> {
         let replies =
             start_call::<CopyImports>(endpoint, &peer, TrafficClass::Critical, &request).await?;
         let reply = replies.receive_last(ids.len() * SEGMENT_LEN).await?;
-        self.insert(&verify_segments(ids, reply).await?);
+        let segments = run_blocking(Pool::Short, move || ProvenSegment::verify_reply(&ids, reply));
+        self.insert(&segments.await.ok_or(Reason::BadImportProof)?);
         Ok(())
     }
 
@@ -336,6 +255,11 @@ impl<'a> StripedFetch<'a> {
     fn list_missing(&self, ids: &[SegmentId]) -> Vec<SegmentId> {
         let buffer = self.buffer.borrow();
         ids.iter().copied().filter(|id| !buffer.contains(id)).collect()
+    }
+
+    fn get_transfer_time(&self, segment_count: usize) -> Duration {
+        let len = ProvenSegment::get_max_reply_lens(segment_count).iter().sum();
+        get_transfer_time(len, self.transfer.endpoint.get_send_rate_mbit())
     }
 
     fn get_options(&self) -> FetchOptions {

@@ -10,7 +10,6 @@ use tokio::time::timeout;
 use super::{
     BundleTransfer,
     buffer::{BundleReader, BundleWriter},
-    import_chain::ImportChain,
     source::ImportOrigin,
 };
 use crate::{
@@ -58,13 +57,9 @@ impl BundleTransfer {
         extrinsics: &Mutex<Option<BundleReader>>,
     ) -> Result<(), RequestError> {
         let has_imports = builder_mappings.is_some();
-        let chain = match is_only_source && !has_imports {
-            true => self.plan_import_chain(job),
-            false => ImportChain::default(),
-        };
         let origin = match has_imports {
             true => ImportOrigin::Source { claimed_mappings: builder_mappings },
-            false => ImportOrigin::Network(chain),
+            false => ImportOrigin::Network,
         };
         let (writer, completion) = self.open_source(job, origin);
         // Otherwise another source is being shared, and a second copy would compete for the links.
@@ -73,7 +68,7 @@ impl BundleTransfer {
                 true => job.package.max_bundle_len(),
                 false => writer.max_len,
             };
-            self.share(job, writer.subscribe(max_end), chain.next.is_some());
+            self.share(job, writer.subscribe(max_end));
         }
         *extrinsics.lock() = Some(writer.subscribe(job.package.imports_offset()));
         let messages = receive_messages(job, &writer, receiver, has_imports);
@@ -81,7 +76,7 @@ impl BundleTransfer {
         let bundle = completion.finish(writer).await?;
         self.retain_imports(job);
         if job.set_bundle(bundle.clone()) && !is_only_source {
-            self.share(job, BundleReader::from_bundle(&bundle), false);
+            self.share(job, BundleReader::from_bundle(&bundle));
         }
         Ok(())
     }
