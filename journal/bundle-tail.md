@@ -89,4 +89,4 @@ That package was due in the last slot, and its upload took 5 s. The other hosts 
 - **One ranged request in place of the chain and stripes.** Stripes save a fifth of the exporters' bytes and 100 ms of the tail, and a pull adds a trip to each hop.
 - **A lead chosen by the path through it.** On paper it saves 42 ms each way for 2% of the placements, and delays the third guarantor.
 - **Forwarding past a gap.** It would save up to a round trip for the third of the uploads that lose a burst on the VMs, and is the next thing to try.
-  It needs unordered reads, offsets in each part, and hashing behind them.
+  It needs unordered reads, offsets in each part, and hashing behind them. `bundle-paths.md` has the result.
