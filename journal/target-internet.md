@@ -72,5 +72,21 @@ and the lottery (about 300 ms in slots 1 and 2) are what 1,023 validators add, a
 
 ## `full-size` on the shared host
 `full-size.toml --slots 9` had a p99 of 997 ms at `ed3df63`, and 977 at `6912f48` directly afterwards, which has 590 on a steady host. The medians less refine were
-about 845 and 765, with 345 and 290 ms from the signature to the receipt. One pair on a slow host cannot show whether that difference is a regression, so it needs
-three alternating pairs on a steady one.
+about 845 and 765, with 345 and 290 ms from the signature to the receipt. One pair on a slow host cannot show whether that difference is a regression.
+
+Three alternating pairs on a tmpfs then showed no difference beyond the noise. Compilers ran beside them at idle priority.
+
+| Milliseconds less refine | `6912f48` | `ed3df63` |
+|---|---|---|
+| `full-size --slots 9 --slot-ms 3000`: p99 | 617, 698, 584 | 696, 830, 577 |
+| Its slowest packages: refine's extra CPU time and wait | 154, 265, 114 | 201, 362, 111 |
+| Its median `data` package: bundle transfer; signature to receipt | 217, 225, 221; 165, 185, 181 | 258, 232, 240; 173, 168, 167 |
+| Its median `imports` package: the same | 254, 269, 258; 159, 151, 165 | 242, 230, 248; 184, 174, 154 |
+| `fast-links --slots 12 --slot-ms 1500`: p99 | 152, 167, 171 | 181, 186, 170 |
+| Its median for `data` | 140, 143, 142 | 118, 146, 146 |
+
+The p99 of `full-size` follows the speed of refine on that host. About 20 ms moved from `imports` to `data`, as the removal of CE 240 predicts (`slow-sources.md`).
+On a disk, the signature preceded the receipt by 260 to 300 ms and more, because 24 validators share that disk.
+
+In `fast-links`, the lead has the extrinsics after about 30 ms and its co-guarantors after 55 to 75, against 22 on the wire. A trace showed no loss and no reduced rate, and hops of 2 to
+3 Gbit/s whenever a validator received, forwarded and exported at once. One thread does all three.
