@@ -10,6 +10,7 @@ from pathlib import Path
 from .cluster import Cluster
 from .history import History
 from .mutations import falsify_history
+from .namespaces import enter_namespaces
 from .package_checks import READ_SUCCEEDS, PackageChecker
 from .procedures import Procedures
 from .profiles import PROFILES
@@ -83,6 +84,8 @@ def main() -> int:
     previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
     if history.profile.has_upgrade != bool(previous_binary):
         parser.error("the upgrade profile requires --previous-binary, and no other accepts it")
+    if history.profile.has_namespaces:
+        enter_namespaces()
     directory = Path(tempfile.mkdtemp(prefix=f"coreguard-{arguments.profile}-"))
     cluster = Cluster(arguments.binary.resolve(), previous_binary, directory, history)
     verdict, summary = run_and_judge(cluster, arguments.seed)

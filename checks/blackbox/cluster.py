@@ -8,10 +8,12 @@ import socket
 import subprocess
 import time
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from .history import Call, History, Outage
+from .namespaces import PRIVATE_HOST
 
 # Below the kernel's ephemeral range, so that no client takes the port of a killed validator.
 BASE_PORT = 21_000
@@ -122,7 +124,11 @@ class Cluster:
         self.profile = history.profile
         # An address of its own lets runs share a machine.
         self.host = "127." + ".".join(str(random.randrange(2, 255)) for _ in range(3))
+        if self.profile.has_private_address:
+            self.host = PRIVATE_HOST
         self.genesis_time = 0.0
+        # Runs once every validator has stopped.
+        self.exit_stack = ExitStack()
         # As in `Node`, for commands and the authority.
         self.command_prefix: list[str] = []
         self.network_options = ["--network", "network.json"]
@@ -173,6 +179,7 @@ class Cluster:
             log_path = node.directory / "node.log"
             if log_path.exists() and "panicked" in log_path.read_text():
                 self.history.crashes.append(f"{node.name} panicked")
+        self.exit_stack.close()
 
     def write_desired_state(self, nodes: list[Node], next_key: Any = None) -> None:
         text = ""

@@ -35,6 +35,12 @@ class Profile:
     has_relays: bool = False
     # If false, fewer than a quorum are honest to the end, so builders and followers may wait.
     is_live: bool = True
+    # Mounts file systems or changes the loopback interface, in private namespaces. It needs root.
+    has_namespaces: bool = False
+    # Validators listen on a private address in those namespaces.
+    has_private_address: bool = False
+    # Mocks also speak batch streams, and send false datagrams and bundle parts.
+    has_batch_mocks: bool = False
 
     @property
     def core_count(self) -> int:
@@ -115,6 +121,22 @@ PROFILES = {
         ),
         # A quorum of the validators are mocks.
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),
+        Profile("liars-batches", 9, is_scripted=True, has_batch_mocks=True),
+        Profile("links", 9, is_scripted=True),
+        Profile("mtu", 9, is_scripted=True, has_namespaces=True, has_private_address=True),
+        Profile("mtu-loopback", 9, is_scripted=True, has_namespaces=True),
+        Profile("power", 9, is_scripted=True, has_namespaces=True),
+        Profile("floors", 9, is_scripted=True),
+        Profile(
+            "deferral",
+            6,
+            slot_ms=1_000,
+            rotation_slots=300,
+            epoch_slots=300,
+            is_scripted=True,
+            has_load=False,
+        ),
+        Profile("outputs", 6, is_scripted=True, has_load=False, has_namespaces=True),
         Profile("years", 6, is_scripted=True),
         Profile("slips", 6, epoch_slots=8, is_scripted=True),
         Profile("addresses", 6, is_scripted=True),

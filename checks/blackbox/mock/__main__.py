@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 from ..wire import load_key
-from . import chain, guarantor, lead, listings, shards, tickets
+from . import chain, false_batches, false_parts, guarantor, lead, listings, shards, tickets
+from .batch_transport import BatchConnection, BatchServer, BatchStream
 from .coalition import NOT_FOUND, Coalition, Mock, Request
 from .transport import Endpoint, Stream
 
@@ -24,6 +25,8 @@ SENDERS = (
     lead.share_false_bundle,
     tickets.send_false_tickets,
 )
+BATCH_SENDERS = (*false_batches.SENDERS, false_parts.share_parts)
+BATCH_RECEIVED = "batches: a validator's stream decodes as documented"
 UNSUPPORTED = 3
 
 
@@ -31,8 +34,15 @@ async def answer_stream(coalition: Coalition, number: int, stream: Stream) -> No
     reason = NOT_FOUND
     try:
         [kind] = await stream.read_bytes(1)
-        if kind in HANDLERS:
-            await HANDLERS[kind](Request(coalition, coalition.mocks[number], kind, stream))
+        handlers = (
+            HANDLERS | false_parts.HANDLERS if coalition.profile.has_batch_mocks else HANDLERS
+        )
+        if isinstance(stream, BatchStream):
+            coalition.record_event(
+                name=BATCH_RECEIVED, is_satisfied=kind in handlers, evidence=kind
+            )
+        if kind in handlers:
+            await handlers[kind](Request(coalition, coalition.mocks[number], kind, stream))
         else:
             reason = UNSUPPORTED
             coalition.record_event(unsupported_kind=kind)
@@ -56,13 +66,18 @@ async def run_mocks(config: Any) -> None:
     coalition = Coalition(config)
     for number, entry in enumerate(config["mocks"]):
         key = load_key(Path(entry["key_file"]))
-        endpoint = Endpoint(key, coalition.alpn, partial(accept_stream, coalition, number))
+        acceptor = partial(accept_stream, coalition, number)
+        endpoint = Endpoint(key, coalition.alpn, acceptor)
+        if coalition.profile.has_batch_mocks:
+            endpoint = Endpoint(
+                key, f"{coalition.alpn}/batch", acceptor, BatchConnection, BatchServer
+            )
         coalition.mocks.append(Mock(entry["index"], entry["address"], key, endpoint))
         await endpoint.listen(entry["address"])
     coalition.record_event(is_listening=True)
     coalition.spawn_task(repeat_action(coalition, partial(chain.update_records, coalition)))
     for mock in coalition.mocks:
-        for send in SENDERS:
+        for send in BATCH_SENDERS if coalition.profile.has_batch_mocks else SENDERS:
             coalition.spawn_task(repeat_action(coalition, partial(send, coalition, mock)))
     await asyncio.to_thread(sys.stdin.read)
 

@@ -33,16 +33,20 @@ EXPECTED_REASONS = {"false import": 17, "false mapping": 16, "false token": 6}
 
 
 def sign_package(
-    coalition: Coalition, signer: Mock | None, core: int, imports: list[bytes]
+    coalition: Coalition,
+    signer: Mock | None,
+    core: int,
+    imports: list[bytes],
+    extrinsic: bytes = b"",
 ) -> bytes:
-    """Returns a package that publishes nothing. Without `signer`, its token is the builder's."""
+    """Returns a package that publishes `extrinsic`. Without `signer`, the builder signs it."""
     builder_key = coalition.builder_key
     context = coalition.network_id + encode_int(coalition.get_slot(), 4) + bytes(4 * 32 + 4 + 1)
     head = bytes(4) + compute_hash(b"coreguard/authorizer/builder-key/1") + context
-    item = (
-        bytes(4) + compute_hash(b"coreguard/program/publish/1") + encode_int(10**6, 8) + bytes(10)
-    )
-    item += encode_compact(8) + coalition.rng.randbytes(8) + encode_list(imports) + b"\0"
+    item = bytes(4) + compute_hash(b"coreguard/program/publish/1") + encode_int(10**6, 8) + bytes(8)
+    item += encode_int(-(-len(extrinsic) // SEGMENT_LEN), 2)
+    item += encode_compact(8) + coalition.rng.randbytes(8) + encode_list(imports)
+    item += encode_list([compute_hash(extrinsic) + encode_int(len(extrinsic), 4)] * bool(extrinsic))
     configuration = encode_int(core, 2) + builder_key.public_key().public_bytes_raw()
     tail = encode_compact(len(configuration)) + configuration + encode_list([item])
     message = b"coreguard_authorization" + coalition.network_id + compute_hash(head, b"\0", tail)

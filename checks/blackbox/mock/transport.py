@@ -9,7 +9,7 @@ from datetime import datetime
 from typing import Any
 
 from aioquic.asyncio.protocol import QuicConnectionProtocol
-from aioquic.asyncio.server import serve
+from aioquic.asyncio.server import QuicServer
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
@@ -31,6 +31,10 @@ class StreamError(Exception):
     def __init__(self, reason: int = 0) -> None:
         super().__init__(f"stream ended with reason {reason}")
         self.reason = reason
+
+
+def encode_messages(messages: Sequence[bytes]) -> bytes:
+    return b"".join(encode_int(len(message), 4) + message for message in messages)
 
 
 class Stream:
@@ -60,7 +64,7 @@ class Stream:
         """Raises StreamError if the peer no longer reads the stream."""
         if not self.is_writable:
             raise StreamError
-        data = prefix + b"".join(encode_int(len(message), 4) + message for message in messages)
+        data = prefix + encode_messages(messages)
         self.connection.quic_connection.send_stream_data(self.stream_id, data, is_last)
         self.is_writable = not is_last
         self.connection.transmit()
@@ -161,22 +165,39 @@ def parse_address(address: str) -> tuple[str, int]:
 class Endpoint:
     """One key's connections. It dials with `alpn`, and accepts validators and clients."""
 
-    def __init__(self, key: Ed25519PrivateKey, alpn: str, accept_stream: Acceptor) -> None:
+    def __init__(
+        self,
+        key: Ed25519PrivateKey,
+        alpn: str,
+        accept_stream: Acceptor,
+        connection_type: type[Connection] = Connection,
+        server_type: type[QuicServer] = QuicServer,
+    ) -> None:
+        self.connection_type, self.server_type = connection_type, server_type
         self.key, self.alpn, self.accept_stream = key, alpn, accept_stream
         self.connections: dict[str, asyncio.Task[Connection | None]] = {}
 
+    def clone(self) -> "Endpoint":
+        """Returns an endpoint with the same key and no connections."""
+        return Endpoint(
+            self.key, self.alpn, self.accept_stream, self.connection_type, self.server_type
+        )
+
     async def listen(self, address: str) -> None:
-        await serve(
-            *parse_address(address),
-            configuration=configure_quic(self.key, [self.alpn, f"{self.alpn}/builder"], False),
-            create_protocol=lambda quic, **_: Connection(quic, self.accept_stream),
+        alpns = [self.alpn, self.alpn.removesuffix("/batch") + "/builder"]
+        server = self.server_type(
+            configuration=configure_quic(self.key, alpns, False),
+            create_protocol=lambda quic, **_: self.connection_type(quic, self.accept_stream),
+        )
+        await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: server, parse_address(address)
         )
 
     async def dial_address(self, address: str) -> Connection | None:
         quic = QuicConnection(configuration=configure_quic(self.key, [self.alpn], True))
         host, port = parse_address(address)
         _, connection = await asyncio.get_running_loop().create_datagram_endpoint(
-            lambda: Connection(quic, self.accept_stream), (host, 0), family=socket.AF_INET
+            lambda: self.connection_type(quic, self.accept_stream), (host, 0), family=socket.AF_INET
         )
         connection.connect((host, port))
         try:
@@ -186,7 +207,7 @@ class Endpoint:
             return None
         return connection
 
-    async def open_stream(self, address: str, kind: int, messages: Sequence[bytes]) -> Stream:
+    async def connect_address(self, address: str) -> Connection:
         task = self.connections.get(address)
         if task and task.done():
             if (previous := task.result()) and previous.quic_connection.is_closing():
@@ -195,7 +216,10 @@ class Endpoint:
         self.connections[address] = task = task or asyncio.create_task(self.dial_address(address))
         if not (connection := await asyncio.shield(task)):
             raise StreamError
-        return connection.open_stream(kind, messages)
+        return connection
+
+    async def open_stream(self, address: str, kind: int, messages: Sequence[bytes]) -> Stream:
+        return (await self.connect_address(address)).open_stream(kind, messages)
 
     async def send_messages(self, address: str, kind: int, messages: Sequence[bytes]) -> None:
         """Returns once the peer has ended or refused the stream."""

@@ -50,9 +50,10 @@ class Builders:
         core: int | None = None,
         kill_share: float = 0.6,
         key_file: str = "builder.key",
+        byte_count: int | None = None,
     ) -> Work:
-        [byte_count] = rng.choices([rng.randint(16, 60_000), rng.randint(2**21, 2**22)], [19, 1])
-        content = Content(rng.getrandbits(64), byte_count)
+        [drawn_count] = rng.choices([rng.randint(16, 60_000), rng.randint(2**21, 2**22)], [19, 1])
+        content = Content(rng.getrandbits(64), byte_count or drawn_count)
         core = rng.randrange(self.cluster.profile.core_count) if core is None else core
         work = Work(content, core, key_file, compute_root(split_segments(content.generate_bytes())))
         self.submit_until_final(work, [], kill_share, rng)
@@ -92,7 +93,9 @@ class Builders:
             is_exact = (take_file(path) or suffix).endswith(suffix)
             self.trace.fetches.append(Fetch(call, is_exact, UNKNOWN_TEXT in call.log))
 
-    def submit_program(self, rng: random.Random, round_count: int) -> None:
+    def submit_program(
+        self, rng: random.Random, round_count: int, core: int | None = None, kill_share: float = 0.2
+    ) -> Work:
         """Skips the report check, so that the client cannot hide a wrong report."""
         content = Content(rng.getrandbits(64), rng.randint(16, 60_000))
         payload = self.files.write_file(round_count.to_bytes(8, "little"))
@@ -100,9 +103,11 @@ class Builders:
         file = self.files.write_file(content.generate_bytes())
         output = self.cluster.run_setup_command(["run", *options, "--file", str(file)])["output"]
         root = compute_root([compute_export(output, item) for item in range(COMPUTE_EXPORT_COUNT)])
-        core = rng.randrange(self.cluster.profile.core_count)
+        core = rng.randrange(self.cluster.profile.core_count) if core is None else core
         options += ["--export-count", str(COMPUTE_EXPORT_COUNT), "--skip-report-check"]
-        self.submit_until_final(Work(content, core, "builder.key", root, output), options, 0.2, rng)
+        work = Work(content, core, "builder.key", root, output)
+        self.submit_until_final(work, options, kill_share, rng)
+        return work
 
     def submit_until_final(
         self,

@@ -4,11 +4,16 @@ import random
 from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
+from pathlib import Path
 
+from ..clients import RELAYED_FILE_LEN
 from ..cluster import Node, start_nodes
+from ..mock.false_batches import ANSWERED, ASSURED_IS_EXACT, INCOMPLETE_IGNORED, OUTSIDER_REFUSED
+from ..mock.false_parts import FALSE_PARTS_REFUSED, PARTS_AGREE, TRUE_PARTS_SIGNED
 from ..receipts import Verifier
 from ..run import run_concurrently
 from .checks import FINAL_READ
+from .links import publish_medium_files
 from .load import Load, poll_until
 from .mocks import run_mocks
 from .outages import kill_nodes, pause_nodes
@@ -17,6 +22,10 @@ from .turnover import HANDOVER_TIMEOUT_SECS
 
 # The streams on which a run must have sent false messages.
 REQUIRED_KINDS = (134, 135, 138, 200, 203, 205, 206, 207, 208, 209, 211, 214, 215, 224, 232, 234)
+BATCH_CHECKS = (
+    *[ANSWERED, ASSURED_IS_EXACT, INCOMPLETE_IGNORED, OUTSIDER_REFUSED],
+    *[FALSE_PARTS_REFUSED, PARTS_AGREE, TRUE_PARTS_SIGNED],
+)
 LOTTERY_COUNT = 4
 # What a quorum of mocks answers in the control.
 CONTROL_VARIANTS = {200: "false report", 205: "denial", 206: "valid assurance"}
@@ -89,6 +98,28 @@ def lie_with_tolerated_count(load: Load) -> None:
     load.exit_stack.enter_context(replace_with_mocks(load, mocks))
     with run_further_builders(load):
         disturb_real_validators(load, [node for node in load.cluster.nodes if node not in mocks], 3)
+
+
+def lie_in_batches(load: Load) -> None:
+    """The real validators are a bare quorum, and stay up, so each must answer every request."""
+    mocks = choose_colluders(load, load.profile.validator_count - load.profile.quorum)
+    nodes = [node for node in load.cluster.nodes if node not in mocks]
+
+    def publish_chained_file(rng: random.Random) -> None:
+        load.builders.publish_file(rng, kill_share=0, byte_count=RELAYED_FILE_LEN)
+
+    with replace_with_mocks(load, mocks):
+        with publish_medium_files(load), load.repeat_actions((publish_chained_file, 1, 2)):
+            load.cluster.sleep_slots(4 * load.profile.epoch_slots)
+        load.check_progress("beside false batches and parts")
+        for pid in [node.process.pid for node in nodes if node.process]:
+            peak_kib = int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+            load.record_observation("batches: memory stays under 1 GiB", peak_kib < 2**20, peak_kib)
+    start_nodes(mocks)
+    require_false_messages(load, (204, 205, 244, 245))
+    names = {item.name for item in load.trace.observations}
+    for name in BATCH_CHECKS:
+        load.record_observation("mocks: each check of batches and parts ran", name in names, name)
 
 
 def lie_with_a_third(load: Load) -> None:

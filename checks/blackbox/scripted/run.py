@@ -14,17 +14,22 @@ from .clocks import (
     remove_faketime_files,
     step_clocks_during_stalls,
 )
+from .deferral import fail_busy_members
 from .liars import (
     lie_about_tickets,
     lie_and_vanish,
+    lie_in_batches,
     lie_with_a_quorum,
     lie_with_a_third,
     lie_with_retired_keys,
     lie_with_tolerated_count,
 )
+from .links import degrade_links, move_listen_ports, shrink_interface_mtu
 from .load import Load
 from .outages import duplicate_directories, stall_quorum, sweep_holder_counts
+from .outputs import fetch_to_outputs
 from .overload import disrupt_workers, overload_validators, restrict_cpus
+from .power import cut_power, mount_disks, tear_floor_files
 from .quotas import authorize_builders, exceed_quotas
 from .slips import make_mistakes
 from .trace import Trace
@@ -45,10 +50,15 @@ SCRIPTS = {
     "liars": lie_with_tolerated_count,
     "liars-relays": lie_with_tolerated_count,
     "liars-vanish": lie_and_vanish,
+    "liars-batches": lie_in_batches,
     "liars-third": lie_with_a_third,
     "liars-retired": lie_with_retired_keys,
     "slips": make_mistakes,
     "addresses": move_validators,
+    "mtu": shrink_interface_mtu,
+    "mtu-loopback": shrink_interface_mtu,
+    "power": cut_power,
+    "floors": tear_floor_files,
 }
 # These start the load themselves, or have none.
 SEQUENCES = {
@@ -57,6 +67,9 @@ SEQUENCES = {
     "liars-expiry": withhold_guarantees,
     "years": skip_years,
     "quotas": exceed_quotas,
+    "links": degrade_links,
+    "deferral": fail_busy_members,
+    "outputs": fetch_to_outputs,
 }
 # These run before the validators start.
 PREPARATIONS = {
@@ -65,6 +78,9 @@ PREPARATIONS = {
     "overload": restrict_cpus,
     "years": set_clocks_back,
     "quotas": authorize_builders,
+    "links": move_listen_ports,
+    "power": mount_disks,
+    "floors": preload_faketime,
 }
 
 
