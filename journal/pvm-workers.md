@@ -102,3 +102,6 @@ Zeroing them would cost a further pass over 12 MB. Instead the worker maps only 
 ## What a worker costs
 Six validators on a busy host ran maximum packages with no rounds, under `perf`. Before the change above, a refine took 38 ms of CPU time, and 8 ms with the native program. The guest's own code had about 9 of those ms, the copies in the worker 6,
 those in the validator 8, and the kernel's mapping, start and exit the rest. Compilation was below 1 ms.
+
+In three simultaneous pairs, a refine took 33 to 41 ms before the change and 35 to 39 after it, so it costs nothing and gains nothing. With `--slots 9`, one run each in sequence on a busy host and a tmpfs,
+`full-size-pvm` had a median of 563 ms beyond its refine and a p99 of 694, and `full-size` 552 and 761. So the PVM is no longer what decides that scenario's verdict.

@@ -79,6 +79,10 @@ pool 15, which keeps their ratio. With more CPUs the executor has its own, and c
 then got one or two resent packages, which precede an earlier core. They had receipts already, or got them meanwhile. A guarantor now looks an inherited package up in its own store, and ranks it last once it has a guarantee.
 The healthy p99 was 568 ms in one run on a busy host, against 1,754 and 1,111 before.
 
+## `overload.toml`
+Its two phases ran in the simulation for 100 seeds, with each refine longer by a random time of up to 0, 8, 16 or 24% of a slot. No package of slots 17 to 24 was late, and every seed had at least 40% of the receipts.
+Ten of the 51 seeds with the two largest spreads had a late package in slot 34. The likely cause is that a light package then needs more than its trial of a quarter slot, which takes a host that is 1.5 times too slow.
+
 ## Not done
 - A scatter keeps all 80 MB of shards until its last assurance, or for two slots. Only 26% of the scatters at 1,023 validators got every assurance. Keeping copies of the missing shards alone would lower the peak.
 - A rotation still discards an unfinished refine of the earlier core when the group is busy, and the next group repeats it. Letting it finish would break the rule that the current core gets the CPU at once.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coreguard_network::{MessageContext, Stream};
 use coreguard_protocol::{
     Reason, codec,
-    messages::{EarlyShardHeader, kind},
+    messages::{EarlyShardHeader, GroupUpdate, kind},
 };
 use coreguard_request::find_refusal;
 use coreguard_simulation::{
@@ -139,6 +139,28 @@ fn waiting_signer_takes_over_nothing_from_timely_signers_or_with_long_bundle_sha
             assert_eq!(list_sent(&log, kind::PUSH_SHARD_EARLY, SEGMENT_SHARDS).1.len(), 2);
         });
     }
+}
+
+#[test]
+fn waiting_signer_takes_over_only_the_third_of_a_guarantor_that_defers() {
+    run(async |cluster| {
+        let (package, log) = prepare_slow_with_len(cluster, SHORT_INPUT_LEN);
+        let (client, [lead, late, deferring]) =
+            (cluster.create_client(), cluster.get_guarantors(0));
+        for host in [lead, deferring] {
+            cluster.get_host(host).behavior.lock().on_refine = None;
+        }
+        cluster.get_host(late).behavior.lock().rewrite = None;
+        // It sends nothing but this update, in place of its signature.
+        cluster.get_host(deferring).behavior.lock().rewrite =
+            Some(Box::new(|context, message| match (context.kind, context.message_index) {
+                (kind::UPDATE_GROUP, 0) => Some(message),
+                (kind::UPDATE_GROUP, 1) => Some(codec::encode(&GroupUpdate::Deferring)),
+                _ => None,
+            }));
+        submit_to(&client, lead, &package.signed).await.unwrap();
+        assert_eq!(list_sent(&log, kind::PUSH_SHARD_EARLY, SEGMENT_SHARDS).1.len(), 4);
+    });
 }
 
 #[test]
