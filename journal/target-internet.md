@@ -89,4 +89,4 @@ The p99 of `full-size` follows the speed of refine on that host. About 20 ms mov
 On a disk, the signature preceded the receipt by 260 to 300 ms and more, because 24 validators share that disk.
 
 In `fast-links`, the lead has the extrinsics after about 30 ms and its co-guarantors after 55 to 75, against 22 on the wire. A trace showed no loss and no reduced rate, and hops of 2 to
-3 Gbit/s whenever a validator received, forwarded and exported at once. One thread does all three.
+3 Gbit/s whenever a validator received, forwarded and exported at once. One task drives all connections, and its profile is flat: all copies are 13% of the executor.

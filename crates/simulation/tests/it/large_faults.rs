@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
+const BUILDER_LOSS: f64 = 0.01;
 const ALTERED_KINDS: [u8; 7] = [
     kind::SHARE_PACKAGE,
     kind::FORWARD_SHARE,
@@ -46,7 +47,8 @@ fn alter_messages(cluster: &mut Cluster, host: HostIndex) {
     }));
 }
 
-fn check_seed(seed: u64) {
+/// The builder loses the share `loss` of its packets, so its uploads are forwarded out of order.
+fn check_seed(seed: u64, loss: f64) {
     let mut config = ClusterConfig::new(seed, 9);
     config.settings.import_path = [ImportPath::Any, ImportPath::Shards][seed as usize % 2];
     run_with(config, async |cluster| {
@@ -66,6 +68,7 @@ fn check_seed(seed: u64) {
         let (faulty, link) =
             (cluster.get_guarantors(0)[cluster.rng.random_range(0..3)], cluster.link);
         cluster.link.mbit = [4, 50, 500][cluster.rng.random_range(0..3)];
+        cluster.link.loss = loss;
         let client = cluster.create_client();
         cluster.link = link;
         let inject_fault = async {
@@ -94,16 +97,26 @@ fn check_seed(seed: u64) {
 
 #[test]
 fn large_packages_are_certified_with_one_faulty_guarantor() {
-    (4..6).for_each(check_seed);
+    (4..6).for_each(|seed| check_seed(seed, 0.0));
 }
 
 #[test]
-#[ignore = "takes two minutes of CPU time"]
+fn lossy_uploads_are_certified_with_one_faulty_guarantor() {
+    (4..6).for_each(|seed| check_seed(seed, BUILDER_LOSS));
+}
+
+#[test]
+#[ignore = "takes four minutes of CPU time"]
 fn large_packages_are_certified_for_many_seeds() {
     const THREAD_COUNT: usize = 8;
     std::thread::scope(|scope| {
         for first_seed in 0..THREAD_COUNT as u64 {
-            scope.spawn(move || (first_seed..128).step_by(THREAD_COUNT).for_each(check_seed));
+            scope.spawn(move || {
+                for seed in (first_seed..128).step_by(THREAD_COUNT) {
+                    check_seed(seed, 0.0);
+                    check_seed(seed, BUILDER_LOSS);
+                }
+            });
         }
     });
 }
