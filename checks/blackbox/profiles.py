@@ -123,6 +123,8 @@ PROFILES = {
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),
         Profile("liars-batches", 9, is_scripted=True, has_batch_mocks=True),
         Profile("links", 9, is_scripted=True),
+        Profile("links-relays", 9, is_scripted=True, has_relays=True),
+        Profile("client-clocks", 6, retention_slots=60, is_scripted=True, has_load=False),
         Profile("mtu", 9, is_scripted=True, has_namespaces=True, has_private_address=True),
         Profile("mtu-loopback", 9, is_scripted=True, has_namespaces=True),
         Profile("power", 9, is_scripted=True, has_namespaces=True),

@@ -72,6 +72,7 @@ class BatchConnection(Connection):
         self.batch_streams: dict[int, BatchStream] = {}
         self.stream_ids, self.batch_numbers = itertools.count(3 - is_client, 4), itertools.count()
         self.received_masks: dict[int, int] = {}
+        self.has_updated_keys = False
         self.peer_address: NetworkAddress = None
         update_traffic_key = quic._update_traffic_key
 

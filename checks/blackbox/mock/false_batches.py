@@ -5,6 +5,7 @@ import random
 import struct
 from dataclasses import replace
 
+from aioquic.tls import Epoch
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ..scripted.trace import DISTRIBUTED
@@ -20,6 +21,7 @@ ANSWERED = "batches: a request in the documented format is answered"
 INCOMPLETE_IGNORED = "batches: a request with a gap is not answered"
 OUTSIDER_REFUSED = "batches: a stream of another peer is not answered"
 ASSURED_IS_EXACT = "P2 a shard that was assured over batches is exact"
+SURVIVES_TLS = "TLS: a key update or a ticket keeps the connection"
 REPLY_TIMEOUT_SECS = 8
 KEY_COUNT = 100
 MAX_U24, MAX_U32, MAX_U64 = 2**24 - 1, 2**32 - 1, 2**64 - 1
@@ -204,4 +206,44 @@ async def send_malformed_datagrams(coalition: Coalition, mock: Mock) -> None:
     connection.close_socket()
 
 
-SENDERS = (send_unusual_request, send_as_outsider, push_conflicting_shard, send_malformed_datagrams)
+async def send_late_tls_messages(coalition: Coalition, mock: Mock) -> None:
+    """Updates the keys of a connection, as any QUIC peer may after the handshake. If the validator
+    has dialed, it also gets a session ticket."""
+    connections = [
+        item
+        for item in BatchConnection.sessions.values()
+        if item.accept_stream is mock.endpoint.accept_stream
+        and not (item.is_from_client or item.quic_connection.is_closing() or item.has_updated_keys)
+        and item.batch_streams
+    ]
+    dialed = [item for item in connections if not item.quic_connection.configuration.is_client]
+    if not connections:
+        return
+    connection = coalition.rng.choice(dialed or connections)
+    quic, connection.has_updated_keys = connection.quic_connection, True
+    if dialed:
+        body = struct.pack(">IIBH", 3_600, 0, 0, 16) + coalition.rng.randbytes(16) + bytes(2)
+        quic._crypto_streams[Epoch.ONE_RTT].sender.write(b"\4" + len(body).to_bytes(3) + body)
+    quic.request_key_update()
+    stream = connection.open_stream(209, [])
+    try:
+        reply = await asyncio.wait_for(stream.read_messages(), REPLY_TIMEOUT_SECS)
+    except (StreamError, TimeoutError):
+        reply = []
+    finally:
+        stream.close()
+    variant = "session ticket" if dialed else "key update"
+    evidence = f"{variant}: {quic._close_event}"
+    # Either side may close one of several connections between them, but without an error.
+    if reply or not quic._close_event or quic._close_event.frame_type is not None:
+        coalition.record_message(209, variant)
+        coalition.record_event(name=SURVIVES_TLS, is_satisfied=bool(reply), evidence=evidence)
+
+
+SENDERS = (
+    send_late_tls_messages,
+    send_unusual_request,
+    send_as_outsider,
+    push_conflicting_shard,
+    send_malformed_datagrams,
+)

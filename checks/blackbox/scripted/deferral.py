@@ -3,6 +3,8 @@
 import itertools
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 from ..cluster import Node
 from .links import read_without_third
@@ -13,9 +15,17 @@ from .trace import Work
 
 # About 1.3 s of CPU time, which is more than half a slot.
 ROUND_COUNT = 16 * MILLION_ROUNDS
-# The same two members must have been the only ones with a worker for this long.
+# The same two members must have been the only ones that compute for this long.
 DEFERRAL_SECS = 0.25
 MAX_PACKAGE_COUNT = 40
+
+
+def is_computing(node: Node) -> bool:
+    """A member that defers a package has no worker for it, or a stopped one."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        paths = [Path(f"/proc/{pid}/status") for pid in find_worker_pids(node)]
+        return any("State:\tR" in path.read_text() for path in paths)
+    return False
 
 
 def wait_for_deferral(group: list[Node], future: Future[Work]) -> list[Node]:
@@ -23,7 +33,7 @@ def wait_for_deferral(group: list[Node], future: Future[Work]) -> list[Node]:
     computing: list[Node] = []
     start = time.monotonic()
     while not future.done():
-        if computing != (computing := [node for node in group if find_worker_pids(node)]):
+        if computing != (computing := [node for node in group if is_computing(node)]):
             start = time.monotonic()
         elif len(computing) == 2 and time.monotonic() - start > DEFERRAL_SECS:
             return computing
@@ -39,7 +49,7 @@ def fail_busy_members(load: Load) -> None:
     status = cluster.run_client_command("status", "--samples", "0", "--groups").result
     group = [cluster.nodes[index] for index in status["groups"][0]]
     cases = list(itertools.product([True, False], [kill_nodes, pause_nodes])) * 2
-    with ThreadPoolExecutor(2) as executor:
+    with ThreadPoolExecutor(1) as executor:
         for _ in range(MAX_PACKAGE_COUNT):
             if not cases:
                 break
@@ -48,13 +58,13 @@ def fail_busy_members(load: Load) -> None:
             )
             if not (computing := wait_for_deferral(group, future)):
                 continue
-            is_computing, interrupt_nodes = cases.pop()
-            node = rng.choice([node for node in group if (node in computing) == is_computing])
+            is_signer, interrupt_nodes = cases.pop()
+            node = rng.choice([node for node in group if (node in computing) == is_signer])
             start = time.monotonic()
             with interrupt_nodes([node]):
                 work = future.result()
                 elapsed_secs = time.monotonic() - start
-            role = "computing" if is_computing else "deferring"
+            role = "computing" if is_signer else "deferring"
             case = f"{interrupt_nodes.__name__} of a {role} member"
             load.record_observation(
                 "liveness: a busy pair certifies after the third fails",

@@ -8,7 +8,13 @@ from pathlib import Path
 
 from ..clients import RELAYED_FILE_LEN
 from ..cluster import Node, start_nodes
-from ..mock.false_batches import ANSWERED, ASSURED_IS_EXACT, INCOMPLETE_IGNORED, OUTSIDER_REFUSED
+from ..mock.false_batches import (
+    ANSWERED,
+    ASSURED_IS_EXACT,
+    INCOMPLETE_IGNORED,
+    OUTSIDER_REFUSED,
+    SURVIVES_TLS,
+)
 from ..mock.false_parts import FALSE_PARTS_REFUSED, PARTS_AGREE, TRUE_PARTS_SIGNED
 from ..receipts import Verifier
 from ..run import run_concurrently
@@ -23,7 +29,7 @@ from .turnover import HANDOVER_TIMEOUT_SECS
 # The streams on which a run must have sent false messages.
 REQUIRED_KINDS = (134, 135, 138, 200, 203, 205, 206, 207, 208, 209, 211, 214, 215, 224, 232, 234)
 BATCH_CHECKS = (
-    *[ANSWERED, ASSURED_IS_EXACT, INCOMPLETE_IGNORED, OUTSIDER_REFUSED],
+    *[ANSWERED, ASSURED_IS_EXACT, INCOMPLETE_IGNORED, OUTSIDER_REFUSED, SURVIVES_TLS],
     *[FALSE_PARTS_REFUSED, PARTS_AGREE, TRUE_PARTS_SIGNED],
 )
 LOTTERY_COUNT = 4

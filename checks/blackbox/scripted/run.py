@@ -8,6 +8,7 @@ from ..cluster import Cluster
 from ..verdict import Verdict
 from .addresses import move_validators
 from .checks import find_abandoned_hashes, judge_trace
+from .client_clocks import read_with_clocks_ahead
 from .clocks import (
     misconfigure_clocks,
     preload_faketime,
@@ -68,6 +69,8 @@ SEQUENCES = {
     "years": skip_years,
     "quotas": exceed_quotas,
     "links": degrade_links,
+    "links-relays": degrade_links,
+    "client-clocks": read_with_clocks_ahead,
     "deferral": fail_busy_members,
     "outputs": fetch_to_outputs,
 }
@@ -79,6 +82,7 @@ PREPARATIONS = {
     "years": set_clocks_back,
     "quotas": authorize_builders,
     "links": move_listen_ports,
+    "links-relays": move_listen_ports,
     "power": mount_disks,
     "floors": preload_faketime,
 }

@@ -1,0 +1,65 @@
+"""A script that lists and follows a core with clocks that are ahead, while packages expire."""
+
+import sys
+from functools import partial
+from pathlib import Path
+
+from ..run import run_concurrently
+from .clocks import MONTH_SECS, find_faketime_library
+from .load import Load, poll_until
+
+PYTHON_READER = Path(__file__).parents[1] / "python_reader.py"
+# Against a retention of 34 s. The first is the control.
+OFFSETS_SECS = (0, 5, 20, 60, MONTH_SECS)
+READER_TIMEOUT_SECS = 15
+# A follower skips the slots that expire sooner than this.
+MARGIN_SLOTS = 10
+
+
+def check_reader(load: Load, name: str, command: list[str], offset_secs: int) -> None:
+    """It must print each earlier package that is still retained when it ends."""
+    cluster, path = load.cluster, load.builders.files.create_path()
+    results = [work.result for work in load.builders.find_certified()]
+
+    def find_missing_slots() -> list[int]:
+        output, slot = path.read_text(), cluster.get_time() + MARGIN_SLOTS
+        retained = [item for item in results if item["retention_end_slot"] > slot]
+        return [item["anchor_slot"] for item in retained if item["package_hash"] not in output]
+
+    def is_refused() -> bool:
+        """A clock that is past the end of the schedule may give an error, but no answer."""
+        output = path.read_text()
+        is_error = "schedule record covers" in output and "package_hash" not in output
+        return offset_secs == MONTH_SECS and is_error and process.poll() != 0
+
+    prefix = ["env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME=+{offset_secs}"]
+    prefix += ["NO_FAKE_STAT=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"]
+    process = cluster.spawn([*prefix, "FAKETIME_FORCE_MONOTONIC_FIX=0", *command], path)
+    poll_until(
+        lambda: process.poll() is not None or is_refused() or not find_missing_slots(),
+        READER_TIMEOUT_SECS,
+    )
+    missing_slots, status = find_missing_slots(), process.poll()
+    is_correct = is_refused() or not (missing_slots or status)
+    process.kill()
+    process.communicate()
+    load.record_observation(
+        f"P2 {name} is complete with a clock ahead",
+        is_correct,
+        f"{offset_secs=}, {status=}, {missing_slots=}: {path.read_text()[-300:]!r}",
+    )
+
+
+def read_with_clocks_ahead(load: Load) -> None:
+    cluster = load.cluster
+    options = ["--core", "0", "--json", *cluster.network_options]
+    commands = {}
+    for method in "list", "follow":
+        commands[method] = [str(cluster.binary), method, *options]
+        commands[f"Python's {method}"] = [sys.executable, str(PYTHON_READER), method]
+    with load.repeat_actions((lambda rng: load.builders.publish_file(rng, 0, 0), 1, 1)):
+        cluster.sleep_until(load.profile.get_expiry_slot(8))
+        for offset_secs in OFFSETS_SECS:
+            run_concurrently(
+                [partial(check_reader, load, *item, offset_secs) for item in commands.items()]
+            )
