@@ -43,7 +43,7 @@ pub struct EndpointConfig {
     /// The limit of path MTU discovery, 1,200 to 16,000. Toward a public address, discovery also
     /// ends at 1,452, and toward a private one at the MTU of the route.
     pub max_mtu: u16,
-    /// UDP payload size for loopback addresses, 1,200 to 16,000.
+    /// UDP payload size for loopback addresses, 1,200 to 16,000. The MTU of the route also limits it.
     pub loopback_mtu: u16,
     /// The expected uplink rate in Mbit/s. The send rate starts here and then adapts.
     pub link_mbit: u32,

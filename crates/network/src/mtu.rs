@@ -3,6 +3,7 @@
 //! Sizes are UDP payload sizes. See `journal/network-cpu.md`.
 
 use std::{
+    cell::OnceCell,
     collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
@@ -26,15 +27,18 @@ const MAX_SUBNET_COUNT: usize = 4_096;
 /// Hosts of one subnet share their MTU, so further connections start with that size. Probing all
 /// 1,022 paths would send 25 MB after each start.
 #[derive(Default)]
-pub(crate) struct MtuCache(HashMap<IpAddr, u16>);
+pub(crate) struct MtuCache {
+    subnet_mtus: HashMap<IpAddr, u16>,
+    loopback_route_mtu: OnceCell<Option<u16>>,
+}
 
 impl MtuCache {
     /// Notes that a probe or a black hole has changed the size toward `remote`.
     pub fn record_mtu(&mut self, remote: SocketAddr, mtu: u16) {
-        if self.0.len() == MAX_SUBNET_COUNT {
-            self.0.clear();
+        if self.subnet_mtus.len() == MAX_SUBNET_COUNT {
+            self.subnet_mtus.clear();
         }
-        self.0.extend(find_private_subnet(remote).map(|subnet| (subnet, mtu)));
+        self.subnet_mtus.extend(find_private_subnet(remote).map(|subnet| (subnet, mtu)));
     }
 
     /// Sets the initial datagram size for `remote`, and how far discovery may raise it.
@@ -61,14 +65,17 @@ impl MtuCache {
         get_route_mtu: impl Fn(SocketAddr) -> io::Result<u16>,
     ) -> RangeInclusive<u16> {
         let ip = remote.ip().to_canonical();
+        let find_route_mtu = || get_route_mtu((ip, remote.port()).into()).ok();
         if ip.is_loopback() {
-            return config.loopback_mtu..=config.loopback_mtu;
+            let route_mtu = self.loopback_route_mtu.get_or_init(find_route_mtu);
+            let mtu = route_mtu.unwrap_or(u16::MAX).clamp(*MTU_RANGE.start(), config.loopback_mtu);
+            return mtu..=mtu;
         }
         // The Internet carries no jumbo frames, whatever the first hop does.
         let subnet = find_private_subnet(remote);
-        let route_mtu = subnet.and_then(|_| get_route_mtu((ip, remote.port()).into()).ok());
+        let route_mtu = subnet.and_then(|_| find_route_mtu());
         let max_mtu = route_mtu.unwrap_or(ETHERNET_MTU).min(config.max_mtu).max(config.mtu);
-        let cached_mtu = subnet.and_then(|subnet| self.0.get(&subnet).copied());
+        let cached_mtu = subnet.and_then(|subnet| self.subnet_mtus.get(&subnet).copied());
         cached_mtu.unwrap_or_default().clamp(config.mtu, max_mtu)..=max_mtu
     }
 }
@@ -138,6 +145,16 @@ mod tests {
                 cache.select_range(&config, remote.parse().unwrap(), get_route_mtu),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn loopback_addresses_keep_to_the_route() {
+        let config = EndpointConfig::new([0; 32], [0; 32], Role::Validator);
+        let remote = "127.0.0.1:1".parse().unwrap();
+        for (route_mtu, expected) in [(65_507, 16_000), (1_392, 1_392), (548, 1_200)] {
+            let range = MtuCache::default().select_range(&config, remote, |_| Ok(route_mtu));
+            assert_eq!(range, expected..=expected);
         }
     }
 
