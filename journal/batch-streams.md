@@ -15,17 +15,44 @@ connection, and a received byte was copied twice in user space before it reached
 Flow control is a fixed limit of 512 KiB per stream. Longer shards, as in networks of fewer than about 175 validators, stay in QUIC streams, which have parity and
 acknowledge more often. So nothing could be deleted.
 
+## Result
+**The aim of a third of the work per byte was missed.** The executor saves about a tenth, and a sample's latency is unchanged.
+
+Samples of one group, with 340 `data` rollups of `target-internet`, no tickets and `--mtu 1452`, optimized without LTO. One binary ran with and without batches.
+
+| Executor, ms per validator and slot | QUIC | Batches |
+|---|---|---|
+| A shared 32-core host, simultaneous pairs on alternating CPUs | 361, 358, 360, 348 | 320, 319, 318, 313 |
+| An 8-core VM, alternately | 307, 275, 272, 281 | 268, 248, 272, 254 |
+| A second VM, where three further runs were not connected by slot 0 | 317, 294 | 288, 320, 407 |
+
+On the host, the latency less refine's CPU time was 1,064 to 1,080 ms without batches and 1,051 to 1,089 with them. On the first VM it was 856 to 886 and 878 to 883.
+The emulated link was not changed. Against the earlier commit, one simultaneous pair had 298 and 248 ms, which `perf` divides as follows.
+
+| | Kernel | quinn | This crate | Copies | `malloc` | AES | Tokio | Rest |
+|---|---|---|---|---|---|---|---|---|
+| QUIC | 77 | 49 | 29 | 26 | 21 | 20 | 17 | 39 |
+| Batches | 73 | 12 | 35 | 21 | 16 | 21 | 18 | 32 |
+
+**Wrong guess: that quinn's work per packet causes most of the other columns.** The kernel's copies and wake-ups, AES and the emulated link's copies do not depend on the protocol,
+and a cold connection costs cache misses in any implementation. Bundles, a third of the bytes, still use QUIC.
+
+Between real machines, 24 validators on four VMs sent shards of about 370 KB across three emulated regions, alternately with the earlier commit. The executor took 68 and 71 ms per slot
+against 79 and 80, and the p99 less refine was 596 and 635 ms against 639 and 707. Both lost 0.2 to 0.35% of their bytes. No run with 1,023 real validators and large shards was made here.
+
+In `full-count --slots 8` on four VMs, relays in batch streams took the executor from 53.7 and 52.0 ms to 49.3 and 48.5. Two earlier pairs, when every query had a ping, gave 59.3 and 61.3 against 60.5 and 50.7.
+
 ## Congestion control
 `examples/slots --slots 5`, in virtual time. Cells have the median milliseconds for seeds 1, 2 and 3, and the most bytes lost.
 
 | Case | QUIC (`--no-batch-streams`) | Batches |
 |---|---|---|
 | `target` | 518, 518, 518; 0% | 520, 520, 520; 0% |
-| `target-loss` | 727, 765, 747; 1.0% | 754, 780, 745; 1.1% |
-| `target-wan` | 870, 857, 869; 0% | 873, 870, 861; 0% |
-| `tunnel` | 2,065, 2,023, 2,050; 0.5% | 2,034, 2,034, 2,019; 0.5% |
-| `tunnel-shallow` | 2,177, 2,223, 2,168; 5.5% | 2,249, 2,185, 2,267; 5.7% |
-| `tunnel-wan` | 1,273, 1,328, 1,363; 0.2% | 1,288, 1,301, 1,403; 0% |
+| `target-loss` | 727, 765, 747; 1.0% | 749, 773, 763; 1.0% |
+| `target-wan` | 870, 857, 869; 0% | 875, 874, 897; 0% |
+| `tunnel` | 2,065, 2,023, 2,050; 0.5% | 2,098, 2,054, 2,045; 0.7% |
+| `tunnel-shallow` | 2,177, 2,223, 2,168; 5.5% | 2,159, 2,228, 2,152; 5.2% |
+| `tunnel-wan` | 1,273, 1,328, 1,363; 0.2% | 1,338, 1,334, 1,389; 0% |
 
 A datagram has 40 bytes of overhead against QUIC's 34, which is the 2 ms in `target`.
 
@@ -43,8 +70,9 @@ for ten shard lengths and three rates, with three measured slots each.
 | **After 1.25 and 20 ms** | 114 | 0.2 | 1.1 |
 | The receiver's timer of 15 ms; of 40 ms | 115; 115 | 0.2; 0.4 | 2.3; 2.2 |
 
-Single cases are chaotic, so only the trend from 50 to 20 ms is believable. The first table predates this change. At first every query came with a QUIC ping, which finds a
-restart or a rebinding. Overload delays all acknowledgements, so only a repeated query has one now.
+Single cases are chaotic, so only the trend from 50 to 20 ms is believable. At first every query came with a QUIC ping, which finds a
+restart or a rebinding. Overload delays all acknowledgements, so only a repeated query has one now. A restarted peer that has not dialed yet is then found after one more timeout,
+and the test's bound at a 20 ms round trip went from 150 to 200 ms. QUIC needs one round trip.
 
 **Mistake.** The query's timeout first used the path's latest round-trip time, which includes QUIC's delayed acknowledgements. A lost reply then cost 801 ms instead of under 450.
 
