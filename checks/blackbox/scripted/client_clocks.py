@@ -1,12 +1,16 @@
 """A script that lists and follows a core with clocks that are ahead, while packages expire."""
 
 import sys
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from ..package_checks import describe_call
 from ..run import run_concurrently
+from .builders import UNKNOWN_TEXT
 from .clocks import MONTH_SECS, find_faketime_library
 from .load import Load, poll_until
+from .services import Gateways
 
 PYTHON_READER = Path(__file__).parents[1] / "python_reader.py"
 # Against a retention of 34 s. The first is the control.
@@ -14,6 +18,49 @@ OFFSETS_SECS = (0, 5, 20, 60, MONTH_SECS)
 READER_TIMEOUT_SECS = 15
 # A follower skips the slots that expire sooner than this.
 MARGIN_SLOTS = 10
+
+
+def format_clock_prefix(offset_secs: int) -> list[str]:
+    return [
+        *["env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME=+{offset_secs}"],
+        *["NO_FAKE_STAT=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"],
+        "FAKETIME_FORCE_MONOTONIC_FIX=0",
+    ]
+
+
+def check_lookups(load: Load, offset_secs: int) -> None:
+    """A command may fail, but must not call the newest package unknown or expired."""
+    cluster, result = load.cluster, load.builders.find_certified()[-1].result
+    output = ["--output", str(load.builders.files.create_path())]
+    for arguments in ["fetch", "file", *output], ["receipt", *output], ["audit"]:
+        call = cluster.run_program(
+            [*format_clock_prefix(offset_secs), cluster.binary],
+            [*arguments, "--package", result["package_hash"], "--json", *cluster.network_options],
+            READER_TIMEOUT_SECS / 3,
+        )
+        is_denied = any(text in call.log for text in (UNKNOWN_TEXT, "expired", "retention"))
+        is_retained = call.end < result["retention_end_slot"]
+        load.record_observation(
+            "P2 a clock ahead makes no package unknown or expired",
+            not (is_denied and is_retained),
+            f"{offset_secs=}, {describe_call(call)}",
+        )
+
+
+def check_gateway(load: Load, offset_secs: int) -> None:
+    """Only the gateway that gets has the wrong clock. The trace's checks reject a 404."""
+    gateways = Gateways(load.cluster, load.trace, format_clock_prefix(offset_secs))
+    try:
+        for address in gateways.writer, gateways.reader:
+            poll_until(partial(is_serving, gateways, address), READER_TIMEOUT_SECS)
+        gateways.put_input(load.create_rng())
+    finally:
+        gateways.kill_processes()
+    load.record_observation("liveness: a gateway puts", bool(gateways.commitments), offset_secs)
+
+
+def is_serving(gateways: Gateways, address: str) -> bool:
+    return gateways.send_request(address, "/", None)[0] != 0
 
 
 def check_reader(load: Load, name: str, command: list[str], offset_secs: int) -> None:
@@ -32,9 +79,7 @@ def check_reader(load: Load, name: str, command: list[str], offset_secs: int) ->
         is_error = "schedule record covers" in output and "package_hash" not in output
         return offset_secs == MONTH_SECS and is_error and process.poll() != 0
 
-    prefix = ["env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME=+{offset_secs}"]
-    prefix += ["NO_FAKE_STAT=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"]
-    process = cluster.spawn([*prefix, "FAKETIME_FORCE_MONOTONIC_FIX=0", *command], path)
+    process = cluster.spawn([*format_clock_prefix(offset_secs), *command], path)
     poll_until(
         lambda: process.poll() is not None or is_refused() or not find_missing_slots(),
         READER_TIMEOUT_SECS,
@@ -60,6 +105,8 @@ def read_with_clocks_ahead(load: Load) -> None:
     with load.repeat_actions((lambda rng: load.builders.publish_file(rng, 0, 0), 1, 1)):
         cluster.sleep_until(load.profile.get_expiry_slot(8))
         for offset_secs in OFFSETS_SECS:
-            run_concurrently(
-                [partial(check_reader, load, *item, offset_secs) for item in commands.items()]
-            )
+            tasks: list[Callable[[], object]] = [
+                *[partial(check_reader, load, *item, offset_secs) for item in commands.items()],
+                *[partial(check, load, offset_secs) for check in (check_lookups, check_gateway)],
+            ]
+            run_concurrently(tasks)

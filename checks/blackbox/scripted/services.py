@@ -4,6 +4,7 @@ import http.client
 import json
 import random
 import subprocess
+from collections.abc import Sequence
 from typing import Any
 
 from ..cluster import BASE_PORT, COMMAND_TIMEOUT_SECS, Cluster
@@ -55,14 +56,19 @@ class CursorFollower:
 class Gateways:
     """One gateway that puts, and another without a key that gets."""
 
-    def __init__(self, cluster: Cluster, trace: Trace) -> None:
+    def __init__(self, cluster: Cluster, trace: Trace, reader_prefix: Sequence[str] = ()) -> None:
         self.cluster, self.trace = cluster, trace
         self.commitments: list[tuple[bytes, Content]] = []
         self.writer, self.reader = [f"{cluster.host}:{BASE_PORT - offset}" for offset in (1, 2)]
         arguments = ["gateway", *cluster.network_options, "--timeout-secs", "15", "--listen"]
         self.processes = [
-            cluster.spawn([cluster.binary, *arguments, *options], cluster.directory / "gateway.log")
-            for options in ([self.writer, "--key", "builder.key", "--core", "0"], [self.reader])
+            cluster.spawn(
+                [*prefix, cluster.binary, *arguments, *options], cluster.directory / "gateway.log"
+            )
+            for prefix, options in [
+                ([], [self.writer, "--key", "builder.key", "--core", "0"]),
+                (reader_prefix, [self.reader]),
+            ]
         ]
 
     def kill_processes(self) -> None:
