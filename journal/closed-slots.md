@@ -93,6 +93,9 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   A poll that would expire an unfinished position now also reads the floors, as those need two thirds. The two-thirds highest clock
   would have let liars stop every expiry. I thought the Python follower safe, because it takes the minimum with its own clock, but that can be
   ahead too. It now reads floors in place of wall clocks. The Rust `list` used only its own clock, and now reads them too.
+  That fix missed the command's own clamp, and reads that said "expired", which the black-box profile `client-clocks` found. Whenever the local
+  clock calls an anchor expired, the client now reads the floors and keeps its lead over them, which every check of retention subtracts.
+  Lowering the client's whole clock would let liars and one empty disk move its anchors into the past.
 
 ## What remains
 

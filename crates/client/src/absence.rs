@@ -19,7 +19,7 @@ impl Client {
     /// Succeeds once a quorum of synced validators says that it retains no guarantee for `key`.
     ///
     /// Any quorum includes an honest assurer of each certified package. [`Error::NotFound`] rests on
-    /// two thirds of the validators, and an expiry on the local clock.
+    /// two thirds of the validators, and an expiry on the local clock if no quorum answers.
     pub async fn confirm_absence(&self, key: GuaranteeKey) -> Result<(), Error> {
         let (epoch, quorum) = (self.fetch_confirmed_epoch().await?, self.parameters().quorum());
         let validators = epoch.roster().validators.iter();

@@ -112,12 +112,8 @@ impl Client {
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.sync_clock().await;
         self.check_core(core)?;
-        let (parameters, mut slot) = (self.parameters(), self.get_current_slot());
-        // The local clock can be ahead. Without a quorum, there is no better time.
-        if anchor_slots.start < parameters.get_oldest_retained_anchor(slot) {
-            slot = self.limit_to_floors(slot).await.unwrap_or(slot);
-        }
-        let mut first_slot = anchor_slots.start.max(parameters.get_oldest_retained_anchor(slot));
+        let mut first_slot = self.skip_expired_anchors(anchor_slots.start).await;
+        let (parameters, slot) = (self.parameters(), self.recovery.get_retention_slot());
         let (settled_end, mut guarantees) = (parameters.get_settled_anchor_end(slot), Vec::new());
         loop {
             let settled_slots = first_slot..settled_end.min(anchor_slots.end);

@@ -5,7 +5,7 @@
 use std::{cmp::Reverse, time::Duration};
 
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Slot, Validator,
+    ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Slot, Validator, VerifiedGuarantee,
 };
 use coreguard_request::methods::GetNetworkTime;
 use coreguard_runtime::{Clock, TokioClock};
@@ -48,6 +48,22 @@ impl Client {
         let offset = self.clock.get_offset();
         tracing::warn!(?offset, "following the network's time, which is ahead of the local clock");
         true
+    }
+
+    /// Returns the first retained anchor slot from `anchor_slot` on. If the local clock calls
+    /// `anchor_slot` expired, the validators' floors decide, provided that a quorum answers.
+    pub async fn skip_expired_anchors(&self, anchor_slot: Slot) -> Slot {
+        let (parameters, slot) = (self.parameters(), self.get_current_slot());
+        if anchor_slot < parameters.get_oldest_retained_anchor(slot) {
+            let confirmed_slot = Box::pin(self.limit_to_floors(slot)).await.unwrap_or(slot);
+            self.recovery.set_clock_lead(slot - confirmed_slot);
+        }
+        anchor_slot.max(parameters.get_oldest_retained_anchor(self.recovery.get_retention_slot()))
+    }
+
+    /// Returns whether `guarantee` has expired, as far as [`Self::skip_expired_anchors`] last found.
+    pub fn is_expired(&self, guarantee: &VerifiedGuarantee) -> bool {
+        guarantee.is_expired(self.parameters(), self.recovery.get_retention_slot())
     }
 
     /// Lowers `slot` to one that more than a third of the validators' floors have reached. Unlike

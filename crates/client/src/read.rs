@@ -26,14 +26,12 @@ impl Client {
     /// Returns the guarantee that `key` names. Of several with one segments root, it is any one
     /// whose data can be rebuilt.
     pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
-        let (guarantees, slot) = (self.find_guarantees(key).await?, self.get_current_slot());
+        let guarantees = self.find_guarantees(key).await?;
         let is_repeated = guarantees.len() > 1;
         let newest = guarantees.into_iter().max_by_key(VerifiedGuarantee::anchor_slot);
         let newest = newest.expect("there is at least one");
         match key {
-            GuaranteeKey::SegmentsRoot(root)
-                if is_repeated && !newest.is_expired(self.parameters(), slot) =>
-            {
+            GuaranteeKey::SegmentsRoot(root) if is_repeated && !self.is_expired(&newest) => {
                 let options = self.prepare_read([&newest], Source::Any).await?;
                 Ok(self.recovery.find_exporter(root, options).await?)
             }
@@ -56,13 +54,23 @@ impl Client {
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        let mut has_checked_clock = false;
         loop {
             let epoch = self.fetch_latest_epoch().await?;
             let is_current = epoch.index() == self.get_current_epoch_index();
             let found = self.recovery.find_guarantees(keys, TrafficClass::Reads).await?;
-            let is_retained = |guarantee: &VerifiedGuarantee| {
-                !guarantee.is_expired(self.parameters(), self.get_current_slot())
-            };
+            let is_retained = |guarantee: &VerifiedGuarantee| !self.is_expired(guarantee);
+            let newest = found.iter().filter_map(|guarantees| {
+                guarantees.iter().max_by_key(|guarantee| guarantee.anchor_slot())
+            });
+            // A lookup does not authenticate a guarantee that seems to have expired.
+            if let Some(oldest) = newest.min_by_key(|guarantee| guarantee.anchor_slot())
+                && !is_retained(oldest)
+                && !std::mem::replace(&mut has_checked_clock, true)
+                && self.skip_expired_anchors(oldest.anchor_slot()).await == oldest.anchor_slot()
+            {
+                continue;
+            }
             if is_current
                 || found.iter().all(|guarantees| guarantees.iter().any(is_retained))
                 || Box::pin(self.fetch_confirmed_epoch()).await?.index() == epoch.index()
@@ -157,6 +165,7 @@ impl Client {
         // Validators sign no assurance once the schedule has ended.
         self.fetch_epoch(self.get_current_epoch_index()).await?;
         self.fetch_epochs_since(guarantee.slot()).await?;
+        self.skip_expired_anchors(guarantee.anchor_slot()).await;
         let certificate = self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?;
         let (schedule, guarantee) = (self.schedule.clone(), guarantee.clone());
         Ok(run_blocking(Pool::Short, move || {
@@ -171,6 +180,10 @@ impl Client {
         guarantees: impl IntoIterator<Item = &VerifiedGuarantee>,
         source: Source,
     ) -> Result<FetchOptions, Error> {
+        let guarantees = Vec::from_iter(guarantees);
+        if let Some(anchor_slot) = guarantees.iter().map(|each| each.anchor_slot()).max() {
+            self.skip_expired_anchors(anchor_slot).await;
+        }
         let oldest = guarantees.into_iter().min_by_key(|guarantee| guarantee.anchor_slot());
         // By a clock that is this far behind, the schedule could name replaced holders.
         if oldest

@@ -226,7 +226,7 @@ impl Recovery {
     /// Returns the keys that were replaced during the retention window.
     async fn fetch_former_holders(&self) -> Result<Vec<Holder>, Error> {
         let parameters = self.parameters();
-        let oldest_anchor = parameters.get_oldest_retained_anchor(self.get_slot());
+        let oldest_anchor = parameters.get_oldest_retained_anchor(self.get_retention_slot());
         self.fetch_holder_records(oldest_anchor).await;
         let mut holders = self.rank_assurers(parameters.get_epoch_index(oldest_anchor))?;
         Ok(holders.split_off(parameters.validator_count.into()))

@@ -64,6 +64,8 @@ pub(crate) struct State {
     pub last_package: Option<Package>,
     /// The rate in Mbit/s that replaces `link_mbit`, and until when.
     slow_downlink: Option<(u32, Instant)>,
+    /// How far the clock was last found to be ahead of the validators' time.
+    clock_lead_slots: Slot,
 }
 
 /// A running fetch's options.
@@ -102,6 +104,7 @@ impl Recovery {
             rng,
             last_package: None,
             slow_downlink: None,
+            clock_lead_slots: 0,
         };
         let small_limit = config.memory_limit_bytes / 4;
         let inner = Inner {
@@ -139,6 +142,16 @@ impl Recovery {
         self.parameters().get_slot(self.inner.clock.now())
     }
 
+    /// Makes packages expire `clock_lead_slots` later than the clock says.
+    pub fn set_clock_lead(&self, clock_lead_slots: Slot) {
+        self.inner.state.lock().clock_lead_slots = clock_lead_slots;
+    }
+
+    /// Returns the slot that decides what has expired.
+    pub fn get_retention_slot(&self) -> Slot {
+        self.get_slot().saturating_sub(self.inner.state.lock().clock_lead_slots)
+    }
+
     pub(crate) fn get_guarantee_epoch(&self, guarantee: &VerifiedGuarantee) -> EpochIndex {
         self.parameters().get_epoch_index(guarantee.slot())
     }
@@ -148,7 +161,7 @@ impl Recovery {
     }
 
     pub(crate) fn check_retention(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
-        if guarantee.is_expired(self.parameters(), self.get_slot()) {
+        if guarantee.is_expired(self.parameters(), self.get_retention_slot()) {
             let expiry_slot = self.parameters().get_expiry_slot(guarantee.anchor_slot());
             return Err(Error::Expired { package: guarantee.package_hash(), expiry_slot });
         }

@@ -47,7 +47,8 @@ pub(crate) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     pub fn new(recovery: &'a Recovery, key: GuaranteeKey, fetch: Fetch) -> Self {
-        let anchor_slot = recovery.parameters().get_oldest_retained_anchor(recovery.get_slot());
+        let anchor_slot =
+            recovery.parameters().get_oldest_retained_anchor(recovery.get_retention_slot());
         let after = ListPosition { anchor_slot, report_hash: Default::default() };
         Self {
             recovery,

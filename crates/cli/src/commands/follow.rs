@@ -105,7 +105,7 @@ async fn describe_package(
             Ok(audit) => return Ok((describe_audit(report, &audit), "audited")),
             Err(error) => error,
         };
-        let is_expired = guarantee.is_expired(client.parameters(), client.get_current_slot());
+        let is_expired = client.is_expired(guarantee);
         let (is_valid, status) = match error {
             _ if error.is_guarantor_fault() => (Some(false), "invalid"),
             coreguard_client::Error::Report(_) => (None, "unaudited"),

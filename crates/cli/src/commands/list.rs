@@ -52,8 +52,8 @@ async fn print_packages(
     slots: Range<Slot>,
     is_json: bool,
 ) -> Result<()> {
-    let (parameters, slot) = (client.parameters(), client.get_current_slot());
-    let mut first_slot = slots.start.max(parameters.get_oldest_retained_anchor(slot));
+    let mut first_slot = client.skip_expired_anchors(slots.start).await;
+    let slot = client.get_current_slot();
     let mut text = if is_json { r#"{"packages":["#.into() } else { format!("{TABLE_HEADER}\n") };
     let mut separator = "";
     loop {

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{
-    Client, ClientConfig, Cursor, Follower, PackageFilter, SubmitError, SubmitOptions,
+    Client, ClientConfig, Cursor, Follower, PackageFilter, Source, SubmitError, SubmitOptions,
 };
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
@@ -221,5 +221,28 @@ fn listing_of_a_client_whose_clock_is_ahead_omits_no_retained_package() {
         let listed = create_client_ahead(cluster, 100).list_guarantees(0, 0..Slot::MAX).await;
         let hashes = Vec::from_iter(listed.unwrap().iter().map(|each| each.package_hash()));
         assert_eq!(hashes, [package.hash()]);
+    });
+}
+
+#[test]
+fn client_whose_clock_is_ahead_reads_a_package_until_the_validators_expire_it() {
+    let mut config = ClusterConfig::new(1, 6);
+    // A new certificate names the client's epoch, so its clock must not be whole epochs ahead.
+    (config.parameters.retention_slots, config.parameters.epoch_slots) = (120, 600);
+    run_with(config, async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        cluster.wait_slots(60).await;
+        for key in package.list_keys() {
+            let client = create_client_ahead(cluster, 100);
+            assert!(package.read_by_key(&client, key, Source::Shards).await.unwrap());
+        }
+        create_client_ahead(cluster, 100).collect_receipt(&guarantee).await.unwrap();
+        let client = create_client_ahead(cluster, 100);
+        client.fetch_bundle(&guarantee, Source::Shards).await.unwrap();
+
+        cluster.wait_slots(80).await;
+        let error = client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err();
+        assert!(error.to_string().contains("has expired"), "{error}");
     });
 }
