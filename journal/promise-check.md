@@ -94,8 +94,48 @@ forged receipts for the batch verifier, including pairs of errors that cancel in
 After the last fix, `checks/run-all 37` passed on its first run with the final binaries. Its counts
 are in docs/guarantees.md.
 
+## A third check: batch streams, bundle parts and clients' clocks
+
+A tester who had written none of the code compared the changes since `2f5afbf` with the profiles. No profile lost a
+datagram or dropped a page cache. The mocks did not offer `/batch`, so they never received a batch, and they
+sent no bundle part. Every client had the correct time.
+
+| Profile | Fault | How it shows that the fault happened |
+|---|---|---|
+| `links`, `links-relays` | A UDP proxy before each validator loses, duplicates, replays, reorders and corrupts datagrams, drops long ones and changes source ports. Validators are paused and killed meanwhile. | It counts each fault on batch datagrams, by their first two bits. |
+| `mtu`, `mtu-loopback` | The interface's MTU changes between 65,536 and 1,280, so sends fail. | |
+| `power` | Each data directory is ext4 on a loop device, which is remounted from a copy of the device. | A file that was not synced loses its content. |
+| `floors` | With wall clocks 40 s behind the network, all floor files get a torn append, and a third are truncated or overwritten. | |
+| `liars-batches` | Mocks send gaps, overlaps, conflicts and malformed frames in sealed datagrams, false parts on CE 244 and 245, key updates and late session tickets. | True requests in the same encoding are answered and signed. |
+| `deferral` | One member is killed or paused while only two compute. | It reads the state of the PVM workers. |
+| `outputs` | `fetch` writes 14 sizes to files, a tmpfs, pipes and full disks, and is killed. | It counts the failures for lack of space. |
+| `client-clocks` | Readers' clocks are 5 s to a month ahead while packages expire. | An offset of 0 is the control. |
+
+The kernel had no netem, which is why the proxy exists. The mock's batch streams were written from docs/protocol.md, and its
+bundle parts from the message definitions that the page links. Both worked on their first run. Four details had to be
+guessed, and the page now has them: the mask's bit order, the absence of associated data, how blocks and directions
+form a stream, and when an acknowledgement is due.
+
+| Finding at `80444d6`, and also at `2f5afbf` | Cause | Outcome |
+|---|---|---|
+| With its clock 20 s ahead and a retention of 34 s, `list` omitted 26 certified packages and exited with 0. At 60 s it printed none. | The command clamped its range by the local clock before it called the library, which had just been fixed. | Fixed in `77918e9` |
+| With the clock 60 s ahead, `fetch` and `audit` said in slot 84 that retention had ended at slot 150. | Reads compared the local slot. | The same fix |
+| With a loopback MTU of 1,280 or 1,420, a new client's package of 1.5 to 10 KB took 1 to 5 s, as at `6912f48`. With rotations of 2 s, one phase of the load waited 150 s. | Loopback connections started with 16,000 bytes, whatever the route allowed. Larger packages recovered in 0.1 s. | Fixed. `mtu-loopback` keeps it. |
+
+Wrong guess: the bugs would be in the batch streams, which were the largest and newest change. All three were older, and
+in the client.
+
+Four failures were errors in the new checks, and were corrected before the final run:
+
+- **Up to 6% of the mock's true batch requests had no reply in 2 s.** Its socket had dropped 90 to 492 datagrams in each slow
+  case, and it had itself closed the connection in each that took over 9 s. It now has a larger buffer and waits 8 s, and it
+  does not judge a connection that it closed.
+- **`fetch` refuses a named pipe**, with an error. The check now accepts that if the pipe is intact and empty.
+- **Deferral was seen in 5 of 40 packages.** A deferring member mostly has a stopped worker, which the check had counted as computing.
+- **Readers fail or wait when their clock is past the end of the schedule.** They name the cause and give no answer, which the check now accepts.
+
 ## Not covered
 
-Real power loss, more than 150 validators, several hosts, and partitions in which the small side keeps
+Power loss of a real device, which may tear or reorder writes, more than 150 validators, several hosts, and partitions in which the small side keeps
 its internal links: the testbed's `partition` isolates each validator. That is why only reading
 found the first check's (1) and (4).

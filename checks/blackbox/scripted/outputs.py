@@ -129,7 +129,7 @@ def fetch_to_outputs(load: Load) -> None:
             outputs = Outputs(load, work)
             outputs.check_standard_output(ordinary_directory)
             outputs.check_named_pipe(ordinary_directory)
-            for directory in ordinary_directory, tmpfs:
+            for directory in ordinary_directory, tmpfs, ext4:
                 outputs.check_directory(directory, rng)
             for directory in tmpfs, ext4:
                 for free_len in 0, byte_count // 2, byte_count - 1, byte_count + 4_096:
