@@ -14,8 +14,8 @@ On four VMs, in MB per validator, before the changes:
 | 12 | 23 | 28.5 | 6.7 | 6.2 |
 | 21 | 23 | 28.8 | 8.2 | 7.1 |
 
-One validator's live heap peaked at 32.5 MB in 24 slots, of which connections had 23. No allocation grew with the stored reports, other than the
-bounded memtable and caches. The rest of the growth is memory that the allocators keep, and guarantors of `heavy` that keep 100 MB each after a rotation.
+One validator's live heap peaked at 32.5 MB in 24 slots, of which connections had 23. That leaves no room for 2 KB per stored report.
+I attribute most of the growth to memory that the allocators keep, and guarantors of `heavy` that keep 100 MB each after a rotation.
 
 | Change | Gain by itself |
 |---|---|
@@ -59,7 +59,20 @@ One run changed the carrier every two slots. The executor's mean in CPU-seconds 
 Relays use them. The queries do not, because a peer with an old schedule would cancel the query that is meant to bring it the new one.
 The experiment was five lines in `Endpoint::open`, and is not in the history.
 
+## Result
+One host of 32 cores without AVX-512, with release builds. The runs are in order, and were not alternated with the old code.
+
+| Run | Outcome | CPU-s per slot | MB | Median `light`, ms | Wait for the hypervisor, s |
+|---|---|---|---|---|---|
+| `full-count`, the machine's first run | Passes | 92.9 | 63.8 | 384 | 174 |
+| `outage` | Passes; all on time from slot 33 | 112.1 | 72.6 | | 177 |
+| `full-count` | Passes | 87.7 | 63.7 | 379 | 57 |
+| `full-count` | Passes | 84.9 | 63.8 | 373 | 15 |
+
+The first run misses 90 CPU-seconds. These runs return free memory every 16 slots instead of 4, which was not measured by itself.
+
 ## Not done
+- Memory still grows by 0.4 MB per slot at slot 31. No run was long enough to show where it ends.
 - Deriving the clock check from the floor's readings would save 140,000 requests per restart of a third, about 35 CPU-seconds.
 - Only the 58,000 handshakes between restarted validators are optional, since each needs a quorum's floors.
 - A comparison of listings asks a third peer when the first has answered, and cancels that request.
