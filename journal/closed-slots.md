@@ -95,6 +95,7 @@ A backfill takes one round per 768 slots at 1,023 validators, so 525 for 28 days
   ahead too. It now reads floors in place of wall clocks. The Rust `list` used only its own clock, and now reads them too.
   That fix missed the command's own clamp, and reads that said "expired", which the black-box profile `client-clocks` found. Whenever the local
   clock calls an anchor expired, the client now reads the floors and keeps its lead over them, which every check of retention subtracts.
+  The exception is an audit's dependencies: a lead that outlasted a correction of the clock made it blame honest guarantors for an expired one.
   Lowering the client's whole clock would let liars and one empty disk move its anchors into the past.
 
 ## What remains

@@ -92,9 +92,10 @@ impl Client {
         let keys = bundle.package().list_dependencies();
         let found = self.look_up_keys(&keys).await;
 
-        // Guarantors accept only retained dependencies. The extra slot covers clock skew.
+        // Guarantors accept only retained dependencies. The extra slot covers clock skew. A time
+        // that is too early would blame them, so a lead of the local clock is not subtracted.
         let [oldest_accepted, oldest_retained] =
-            [bundle.package().anchor_slot(), self.recovery.get_retention_slot().saturating_add(1)]
+            [bundle.package().anchor_slot(), self.get_current_slot().saturating_add(1)]
                 .map(|slot| self.parameters().get_oldest_retained_anchor(slot));
         let may_have_expired = oldest_accepted < oldest_retained;
         let found = match found {
@@ -118,7 +119,9 @@ impl Client {
                     Err(_) if may_have_expired => Vec::new(),
                     authentic => authentic?,
                 };
-                guarantees.retain(|guarantee| !self.is_expired(guarantee));
+                guarantees.retain(|guarantee| {
+                    !guarantee.is_expired(self.parameters(), self.get_current_slot())
+                });
                 if is_contradicted(root, &guarantees) {
                     return Err(Error::FalseMapping(package_hash));
                 }

@@ -2,10 +2,11 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{
-    Audit, Error, Evidence, PackageBuilder, ReportCheck, SignedPackage, SubmitError, SubmitOptions,
+    Audit, Client, ClientConfig, Error, Evidence, PackageBuilder, ReportCheck, SignedPackage,
+    SubmitError, SubmitOptions,
 };
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
@@ -13,6 +14,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, Status, kind},
 };
 use coreguard_refine::BuiltinRefiner;
+use coreguard_runtime::{Clock, FlooredClock, TokioClock};
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
 };
@@ -60,13 +62,26 @@ fn dependency_that_has_expired_is_reported_as_unverified() {
         let expiry_slot = cluster.parameters().get_expiry_slot(exporter.signed.anchor_slot);
         cluster.wait_for_slot(expiry_slot - 2).await;
         let importer = cluster.prepare(1, PackageBuilder::compute(1).import(exporter.hash(), 0));
-        let (receipt, client) = (certify(cluster, &importer).await, cluster.create_client());
+        let receipt = certify(cluster, &importer).await;
+        let time = cluster.parameters().get_slot_start(cluster.get_slot());
+        let clock = Arc::new(FlooredClock::new(Arc::new(TokioClock::new(time)), Duration::ZERO));
+        let config =
+            ClientConfig::new(cluster.schedule.clone(), cluster.network.bind(1_000, cluster.link));
+        let client =
+            Client::new(ClientConfig { clock: clock.clone(), seed: [1; 32].into(), ..config })
+                .unwrap();
         let run_audit = async || {
             let audit = client.audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
             audit.unwrap().unverified_dependencies
         };
         assert_eq!(run_audit().await, []);
         cluster.wait_slots(8).await;
+        assert_eq!(run_audit().await, [GuaranteeKey::Package(exporter.hash())]);
+
+        // The client remembers that its clock was ahead, also once that is corrected.
+        clock.set_floor(clock.now() + cluster.parameters().slot_duration() * 20);
+        client.skip_expired_anchors(0).await;
+        clock.set_floor(Duration::ZERO);
         assert_eq!(run_audit().await, [GuaranteeKey::Package(exporter.hash())]);
     });
 }
