@@ -366,6 +366,7 @@ impl FloorKeeper {
     }
 }
 
+/// The limit lets any two times be added, or subtracted as `i64`, whatever floor the disk held.
 fn to_milliseconds(duration: Duration) -> u64 {
-    duration.as_millis() as u64
+    duration.as_millis().min(i64::MAX as u128) as u64
 }
