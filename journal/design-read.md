@@ -61,7 +61,7 @@ No fault was found in these:
 - 126 variants of a network, configuration, desired-state and scenario file were read correctly or refused with their cause.
 - The worker's system calls. `polkavm` calls `madvise`, which the filter denies, only to clear pages that are already present. The outer machine never does that, and inner machines are interpreted. `PR_SET_PDEATHSIG` fires when the parent *thread* ends, and that thread waits for the worker.
 
-The store's `Record` and the schedule's `Record` keep one name, because released metric names use the first.
+The store's `Record` keeps its name, because released metric names use it. The schedule's has since become `ScheduleRecord`.
 
 Running the guides' commands again found one failure: the documented sample of `target.toml` ended at its crash, because a client that dials a dead validator asks for announced addresses, and stand-ins did not answer CE 224. No test had combined a sample with a fault.
 
@@ -84,3 +84,18 @@ Each target then ran for 20 minutes on one CPU of a busy host, with debug assert
 | `streams` | 1,985,514 |
 | `texts` | 801,814 |
 | `tickets` | 1,410,011 |
+
+## The third read
+
+It covered `request`, `recovery`, `runtime`, `store`, `refine`, most of `node`, `network` and `rpc`, the state machines of `tickets`, and each change after 2f5afbf. `protocol`, `client` and `coding` were read in part, and the Python client not at all. Reading found no fault in the older code. These were in the new changes, except the last:
+
+| Finding | Fix |
+|---|---|
+| Any key could open batch streams, beyond the limits on outsiders. | They are reset unread. |
+| Two guarantors of another core could send a package to the end of the CPU queue, by a report that repeats its hash. | The report must be that of the package. |
+| A client kept its clock's lead after the clock was corrected, and its audit then blamed guarantors for an expired dependency. | Audits of dependencies use the local clock. |
+| `state_files` found that a saved floor near 2^64 ms overflows an addition. | Times are limited to 2^63 ms. |
+
+**Wrong guess:** that 32 writes and a separate end give a batch stream one block too many. The end counts as a write.
+
+`batches` ran for 30 minutes (197,000 executions). Nine other targets whose code had changed ran for up to 10 minutes each, and only `state_files` failed.
