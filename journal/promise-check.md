@@ -127,7 +127,7 @@ in the client.
 
 Four failures were errors in the new checks, and were corrected before the final run:
 
-- **Up to 6% of the mock's true batch requests had no reply in 2 s.** Its socket had dropped 90 to 492 datagrams in each slow
+- **2 of the mock's 31 true batch requests had no reply in 2 s.** In a larger experiment, its socket had dropped 90 to 492 datagrams in each slow
   case, and it had itself closed the connection in each that took over 9 s. It now has a larger buffer and waits 8 s, and it
   does not judge a connection that it closed.
 - **`fetch` refuses a named pipe**, with an error. The check now accepts that if the pipe is intact and empty.
