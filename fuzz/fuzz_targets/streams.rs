@@ -81,10 +81,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
             &[kind::SUBMIT_BUNDLE],
             &[&(core, &header.mappings).encode(), &package.signed.encoded, b"extrinsic"],
         ),
-        (
-            &[kind::SHARE_PACKAGE],
-            &[&(core, [0_u8; 2]).encode(), &package.signed.encoded, &part],
-        ),
+        (&[kind::SHARE_PACKAGE], &[&(core, [0_u8; 2]).encode(), &package.signed.encoded, &part]),
         (&[kind::FORWARD_SHARE], &[&package_hash, &part]),
         (&[kind::RESUME_SHARE], &[&(package.hash(), 0_u32).encode()]),
         (
