@@ -134,6 +134,13 @@ Four failures were errors in the new checks, and were corrected before the final
 - **Deferral was seen in 5 of 40 packages.** A deferring member mostly has a stopped worker, which the check had counted as computing.
 - **Readers fail or wait when their clock is past the end of the schedule.** They name the cause and give no answer, which the check now accepts.
 
+**The final run** had the release binaries of `75e3cba` and the new seed 83, and ran once. All 41 profile runs passed, with upgrades from
+`e1ce96c`, `6912f48` and `2f5afbf`. They verified 10,709 receipts and 26,441 reads. Their data was on a tmpfs, so `disks` and `outputs`
+also ran on ext4, and passed, as did `alt_da.py` and `ledger.py`. The testbed's scenarios were not part of this run.
+
+In `liars-batches`, one of 387 works got no receipt, and the run took 446 slots where others took about 180. The check permits that only
+if colluding mocks had a false report distributed for the package. A passing run deletes its trace, so this was not examined further.
+
 ## Not covered
 
 Power loss of a real device, which may tear or reorder writes, more than 150 validators, several hosts, and partitions in which the small side keeps
