@@ -90,3 +90,35 @@ On a disk, the signature preceded the receipt by 260 to 300 ms and more, because
 
 In `fast-links`, the lead has the extrinsics after about 30 ms and its co-guarantors after 55 to 75, against 22 on the wire. A trace showed no loss and no reduced rate, and hops of 2 to
 3 Gbit/s whenever a validator received, forwarded and exported at once. One task drives all connections, and its profile is flat: all copies are 13% of the executor.
+
+## The second start of 256 machines, at `75e3cba`
+Four runs followed each other on one new cluster, and `target-double` then ran on half of it. They did not alternate with an older commit, so
+differences from the first table include the machines. Every invariant held. [docs/performance.md](../docs/performance.md) has the latencies.
+
+| `target-internet`, ms | `6912f48` | `a5cf562` | `75e3cba`, first run | Second run |
+|---|---|---|---|---|
+| p99 less refine, worst class | 2,216 | 2,040 | 1,911 | 1,886 |
+| Median less refine, `data` | About 1,400 | 1,212 | 1,432 | 1,329 |
+| Executor per validator and slot | 614 | 476 | 512 | 493 |
+| Bytes lost | 1.0% | 0.76% | 1.13% | 1.13% |
+
+**The tail is shorter, but the median, the executor and the loss are worse than at `a5cf562`.** The 11% that batch streams saved in samples does not show here.
+Refine's CPU time is 2% longer, so these machines may be slower, but that would not explain the median. The candidates are the waiting signer's duplicates, the tail pings and the batches,
+all of which came after `a5cf562`. No run separates them. An alternating pair across regions with at least 255 validators would, since fewer have shards too long for batches.
+
+The second run's `data`, as means on the second signer:
+
+| | Middle fifth | Slowest 2% | Roofline | Why the rest is there |
+|---|---|---|---|---|
+| Until it has the bundle | 412 | 661 | 330 to 395 | Paths between two machines fall to 100 to 260 Mbit/s (`bundle-paths.md`), and exports share the lead's uplink |
+| Refine's CPU time beyond 1,000 | 85 | 137 | 0 | The stand-in has a fixed amount of work, which these CPUs probably do more slowly. Less that CPU time, the p99 is 1,741. |
+| Refine waits for the CPU | 72 | 176 | 0 | The executor, and in a late package 127 other cores' shards instead of 31 |
+| Encoding, its wait, and signing | 157 | 196 | About 100 | Blake2b alone needs 82 (`validator-cpu.md`), so the earlier roofline of 20 was wrong |
+| From the signature to the receipt | 621 | 702 | 350 to 440 | It is 329 in one region with jumbo frames. Five trips, a loss of 1.1% that batches repair only after a round trip, and four times the datagrams make the difference, in unmeasured shares. |
+
+The last row is now the largest gap, also at the median.
+
+**`target-crash`.** The slowest 2% of `imports` wait 1,007 ms for the CPU during refine and 280 during coding, while their process refines for 1,810 ms. They probably share a guarantor with a fallback package.
+
+**`target-double`** passes with 90.8% and 93.3% inside the slot, which is less than a point of margin, on machines that four runs had warmed. Deferral brought refine and coding from 1,215 to 865 ms per validator and slot,
+and memory fell from 984 to 535 MB. The slowest 2% wait 1.5 s for a CPU.
