@@ -16,7 +16,7 @@ use super::scheduler::AccountKey;
 const PACKAGES_PER_SLOT: u32 = 2;
 /// The backlog up to which a builder's packages are admitted, so that a few may arrive at once.
 const SUBMISSION_BURST: u32 = 4;
-/// For the first package of a recent anchor slot, so that a builder's excess never delays it.
+/// For the first package of a recent anchor slot, on a core with more builders than packages per slot.
 const FIRST_PACKAGE_BURST: u32 = 2 * SUBMISSION_BURST;
 /// Three leads that admit at once have not seen each other's packages, and a refused share wastes
 /// what its lead has counted.
@@ -97,6 +97,11 @@ impl AdmissionRates {
         let Some(backlogs) = self.cores.get(&core) else { return Duration::ZERO };
         let Some(backlog) = backlogs.get(&builder) else { return Duration::ZERO };
         let is_first = arrival.is_recent() && arrival.anchor_slot > backlog.newest_anchor_slot;
+        // The builder's part of the rate pays for it, so its excess, which shares can raise to
+        // `SHARE_BURST`, must not delay it.
+        if is_first && backlogs.len() <= PACKAGES_PER_SLOT as usize {
+            return Duration::ZERO;
+        }
         let burst = match (arrival.is_share, is_first) {
             (true, _) => SHARE_BURST,
             (false, true) => FIRST_PACKAGE_BURST,
@@ -196,6 +201,22 @@ mod tests {
         let results = [8, 9, 9, 10, 10]
             .map(|anchor| limiter.admit(build_arrival(1, anchor, 10), now).is_ok());
         assert_eq!(results, [false, true, false, true, false]);
+    }
+
+    #[test]
+    fn a_full_backlog_of_shares_delays_a_first_package_only_beyond_its_builders_rate() {
+        for (builder_count, is_admitted) in [(1, true), (2, true), (3, false)] {
+            let now = Instant::now();
+            let mut limiter = AdmissionRates::new(SLOT, now);
+            for builder in 0..builder_count {
+                let share = Arrival { is_share: true, ..build_arrival(builder, 5, 10) };
+                (0..SHARE_BURST).for_each(|_| limiter.admit(share, now).unwrap());
+            }
+            for is_share in [false, true] {
+                let first = Arrival { is_share, ..build_arrival(0, 10, 10) };
+                assert_eq!(limiter.check(first, now).is_ok(), is_admitted, "{builder_count}");
+            }
+        }
     }
 
     #[test]
