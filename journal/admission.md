@@ -31,3 +31,13 @@ ran at the same time, as development builds on one shared 32-core host with a lo
 | Two backlogs | 3.0 s in each run | 31 to 34 s | 37 to 43 ms |
 
 The second version also has the [journal](outcomes.md) and other changes, so its median is not due to admission alone.
+
+## A first package behind its builder's shares
+With one backlog per builder, `overlapping/bursts.toml` missed at eight packages per slot: 67 to 93% of the first packages were inside their slot in 11 runs, and `6912f48` passed.
+At a rotation, three leads admit a builder's waiting packages at once, so shares raised its backlog to 12, while a first package was limited to 8. Its refusals said to retry after up to three slots.
+
+| Option | Result |
+|---|---|
+| A limit of 16 for every first package | Not built: many builders on one core would come nearer to the group's quota |
+| No limit, if at most two builders have a backlog | 100% in two runs. A review found that a third key, which submits now and then, lets two others sustain 2.67 packages per slot. |
+| **A limit of 16, if at most two builders have a backlog** | The same for one builder, whose backlog stays below that |

@@ -21,6 +21,9 @@ const FIRST_PACKAGE_BURST: u32 = 2 * SUBMISSION_BURST;
 /// Three leads that admit at once have not seen each other's packages, and a refused share wastes
 /// what its lead has counted.
 const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
+/// For a first package that its builder's part of the rate pays for. It exceeds any backlog of the
+/// builder's other packages, so that they never delay it.
+const WITHIN_RATE_BURST: u32 = SHARE_BURST + SUBMISSION_BURST;
 /// The slots of its quota that a builder may use in advance, and three times that for shares.
 const QUOTA_BURST_SLOTS: u32 = 2;
 
@@ -97,12 +100,8 @@ impl AdmissionRates {
         let Some(backlogs) = self.cores.get(&core) else { return Duration::ZERO };
         let Some(backlog) = backlogs.get(&builder) else { return Duration::ZERO };
         let is_first = arrival.is_recent() && arrival.anchor_slot > backlog.newest_anchor_slot;
-        // The builder's part of the rate pays for it, so its excess, which shares can raise to
-        // `SHARE_BURST`, must not delay it.
-        if is_first && backlogs.len() <= PACKAGES_PER_SLOT as usize {
-            return Duration::ZERO;
-        }
         let burst = match (arrival.is_share, is_first) {
+            (_, true) if backlogs.len() <= PACKAGES_PER_SLOT as usize => WITHIN_RATE_BURST,
             (true, _) => SHARE_BURST,
             (false, true) => FIRST_PACKAGE_BURST,
             (false, false) => SUBMISSION_BURST,
@@ -217,6 +216,15 @@ mod tests {
                 assert_eq!(limiter.check(first, now).is_ok(), is_admitted, "{builder_count}");
             }
         }
+    }
+
+    #[test]
+    fn first_packages_cannot_raise_a_backlog_without_limit() {
+        let now = Instant::now();
+        let mut limiter = AdmissionRates::new(SLOT, now);
+        let admitted =
+            (0..100).filter(|&slot| limiter.admit(build_arrival(1, slot, slot), now).is_ok());
+        assert_eq!(admitted.count(), 16);
     }
 
     #[test]
