@@ -33,7 +33,7 @@ ran at the same time, as development builds on one shared 32-core host with a lo
 The second version also has the [journal](outcomes.md) and other changes, so its median is not due to admission alone.
 
 ## A first package behind its builder's shares
-With one backlog per builder, `overlapping/bursts.toml` missed at eight packages per slot: 67 to 93% of the first packages were inside their slot in 11 runs, and `6912f48` passed.
+With one backlog per builder, `overlapping/bursts.toml` missed at eight packages per slot: 67 to 97% of the first packages were inside their slot in 14 runs, of which one passed. `6912f48` passed its one run.
 At a rotation, three leads admit a builder's waiting packages at once, so shares raised its backlog to 12, while a first package was limited to 8. Its refusals said to retry after up to three slots.
 
 | Option | Result |

@@ -122,3 +122,19 @@ The last row is now the largest gap, also at the median.
 
 **`target-double`** passes with 90.8% and 93.3% inside the slot, which is less than a point of margin, on machines that four runs had warmed. Deferral brought refine and coding from 1,215 to 865 ms per validator and slot,
 and memory fell from 984 to 535 MB. The slowest 2% wait 1.5 s for a CPU.
+
+## One host against `6912f48`
+The two commits alternated on a steady 32-core host. Cells are the p99 of the worst class in each run.
+
+| | `6912f48` | `75e3cba` | Target |
+|---|---|---|---|
+| `target-internet --sample-groups 3 --mtu 1452` | 1,695, 1,692, 1,649 | 1,262, 1,331, 1,260 | 950 |
+| Its executor, ms per validator and slot | 332, 353, 293 | 274, 271, 263 | |
+| `full-size-wan --slots 9 --mtu 1452` | 1,504, 1,553, 1,523 | 1,195, 1,209, 1,183 | 1,000 |
+| Its `data` alone | 979, 1,005, 929 | 1,001, 1,054, 997 | |
+| Its `light` | 456, 457, 457 | 424, 421, 424 | 500 |
+| `full-size --slots 9` | 596, 637, 637 | 700, 626, 606 | 570 |
+| `fast-links --slots 9` | 136, 134, 136 | 127, 115, 131 | 120 |
+| `full-size-pvm` | | 720, 671, 693 | 700 |
+
+`full-size` shows no gain, and the `data` of `full-size-wan` is about 40 ms slower. The median bundle of `full-size` takes about 18 ms longer in each pair, and that cause is not known.
