@@ -30,16 +30,26 @@ def load_program(name, export_count=0, **options):
     return Program(path.read_bytes(), export_count, **options)
 
 
-async def test_description_of_a_pvm_package_agrees_with_the_cli(devnet, client, receipt, caplog):
+async def test_description_of_a_pvm_package_agrees_with_the_cli(devnet, client, receipt):
     exporter = receipt.report
     imports = (Import(exporter.segments_root, 7), Import(exporter.package_hash, 2, True))
     program = load_program("hello", payload=b"world")
     package = devnet.build_package(0, b"", program=program, imports=imports)
-    description = await client.describe_package((await client.submit_package(package)).guarantee)
-    assert "is not checked" in caplog.text
+    submitted = await client.submit_package(package, report_check=False)
+    description = await client.describe_package(submitted.guarantee)
     result = run_cli("audit", network=devnet.network_path, package=f"0x{package.hash.hex()}")
     builder = devnet.key.public_key().public_bytes_raw()
     assert description == Description(builder, (*result["programs"],), (b"Hello world",), imports)
+
+
+async def test_package_whose_report_cannot_be_checked_is_not_sent(devnet, client, tmp_path):
+    program = load_program("hello", payload=b"unchecked")
+    with pytest.raises(ValueError, match="report_check is True"):
+        await client.submit_package(devnet.build_package(0, b"", program=program))
+    with Journal(tmp_path / "journal") as journal:
+        with pytest.raises(ValueError, match="report_check is True"):
+            await client.submit_resumable(devnet.key, 0, b"", journal, program=program)
+        assert not journal.entries
 
 
 async def test_description_is_rebuilt_from_shards_without_guarantors(devnet, receipt):
@@ -77,7 +87,8 @@ async def test_pvm_exports_are_checked_against_the_builders_refinement(devnet, c
 )
 async def test_failed_pvm_program_is_certified_with_its_error(devnet, client, options, expected):
     package = devnet.build_package(1, b"", program=load_program("hello", **options))
-    assert (await client.submit_package(package)).report.digests[0].result is expected
+    receipt = await client.submit_package(package, report_check=False)
+    assert receipt.report.digests[0].result is expected
 
 
 async def test_false_refusals_do_not_reject_a_permitted_pvm_program(devnet):
@@ -88,7 +99,7 @@ async def test_false_refusals_do_not_reject_a_permitted_pvm_program(devnet):
         Client(network) as client,
     ):
         with pytest.raises(OutcomeUnknownError):
-            await client.submit_package(package)
+            await client.submit_package(package, report_check=False)
 
 
 @pytest.mark.parametrize(
@@ -97,7 +108,7 @@ async def test_false_refusals_do_not_reject_a_permitted_pvm_program(devnet):
 async def test_oversize_program_arguments_are_rejected(devnet, client, options):
     package = devnet.build_package(0, b"", program=load_program("hello", **options))
     with pytest.raises(RejectedError, match="OVERSIZE"):
-        await client.submit_package(package)
+        await client.submit_package(package, report_check=False)
 
 
 async def test_bundle_and_input_of_a_pvm_package_are_fetched(devnet, client, receipt, tmp_path):

@@ -3,9 +3,11 @@
 from dataclasses import replace
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from harness import Deployment, generate_data, run_cli, write_desired_state
 
-from coreguard import Client, InvalidDataError, load_key, verify_receipt
+from coreguard import Client, InvalidDataError, UnavailableError, load_key, verify_receipt
+from coreguard.codec import encode_int
 from coreguard.crypto import compute_hash
 from coreguard.network import Record
 
@@ -41,6 +43,33 @@ def test_repeated_assurance_is_rejected(devnet, receipt):
     certificate = replace(receipt.certificate, assurances=receipt.certificate.assurances[:1] * 7)
     with pytest.raises(InvalidDataError, match="not ascending"):
         verify_receipt(devnet.network, replace(receipt, certificate=certificate).encode())
+
+
+def forge_receipt(network, receipt, authority_key):
+    """Signs the report of `receipt` with validators that `authority_key` invents."""
+    first, report = network.records[0], receipt.report
+    keys = [Ed25519PrivateKey.generate() for _ in first.roster.validators]
+    validators = tuple(
+        replace(validator, ed25519=key.public_key().public_bytes_raw())
+        for validator, key in zip(first.roster.validators, keys, strict=True)
+    )
+    epoch = network.parameters.get_epoch(receipt.guarantee.slot)
+    record = Record(epoch, 2, bytes(32), None, replace(first.roster, validators=validators))
+    message = b"coreguard_schedule" + network.id + compute_hash(record.encode())
+    record = replace(record, signature=authority_key.sign(message))
+    group = network.insert_records([record]).get_guarantors(report.core, receipt.guarantee.slot)
+    signatures = tuple((i, keys[i].sign(b"jam_guarantee" + report.hash)) for i in sorted(group))
+    prefix = b"coreguard_assurance" + network.id + report.hash
+    assurances = tuple(
+        (i, key.sign(prefix + encode_int(network.parameters.get_shard_index(report.core, i), 2)))
+        for i, key in enumerate(keys)
+    )
+    return replace(
+        receipt,
+        guarantee=replace(receipt.guarantee, signatures=signatures),
+        certificate=replace(receipt.certificate, epoch=epoch, assurances=assurances),
+        records=(record,),
+    ).encode()
 
 
 async def test_receipts_after_change_of_authority(tmp_path):
@@ -81,6 +110,14 @@ async def test_receipts_after_change_of_authority(tmp_path):
             await client.fetch_schedule()
             assert set(receipt.records) < set(client.network.records)
         _, cli_contents = deployment.submit_with_cli(1, data)
+        invented = forge_receipt(network, receipt, load_key(old_key))
+        with pytest.raises(UnavailableError, match="a retired authority key"):
+            verify_receipt(network, invented)
+        assert verify_receipt(network, invented, allow_unconfirmed=True).report == receipt.report
+        async with Client(network) as client:
+            with pytest.raises(InvalidDataError, match="record of epoch"):
+                await client.verify_receipt(invented)
+            assert await client.verify_receipt(receipt.encode()) == receipt
 
     assert deployment.verify_with_cli(receipt, data)["report_hash"][2:] == receipt.report.hash.hex()
     cli_receipt = verify_receipt(network, cli_contents)

@@ -86,7 +86,6 @@ def wait_until_complete(load: Load, condition: str) -> None:
 
 
 def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
-    """A verifier that has only network.json accepts a retired authority key, as documented."""
     for receipt in receipts:
         path = str(load.builders.files.write_file(receipt.data))
         for options in ([], ["--online"], ["--records", f"{AUTHORITY_KEY_FILE}.records"]):
@@ -96,7 +95,7 @@ def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
                 load.record_observation(
                     "years: an old receipt verifies", is_verified, describe_call(call)
                 )
-            elif options:
+            else:
                 name = "years: verify rejects a retired authority key"
                 load.record_observation(name, not call.is_success, describe_call(call))
 

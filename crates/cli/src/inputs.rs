@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
-    Network, Parameters, PeerDetails, Receipt, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
-    VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, WorkReportHash,
+    Network, Parameters, PeerDetails, Receipt, Seed, SegmentTreeRoot, Slot, ValIndex,
+    VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     hex::parse_hex,
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
@@ -51,8 +51,13 @@ pub struct NetworkArg {
 
 impl NetworkArg {
     pub fn build_client_config(&self) -> Result<ClientConfig> {
+        self.bind_network(self.network_file.load()?)
+    }
+
+    /// Takes the loaded `network`, because its file may be a pipe, which can be read only once.
+    pub fn bind_network(&self, network: Network) -> Result<ClientConfig> {
         let bootstrap_peers = self.bootstrap_peers.clone();
-        Ok(ClientConfig { bootstrap_peers, ..ClientConfig::bind(self.network_file.load()?)? })
+        Ok(ClientConfig { bootstrap_peers, ..ClientConfig::bind(network)? })
     }
 
     /// Runs `task` with a client, then closes its connections so that validators can free them.
@@ -96,7 +101,8 @@ struct PackageKeyArgs {
     /// The report hash
     #[arg(long, value_name = "HASH", value_parser = parse_hex::<WorkReportHash>)]
     report: Option<WorkReportHash>,
-    /// The segments root. Of several packages with it, the oldest one that can be rebuilt is used
+    /// The segments root. Of several packages with it, the oldest one that can be rebuilt is used,
+    /// but `fetch file` fails if their files may differ
     #[arg(long, value_name = "ROOT", value_parser = parse_hex::<SegmentTreeRoot>)]
     segments_root: Option<SegmentTreeRoot>,
     /// The package's receipt file
@@ -109,23 +115,25 @@ impl PackageArgs {
         [&*self.network.network_file.path].into_iter().chain(self.key.receipt.as_deref()).collect()
     }
 
-    /// Runs `task` with a client and the package's guarantee.
-    pub async fn run_with_guarantee<T>(
+    /// Returns the package's guarantee. With `is_file`, a segments root must identify one file.
+    pub async fn find_guarantee(
         &self,
-        task: impl AsyncFnOnce(&Client, VerifiedGuarantee) -> Result<T>,
-    ) -> Result<T> {
-        (self.network)
-            .run_with_client(async |client| {
-                task(client, self.key.find_guarantee(client).await?).await
-            })
-            .await
+        client: &Client,
+        is_file: bool,
+    ) -> Result<VerifiedGuarantee> {
+        match self.key.segments_root {
+            Some(root) if is_file => Ok(client.find_file_guarantee(root).await?),
+            _ => self.key.find_guarantee(client).await,
+        }
     }
 }
 
 impl PackageKeyArgs {
     async fn find_guarantee(&self, client: &Client) -> Result<VerifiedGuarantee> {
         if let Some(path) = &self.receipt {
-            return Ok(load_receipt(path, client.schedule())?.guarantee().clone());
+            let receipt = client.verify_receipt(read_receipt(path)?).await;
+            let receipt = receipt.with_context(|| format!("cannot verify {}", path.display()))?;
+            return Ok(receipt.guarantee().clone());
         }
         let key = (self.package.map(GuaranteeKey::Package))
             .or(self.report.map(GuaranteeKey::Report))
@@ -207,9 +215,8 @@ pub fn load_network(path: &Path) -> Result<Network> {
     })
 }
 
-pub fn load_receipt(path: &Path, schedule: &Schedule) -> Result<VerifiedReceipt> {
+pub fn read_receipt(path: &Path) -> Result<Receipt> {
     Receipt::from_bytes(&read_bytes(path, MAX_RECEIPT_LEN)?)
-        .and_then(|receipt| receipt.verify_with_schedule(schedule))
         .with_context(|| format!("{} is not a valid receipt", path.display()))
 }
 

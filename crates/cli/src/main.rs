@@ -59,7 +59,7 @@ enum Command {
     /// Rebuild and verify a package's bundle, segments or file
     #[command(subcommand)]
     Fetch(fetch::Command),
-    /// Check a receipt offline
+    /// Check a receipt, offline unless validators have been replaced
     Verify(verify::Args),
     /// List the guaranteed packages of a core
     List(list::Args),

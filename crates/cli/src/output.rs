@@ -2,8 +2,9 @@
 
 use std::{
     fmt::{self, Display},
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Read, Write},
+    os::{fd::AsFd, unix::fs::MetadataExt},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -116,13 +117,14 @@ pub fn format_time(time: Duration) -> String {
 /// Checks, before any work is done, that `path` can be written, and is not a key file, a network
 /// file or one of `inputs`.
 pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
+    let is_input = |output| {
+        inputs.iter().any(|input| identify_regular_file(input, io::stdin()) == Some(output))
+    };
+    if identify_regular_file(path, io::stdout()).is_some_and(is_input) {
+        bail!("cannot write {}: it is also an input of this command", path.display());
+    }
     if is_stream(path) {
         return Ok(());
-    }
-    if let Ok(target) = path.canonicalize()
-        && inputs.iter().any(|input| input.canonicalize().is_ok_and(|input| input == target))
-    {
-        bail!("cannot write {}: it is also an input of this command", path.display());
     }
     files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))?;
     if let Some(kind) = identify_protected_file(path) {
@@ -132,6 +134,15 @@ pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Returns the device and inode of a regular file at `path`, or behind `stream` if `path` is `-`.
+fn identify_regular_file(path: &Path, stream: impl AsFd) -> Option<(u64, u64)> {
+    let metadata = match path == STANDARD_STREAM {
+        true => stream.as_fd().try_clone_to_owned().and_then(|fd| File::from(fd).metadata()),
+        false => path.metadata(),
+    };
+    metadata.ok().filter(Metadata::is_file).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
 fn identify_protected_file(path: &Path) -> Option<&'static str> {

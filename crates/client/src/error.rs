@@ -1,7 +1,7 @@
 //! Errors of the client outside a submission.
 
 use coreguard_protocol::{
-    CertificateError, CoreIndex, EpochIndex, Reason, Slot, ValIndex, WorkPackageHash,
+    CertificateError, CoreIndex, EpochIndex, Reason, ReceiptError, Slot, ValIndex, WorkPackageHash,
     WorkReportHash, hex::to_hex, messages::GuaranteeKey,
 };
 use coreguard_refine::ReportError;
@@ -45,6 +45,12 @@ pub enum Error {
     TooFewListings { required: usize, actual: usize },
     #[error("package {} neither published a file nor gave one to a PVM program; fetch its bundle or segments", to_hex(.0))]
     NotAFile(WorkPackageHash),
+    #[error(
+        "the segments root does not identify one file, because packages {} and {} both have it; \
+         select one by its package hash",
+        to_hex(&package_hashes[0]), to_hex(&package_hashes[1])
+    )]
+    AmbiguousFile { package_hashes: [WorkPackageHash; 2] },
     #[error("the guarantors of package {} committed to an invalid bundle: {}", to_hex(.0), .1)]
     InvalidBundle(WorkPackageHash, Reason),
     #[error("the guarantors of package {} committed to the bundle of package {}", to_hex(.expected), to_hex(.actual))]
@@ -72,6 +78,8 @@ pub enum Error {
     InvalidPackage(Reason),
     #[error("cannot recompute the report: {0}")]
     Report(ReportError),
+    #[error(transparent)]
+    Receipt(#[from] ReceiptError),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]

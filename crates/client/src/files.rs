@@ -33,8 +33,15 @@ pub fn create_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     File::open(get_directory(&path))?.sync_all()
 }
 
-/// Follows symbolic links, and refuses to rename over a directory or a device.
-fn resolve_target(path: &Path) -> io::Result<PathBuf> {
+/// Returns whether writing either of two paths, which need not exist, would replace the other.
+pub fn is_same_target(first: &Path, second: &Path) -> io::Result<bool> {
+    let (first, second) = (resolve_target(first)?, resolve_target(second)?);
+    Ok(first.file_name() == second.file_name()
+        && get_directory(&first).canonicalize()? == get_directory(&second).canonicalize()?)
+}
+
+/// Follows symbolic links, and refuses to replace or remove a directory or a device.
+pub(crate) fn resolve_target(path: &Path) -> io::Result<PathBuf> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let is_special = path.metadata().is_ok_and(|metadata| !metadata.is_file());
     if is_special || path.as_os_str().as_encoded_bytes().ends_with(b"/") {

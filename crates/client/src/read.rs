@@ -211,7 +211,7 @@ pub fn is_published_file(guarantee: &VerifiedGuarantee, file: &[u8]) -> bool {
 }
 
 /// Returns the output of the package's only work item, if that is a successful `publish`.
-fn get_file_len(guarantee: &VerifiedGuarantee) -> Option<usize> {
+pub(crate) fn get_file_len(guarantee: &VerifiedGuarantee) -> Option<usize> {
     let [digest] = &guarantee.report().results[..] else { return None };
     let file_len = u32::from_le_bytes(digest.result.as_ref().ok()?[..].try_into().ok()?) as usize;
     let is_file = digest.code_hash == Program::Publish.code_hash()

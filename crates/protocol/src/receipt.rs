@@ -1,10 +1,10 @@
-//! Receipts: a guarantee and its certificate, verifiable offline with `network.json` alone.
+//! Receipts: a guarantee and its certificate, with the records that name their signers.
 
 use jam_std_common::hash_raw;
 
 use crate::{
-    Certificate, CertificateError, ChainView, GuaranteeError, Hash, Network, NetworkId, RecordList,
-    ReportGuarantee, Schedule, ScheduleError, VerifiedGuarantee,
+    Certificate, CertificateError, ChainView, EpochIndex, GuaranteeError, Hash, Network, NetworkId,
+    RecordList, ReportGuarantee, Schedule, ScheduleError, VerifiedGuarantee,
     codec::{self, Decode, DecodeError, Encode},
     hex::to_hex,
 };
@@ -39,6 +39,11 @@ pub enum ReceiptError {
     Decode(#[from] DecodeError),
     #[error("the receipt is for network {}, not {}", to_hex(.actual), to_hex(.expected))]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error(
+        "only the receipt's own record for epoch {0} names its validators, \
+         and a retired authority key could have signed that"
+    )]
+    UnconfirmedValidators(EpochIndex),
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
     #[error(transparent)]
@@ -71,17 +76,37 @@ impl Receipt {
         Ok(codec::decode(contents.get(MAGIC.len() + 1..).unwrap_or_default())?)
     }
 
-    /// Verifies the receipt against `network` and the records that it embeds.
+    /// Verifies the receipt offline, against the validators of `network`'s first record.
     ///
-    /// A retired authority key can forge records that omit the change of authority, which only
-    /// [`verify_with_schedule`](Self::verify_with_schedule) detects.
+    /// A receipt that needs later validators gives [`ReceiptError::UnconfirmedValidators`]. The
+    /// client's `verify_receipt` fetches the records that decide it.
     pub fn verify(self, network: &Network) -> Result<VerifiedReceipt, ReceiptError> {
         self.verify_with_schedule(&Schedule::new(network.clone()))
     }
 
-    /// Verifies the receipt. Each record that it embeds must be in `known`, or follow the last
-    /// change of authority in `known`.
-    pub fn verify_with_schedule(self, known: &Schedule) -> Result<VerifiedReceipt, ReceiptError> {
+    /// As [`verify`](Self::verify), against the validators of every record in `known`.
+    pub fn verify_with_schedule(
+        mut self,
+        known: &Schedule,
+    ) -> Result<VerifiedReceipt, ReceiptError> {
+        let verified = self.clone().verify_unconfirmed(known)?;
+        let unconfirmed = (self.records.0)
+            .extract_if(.., |signed| !known.has_validators_of(&signed.record))
+            .map(|signed| signed.record.first_epoch);
+        match unconfirmed.min() {
+            // A receipt embeds the next epoch's record even if it needs none of its keys.
+            Some(epoch) if self.verify_unconfirmed(known).is_err() => {
+                Err(ReceiptError::UnconfirmedValidators(epoch))
+            }
+            _ => Ok(verified),
+        }
+    }
+
+    /// Verifies the receipt against the validators that its own records name. Each of those must be
+    /// in `known`, or follow the last change of authority in `known`.
+    ///
+    /// An authority key that was retired after the end of `known` can forge a receipt that passes.
+    pub fn verify_unconfirmed(self, known: &Schedule) -> Result<VerifiedReceipt, ReceiptError> {
         let network = known.network();
         if self.network_id != network.id() {
             return Err(ReceiptError::WrongNetwork {

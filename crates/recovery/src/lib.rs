@@ -11,6 +11,7 @@ mod census;
 mod certificate;
 mod conflicts;
 mod error;
+mod exporters;
 mod gather;
 mod guarantees;
 mod lookup;

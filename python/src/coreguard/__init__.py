@@ -18,6 +18,7 @@ from .errors import (
     RejectedError,
     ReportMismatchError,
     UnavailableError,
+    UnconfirmedReceiptError,
 )
 from .follower import Follower
 from .journal import Journal
@@ -61,6 +62,7 @@ __all__ = [
     "ReportMismatchError",
     "Segment",
     "UnavailableError",
+    "UnconfirmedReceiptError",
     "WorkError",
     "build_package",
     "load_key",

@@ -1,7 +1,6 @@
 """The builder's check: two colluding guarantors can have any report certified."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
@@ -29,8 +28,6 @@ from .search import find_guarantee
 ReportCheck = bool | Report | Callable[[Package], Awaitable[Report]]
 """Whether to compute the expected report, or that report, or a function that returns it."""
 
-_logger = logging.getLogger(__name__)
-
 
 class ReportChecker:
     """Computes the report of one package, and compares it with the certified one."""
@@ -41,17 +38,18 @@ class ReportChecker:
         self._package = package
         self._header = verify_package(peers.network, package)
 
+    def check_supported(self, check: ReportCheck) -> None:
+        if check is True and not can_refine(self._header):
+            raise ValueError(
+                "report_check is True, but Python computes only the reports of publish; pass the "
+                "expected report, or pass False and run `coreguard audit` on the receipt"
+            )
+
     async def submit_package(
         self, check: ReportCheck, deadline: float, on_guarantee: GuaranteeCallback | None
     ) -> Receipt:
         peers, package = self._peers, self._package
-        if check is True and not can_refine(self._header):
-            _logger.warning(
-                "the report of package 0x%s is not checked, because its program is not publish; "
-                "pass report_check",
-                package.hash.hex(),
-            )
-            check = False
+        self.check_supported(check)
         if check is False:
             return await submit_package(peers, package, deadline, on_guarantee)
 

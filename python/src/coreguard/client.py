@@ -23,7 +23,7 @@ from .merkle import Segment
 from .network import Network
 from .package import PUBLISH_CODE_HASH, Imports, Package, Program, build_package
 from .peers import Peers
-from .receipt import Guarantee, Receipt
+from .receipt import Guarantee, Receipt, decode_receipt, verify_receipt
 from .refine import Refinement, compute_roots
 from .report import Report
 from .search import find_guarantee
@@ -69,7 +69,8 @@ class Client:
         `on_guarantee` is called once per validator that reports a valid guarantee. `report_check`
         is `True` to compute the report of a `publish` package, `False` to trust the guarantors, or
         the expected report or an async function from the package to it. Raises `RejectedError`,
-        `ExpiredError`, `OutcomeUnknownError` or `ReportMismatchError`.
+        `ExpiredError`, `OutcomeUnknownError` or `ReportMismatchError`. `True` for another program
+        raises `ValueError` before anything is sent.
         """
         checker = ReportChecker(self._peers, package, self._binary)
         return await checker.submit_package(report_check, _get_deadline(timeout_secs), on_guarantee)
@@ -118,6 +119,7 @@ class Client:
                 return await submit_package(package)
         anchor_slot = await wait_for_signable_slot(self._peers, core, deadline)
         package = sign_package(core, anchor_slot)
+        ReportChecker(self._peers, package, self._binary).check_supported(report_check)
         journal.append_entry(JournalEntry(core, anchor_slot, package.hash))
         return await submit_package(package)
 
@@ -161,6 +163,17 @@ class Client:
         """Collects new assurances (CE 206). Raises `UnavailableError` without a quorum."""
         await self._peers.verify_guarantee(guarantee, guarantee.report.package_hash)
         return await collect_receipt(self._peers, guarantee)
+
+    async def verify_receipt(self, contents: bytes) -> Receipt:
+        """Verifies a receipt file against the records that validators hold (CE 233).
+
+        Raises `InvalidDataError`, or `UnavailableError` if no validator has the records.
+        """
+        with suppress(InvalidDataError, UnavailableError):
+            return verify_receipt(self.network, contents)
+        for record in decode_receipt(self.network, contents).records:
+            await self._peers.fetch_schedule(record.first_epoch)
+        return verify_receipt(self.network, contents)
 
     async def describe_package(self, guarantee: Guarantee) -> Description:
         """Fetches the package of `guarantee` from a guarantor (CE 247), or else from shards."""

@@ -67,6 +67,10 @@ class BusyError(UnavailableError):
     """Validators that may hold the data kept refusing the read as overloaded. Retry later."""
 
 
+class UnconfirmedReceiptError(UnavailableError):
+    """Only a receipt's own records name its validators, so a retired key may have forged it."""
+
+
 class RefusedError(CoreguardError):
     """A validator refused a request. `reason` is a plain `int` if this version lacks it."""
 

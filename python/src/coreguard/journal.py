@@ -31,6 +31,8 @@ class Journal:
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).absolute()
+        if self.path.exists() and not self.path.is_file():
+            raise InvalidDataError(f"journal {self.path} is not a regular file")
         self._file = self.path.open("a+b")
         try:
             self._lock_file()
@@ -57,7 +59,9 @@ class Journal:
 
     def remove_file(self) -> None:
         """Call it once the receipt is saved: without the file, the data is published again."""
-        self.path.unlink()
+        # Another file, such as the receipt, may have replaced the journal at `path`.
+        if os.path.samestat(self.path.stat(), os.fstat(self._file.fileno())):
+            self.path.resolve().unlink()
         self._file.close()
 
     def _lock_file(self) -> None:

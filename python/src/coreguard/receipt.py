@@ -6,7 +6,7 @@ from typing import Self
 
 from .codec import Reader, decode_exact, encode_int, encode_list
 from .crypto import compute_hash, is_valid_signature
-from .errors import InvalidDataError
+from .errors import InvalidDataError, UnconfirmedReceiptError
 from .limits import check_limit
 from .network import Network, Record, encode_records, read_records
 from .report import Report
@@ -129,8 +129,31 @@ def build_receipt(network: Network, guarantee: Guarantee, certificate: Certifica
     return Receipt(guarantee, certificate, records)
 
 
-def verify_receipt(network: Network, contents: bytes) -> Receipt:
-    """Decodes and verifies the `contents` of a receipt file, offline."""
+def verify_receipt(
+    network: Network, contents: bytes, *, allow_unconfirmed: bool = False
+) -> Receipt:
+    """Decodes and verifies the `contents` of a receipt file, offline.
+
+    Raises `UnconfirmedReceiptError` if it needs validators that `network` does not name. With
+    `allow_unconfirmed` it accepts those, although a retired authority key can invent them.
+    """
+    receipt = decode_receipt(network, contents)
+    _verify_signatures(network, receipt, receipt.records)
+    confirmed = tuple(record for record in receipt.records if _has_validators_of(network, record))
+    if confirmed != receipt.records and not allow_unconfirmed:
+        try:
+            # A receipt embeds the next epoch's record even if it needs none of its keys.
+            _verify_signatures(network, receipt, confirmed)
+        except InvalidDataError:
+            raise UnconfirmedReceiptError(
+                "only the receipt's own records name its validators, and a retired authority key "
+                "could have signed those; call Client.verify_receipt"
+            ) from None
+    return receipt
+
+
+def decode_receipt(network: Network, contents: bytes) -> Receipt:
+    """Decodes the `contents` of a receipt file, and verifies no signature."""
     if not contents.startswith(_FILE_PREFIX):
         raise InvalidDataError(f"receipt does not start with {_FILE_PREFIX!r}")
     if compute_hash(contents[:-32]) != contents[-32:]:
@@ -143,13 +166,20 @@ def verify_receipt(network: Network, contents: bytes) -> Receipt:
             )
         return Receipt(Guarantee.read(reader), Certificate.read(reader), read_records(reader))
 
-    receipt = decode_exact(contents[len(_FILE_PREFIX) : -32], read_receipt)
-    network = network.append_records(
-        record for record in receipt.records if record not in network.records
-    )
+    return decode_exact(contents[len(_FILE_PREFIX) : -32], read_receipt)
+
+
+def _verify_signatures(network: Network, receipt: Receipt, records: tuple[Record, ...]) -> None:
+    network = network.append_records(record for record in records if record not in network.records)
     receipt.guarantee.verify(network)
     receipt.certificate.verify(network, receipt.guarantee)
-    return receipt
+
+
+def _has_validators_of(network: Network, record: Record) -> bool:
+    """Returns whether `record` has the keys of the latest record that is known at its start."""
+    known = network.get_record(network.get_gap_start(record.first_epoch) - 1)
+    known_keys = [validator.ed25519 for validator in known.roster.validators]
+    return [validator.ed25519 for validator in record.roster.validators] == known_keys
 
 
 def read_signature(reader: Reader) -> tuple[int, bytes]:

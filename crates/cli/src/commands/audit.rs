@@ -18,8 +18,9 @@ pub struct Args {
 }
 
 pub async fn run(Args { package }: Args) -> Result<Report> {
-    package
-        .run_with_guarantee(async |client, guarantee| {
+    (package.network)
+        .run_with_client(async |client| {
+            let guarantee = package.find_guarantee(client, false).await?;
             let audit = client.audit(&guarantee, Arc::new(BuiltinRefiner)).await?;
             Ok(describe_audit(Report::from_guarantee(client.parameters(), &guarantee), &audit))
         })

@@ -42,8 +42,10 @@ pub async fn run(command: Command) -> Result<Report> {
     let (Command::Bundle(args) | Command::Segments { args, .. } | Command::File(args)) = &command;
     check_output(&args.output, &args.package.list_input_paths())?;
     let source = if args.from_shards { Source::Shards } else { Source::Any };
-    (args.package)
-        .run_with_guarantee(async |client, guarantee| {
+    (args.package.network)
+        .run_with_client(async |client| {
+            let is_file = matches!(command, Command::File(_));
+            let guarantee = args.package.find_guarantee(client, is_file).await?;
             let fetch = async {
                 Ok::<_, anyhow::Error>(match &command {
                     Command::Bundle(_) => {

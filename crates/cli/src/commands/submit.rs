@@ -7,10 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use coreguard_client::{
     Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, ReportCheck, SubmitError,
-    SubmitEvent, SubmitOptions, Work,
+    SubmitEvent, SubmitOptions, Work, files,
 };
 use coreguard_protocol::{
     CoreIndex, Hash, Package, Reason, RootIdentifier, SigningKey, VerifiedReceipt,
@@ -98,9 +98,7 @@ pub fn run(args: Args, is_json: bool) -> Result<Report> {
 
 async fn submit_package(args: Args) -> Result<(Report, Journal)> {
     let start_time = Instant::now();
-    let inputs = [&args.file, &args.program, &args.payload].into_iter().flatten();
-    let inputs = inputs.chain([&args.network.network_file.path, &args.key]).map(PathBuf::as_path);
-    check_output(&args.receipt, &Vec::from_iter(inputs))?;
+    check_output_paths(&args)?;
     let key = load_seed(&args.key)?.derive_signing_key();
     let builder = read_inputs(&args)?;
     let builder = add_imports(builder, &args.imports, |hash| RootIdentifier::Direct(hash.into()));
@@ -135,6 +133,22 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
         Ok((report.with("elapsed_ms", elapsed_ms), journal))
     };
     args.network.run_with_link_rate(args.link_mbit, task).await
+}
+
+fn check_output_paths(args: &Args) -> Result<()> {
+    let inputs = [&args.file, &args.program, &args.payload].into_iter().flatten();
+    let inputs = inputs.chain([&args.network.network_file.path, &args.key]).map(PathBuf::as_path);
+    let inputs = Vec::from_iter(inputs);
+    check_output(&args.receipt, &inputs)?;
+    let Some(journal) = &args.journal else { return Ok(()) };
+    ensure!(!is_stream(journal), "--journal is {}, but must be a regular file", journal.display());
+    check_output(journal, &inputs).context("cannot use --journal")?;
+    ensure!(
+        is_stream(&args.receipt) || !files::is_same_target(journal, &args.receipt)?,
+        "--journal and --receipt both name {}, but must be different files",
+        journal.display()
+    );
+    Ok(())
 }
 
 fn read_inputs(args: &Args) -> Result<PackageBuilder> {

@@ -1,17 +1,19 @@
 //! `coreguard verify`.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
     Client, PackageBuilder, is_program_input, is_published_file, may_have_program_input,
 };
-use coreguard_protocol::{ChainView, Package, Schedule, VerifiedGuarantee};
+use coreguard_protocol::{
+    ChainView, Package, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
+};
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
-    inputs::{NetworkArg, load_receipt, read_bytes},
-    output::Report,
+    inputs::{NetworkArg, read_bytes, read_receipt},
+    output::{Report, print_progress},
 };
 
 /// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
@@ -30,55 +32,119 @@ pub struct Args {
     /// The package's bundle from `fetch bundle`, which has its builder, imports and extrinsics
     #[arg(long, value_name = "FILE")]
     bundle: Option<PathBuf>,
-    /// Also check it against a copy of the authority's records file, which rejects retired keys
+    /// A copy of the authority's records file, which confirms later validators without a connection
     #[arg(long, value_name = "FILE")]
     records: Option<PathBuf>,
-    /// Also check it against the validators' schedule records, which rejects retired keys
+    /// Ask the validators for their schedule records and the package, even if the receipt needs neither
     #[arg(long)]
     online: bool,
+    /// Never connect. A retired authority key could have forged a receipt whose
+    /// is_authority_confirmed is then false
+    #[arg(long, conflicts_with = "online")]
+    offline: bool,
 }
 
-/// Returns the records that the receipt's must agree with.
-async fn load_schedule(args: &Args) -> Result<Arc<Schedule>> {
-    let extend = |schedule: &Schedule| -> Result<()> {
-        let Some(path) = &args.records else { return Ok(()) };
-        let describe_error = || format!("{} is not this network's records file", path.display());
-        let contents = read_bytes(path, MAX_RECORDS_FILE_LEN)?;
-        schedule.load_records_file(&contents).with_context(describe_error)
-    };
-    if !args.online {
+/// The sources that a receipt is checked against.
+struct Verifier<'a> {
+    args: &'a Args,
+    /// The records of `--network` and `--records`.
+    schedule: Schedule,
+    /// Created on first use, so that an offline check binds no socket.
+    client: Option<Client>,
+}
+
+impl<'a> Verifier<'a> {
+    fn load(args: &'a Args) -> Result<Self> {
         let schedule = Schedule::new(args.network.network_file.load()?);
-        extend(&schedule)?;
-        return Ok(Arc::new(schedule));
+        if let Some(path) = &args.records {
+            (schedule.load_records_file(&read_bytes(path, MAX_RECORDS_FILE_LEN)?)).with_context(
+                || format!("{} is not this network's records file", path.display()),
+            )?;
+        }
+        Ok(Self { args, schedule, client: None })
     }
-    let fetch = async |client: &Client| {
-        // The file comes first, so that validators that a retired key controls cannot replace it.
-        extend(client.schedule())?;
-        client.fetch_schedule().await?;
-        Ok(client.schedule().clone())
-    };
-    args.network.run_with_client(fetch).await
-}
 
-/// Returns the receipt's package from `--bundle`, or else from validators if they may be asked.
-async fn find_package(args: &Args, guarantee: &VerifiedGuarantee) -> Result<Option<Package>> {
-    if let Some(path) = &args.bundle {
-        let bundle = read_bytes(path, jam_std_common::max_bundle_size())?;
-        let package = Package::decode_from_bundle(&bundle).ok();
-        let package = package.filter(|package| package.hash() == guarantee.package_hash());
-        ensure!(package.is_some(), "{} is not the bundle of the receipt's package", path.display());
-        return Ok(package);
+    fn get_client(&mut self) -> Result<&Client> {
+        match self.client {
+            Some(ref client) => Ok(client),
+            None => {
+                let config = self.args.network.bind_network(self.schedule.network().clone())?;
+                let client = Client::new(config)?;
+                // The file comes first, so that a retired key's validators cannot replace it.
+                client.schedule().extend(self.schedule.get_records(0, usize::MAX))?;
+                Ok(self.client.insert(client))
+            }
+        }
     }
-    if !(args.online || args.file.is_some() && may_have_program_input(guarantee)) {
-        return Ok(None);
+
+    /// Returns the receipt, and whether a source other than itself names its validators.
+    async fn verify_receipt(&mut self) -> Result<(VerifiedReceipt, bool)> {
+        let (args, path) = (self.args, self.args.receipt.display());
+        let receipt = read_receipt(&args.receipt)?;
+        let result = match receipt.clone().verify_with_schedule(&self.schedule) {
+            _ if args.online => {
+                let client = self.get_client()?;
+                client.fetch_schedule().await?;
+                receipt.verify_with_schedule(client.schedule())
+            }
+            Err(error @ ReceiptError::UnconfirmedValidators(_)) if args.offline => {
+                print_progress(format_args!("warning: {error}"));
+                return Ok((receipt.verify_unconfirmed(&self.schedule)?, false));
+            }
+            Err(ReceiptError::UnconfirmedValidators(_)) => {
+                match self.get_client()?.verify_receipt(receipt).await {
+                    Err(coreguard_client::Error::Receipt(error)) => Err(error),
+                    result => Ok(result.with_context(|| {
+                        format!(
+                            "{path} needs validators that network.json does not name; \
+                             without a connection, pass --records or --offline"
+                        )
+                    })?),
+                }
+            }
+            result => result,
+        };
+        let verdict = match result {
+            Err(ReceiptError::UnconfirmedValidators(_)) => "is not confirmed by any validator",
+            _ => "is not a valid receipt",
+        };
+        Ok((result.with_context(|| format!("{path} {verdict}"))?, true))
     }
-    args.network.run_with_client(async |client| Ok(client.find_package(guarantee).await)).await
+
+    /// Returns the receipt's package from `--bundle`, or else from validators if they may be asked.
+    async fn find_package(&mut self, guarantee: &VerifiedGuarantee) -> Result<Option<Package>> {
+        let args = self.args;
+        if let Some(path) = &args.bundle {
+            let describe_error =
+                || format!("{} is not the bundle of the receipt's package", path.display());
+            let encoded = read_bytes(path, jam_std_common::max_bundle_size())?;
+            let package = Package::decode_from_bundle(&encoded).with_context(describe_error)?;
+            ensure!(package.hash() == guarantee.package_hash(), describe_error());
+            let mappings = guarantee.report().sr_lookup.clone();
+            let bundle =
+                VerifiedBundle::verify(package, mappings, encoded).with_context(describe_error)?;
+            return Ok(Some(bundle.package().clone()));
+        }
+        let is_needed = args.online || args.file.is_some() && may_have_program_input(guarantee);
+        if args.offline || !is_needed {
+            return Ok(None);
+        }
+        Ok(self.get_client()?.find_package(guarantee).await)
+    }
 }
 
 pub async fn run(args: Args) -> Result<Report> {
-    let schedule = load_schedule(&args).await?;
-    let receipt = load_receipt(&args.receipt, &schedule)?;
-    let package = find_package(&args, receipt.guarantee()).await?;
+    let mut verifier = Verifier::load(&args)?;
+    let result = check_files(&args, &mut verifier).await;
+    if let Some(client) = verifier.client {
+        client.close().await;
+    }
+    result
+}
+
+async fn check_files(args: &Args, verifier: &mut Verifier<'_>) -> Result<Report> {
+    let (receipt, is_authority_confirmed) = verifier.verify_receipt().await?;
+    let package = verifier.find_package(receipt.guarantee()).await?;
     if let Some(path) = &args.file
         && may_have_program_input(receipt.guarantee())
     {
@@ -99,11 +165,12 @@ pub async fn run(args: Args) -> Result<Report> {
             path.display()
         );
     }
-    let parameters = schedule.parameters();
+    let parameters = verifier.schedule.parameters();
     let is_expired =
         receipt.guarantee().is_expired(parameters, parameters.get_slot(SystemClock.now()));
     Ok(Report::from_receipt(parameters, &receipt)
         .with_package(package.as_ref())
         .with("is_valid", true)
+        .with("is_authority_confirmed", is_authority_confirmed)
         .with("is_expired", is_expired))
 }

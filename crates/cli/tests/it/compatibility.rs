@@ -61,7 +61,9 @@ impl Fixture {
 
     fn verify_receipt(&self, package: &str) -> VerifiedReceipt {
         let bytes = self.workspace.read_file(&format!("packages/{package}.receipt"));
-        Receipt::from_bytes(&bytes).unwrap().verify(&self.network).unwrap()
+        let schedule = Schedule::new(self.network.clone());
+        schedule.load_records_file(&self.workspace.read_file("authority-2.key.records")).unwrap();
+        Receipt::from_bytes(&bytes).unwrap().verify_with_schedule(&schedule).unwrap()
     }
 
     fn open_store(&self, host: u16) -> Store {
@@ -224,7 +226,7 @@ async fn network_serves_every_package_and_certifies_under_new_records() {
         let key = fixture.load_seed("builder-2.key").derive_signing_key();
         let receipt =
             client.submit_work(&work, &key, 1, &[], SubmitOptions::default()).await.unwrap();
-        receipt.to_receipt().verify(&fixture.network).unwrap();
+        fixture.create_client().verify_receipt(receipt.to_receipt()).await.unwrap();
     }
 }
 

@@ -15,5 +15,6 @@ mod outcomes;
 mod process;
 mod program_inputs;
 mod programs;
+mod receipts;
 mod threads;
 mod tickets;

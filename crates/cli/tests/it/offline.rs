@@ -68,3 +68,35 @@ fn bad_arguments_and_files_are_named() {
         workspace.assert_failure(line, expected_code, expected_message);
     }
 }
+
+#[test]
+fn output_never_replaces_an_input_that_is_redirected_to_standard_input() {
+    let workspace = Workspace::new();
+    workspace.write_file("input", "block");
+    for line in [
+        "submit --network missing --key missing --core 0 --file - --receipt input",
+        "fetch file --network missing --receipt - --output input",
+        "run --program missing.jam --imports - --exports input",
+    ] {
+        let stdin = fs::File::open(workspace.get_path("input")).unwrap();
+        let output = workspace.build_command(line).stdin(stdin).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("it is also an input"), "{line}: {message}");
+    }
+}
+
+#[test]
+fn journal_is_not_an_input_the_receipt_or_a_special_file() {
+    let workspace = Workspace::new();
+    workspace.write_file("empty", "");
+    let _socket = std::os::unix::net::UnixListener::bind(workspace.get_path("socket")).unwrap();
+    let submit = "submit --network missing --key missing --core 0 --file empty --receipt receipt";
+    for (journal, expected_message) in [
+        ("empty", "it is also an input"),
+        ("./receipt", "--journal and --receipt"),
+        ("socket", "not a regular file"),
+        ("-", "must be a regular file"),
+    ] {
+        workspace.assert_failure(&format!("{submit} --journal {journal}"), 1, expected_message);
+    }
+}

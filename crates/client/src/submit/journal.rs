@@ -14,6 +14,8 @@ use coreguard_protocol::{
 };
 use parking_lot::Mutex;
 
+use crate::files::resolve_target;
+
 const HEADER: &str = "coreguard-journal 1\n";
 /// About 12,000 entries.
 const MAX_FILE_LEN: usize = 1 << 20;
@@ -87,7 +89,8 @@ impl Journal {
     /// Deletes the file, after which the same work would be published again. It blocks.
     pub fn remove(self) -> Result<(), JournalError> {
         // No fsync: a journal that reappears after a power loss gives the same receipt again.
-        fs::remove_file(&self.path).map_err(|source| JournalError::Io { path: self.path, source })
+        let result = remove_opened_file(&self.path, &self.state.lock().file);
+        result.map_err(|source| JournalError::Io { path: self.path, source })
     }
 
     /// Blocks until `entry` is durable.
@@ -106,8 +109,19 @@ impl Journal {
     }
 }
 
+/// Removes `file`, and neither a symbolic link to it nor another file that has replaced it at `path`.
+fn remove_opened_file(path: &Path, file: &File) -> io::Result<()> {
+    let target = resolve_target(path)?;
+    let (current, opened) = (target.metadata()?, file.metadata()?);
+    if (current.dev(), current.ino()) == (opened.dev(), opened.ino()) {
+        fs::remove_file(target)?;
+    }
+    Ok(())
+}
+
 fn read_locked(path: &Path) -> Result<(File, Vec<u8>), TryLockError> {
     use TryLockError::{Error, WouldBlock};
+    let path = &resolve_target(path).map_err(Error)?;
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).open(path).map_err(Error)?;
     file.try_lock()?;
@@ -171,6 +185,17 @@ mod tests {
             let expected = [&entries[..complete_count], &[build_entry(3)]].concat();
             assert_eq!(Journal::open(&path).unwrap().list_entries(), expected);
         }
+    }
+
+    #[test]
+    fn device_is_refused_and_a_file_that_replaced_the_journal_is_kept() {
+        assert!(matches!(Journal::open("/dev/null"), Err(JournalError::Io { .. })));
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let journal = Journal::open(&path).unwrap();
+        crate::files::replace_file(&path, b"receipt").unwrap();
+        journal.remove().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"receipt");
     }
 
     #[test]

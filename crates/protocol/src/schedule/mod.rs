@@ -77,6 +77,18 @@ impl Schedule {
         Ok(merged)
     }
 
+    /// Returns whether `record` has the validator keys of the latest record that is known at its
+    /// start. Their signatures then count, whoever signed `record`.
+    pub(crate) fn has_validators_of(&self, record: &ScheduleRecord) -> bool {
+        let known = self.get_latest_epoch(record.first_epoch);
+        let get_key = |validator: &Validator| validator.ed25519;
+        (record.roster.validators.iter().map(get_key)).eq(known
+            .roster()
+            .validators
+            .iter()
+            .map(get_key))
+    }
+
     /// Adds each record of `list` that is new, and returns their count. None may start after the
     /// end of the schedule. Records before an invalid one stay added.
     pub fn extend(&self, list: RecordList) -> Result<usize, ScheduleError> {

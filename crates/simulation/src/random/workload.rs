@@ -6,7 +6,7 @@ use coreguard_client::{
     Client, EventKind, PackageBuilder, Source, SubmitError, SubmitEvent, SubmitOptions,
 };
 use coreguard_protocol::{
-    ChainView, CoreIndex, Receipt, RootIdentifier, SegmentTreeRoot, SigningKey, Slot,
+    ChainView, CoreIndex, Receipt, RootIdentifier, Schedule, SegmentTreeRoot, SigningKey, Slot,
     VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
 };
 use rand::{
@@ -361,8 +361,11 @@ impl Workload {
                         .extend((receipt_slot >= settled_slot).then(|| package.hash()));
                     self.newest_receipt = Some((package.clone(), receipt.guarantee().clone()));
                 }
-                let verified = Receipt::from_bytes(&receipt.to_receipt().to_bytes())
-                    .and_then(|receipt| receipt.verify(cluster.schedule.network()));
+                let verified =
+                    Receipt::from_bytes(&receipt.to_receipt().to_bytes()).and_then(|receipt| {
+                        receipt
+                            .verify_unconfirmed(&Schedule::new(cluster.schedule.network().clone()))
+                    });
                 match verified {
                     Ok(receipt) if *receipt.guarantee().report() == package.report => return,
                     Ok(_) => "the receipt has a wrong report".into(),

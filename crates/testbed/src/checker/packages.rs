@@ -6,8 +6,8 @@ use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    ChainView, Mappings, Package, Receipt, RootIdentifier, Seed, VerifiedBundle, VerifiedGuarantee,
-    WorkPackageHash, codec::Encode, hex::to_hex,
+    ChainView, Mappings, Package, Receipt, RootIdentifier, Schedule, Seed, VerifiedBundle,
+    VerifiedGuarantee, WorkPackageHash, codec::Encode, hex::to_hex,
 };
 use coreguard_refine::{BuiltinRefiner, Program, compute_report};
 
@@ -79,7 +79,8 @@ fn verify_reported_guarantee(
 
 fn verify_receipt(layout: &Layout, record: &PackageRecord, path: &Path) -> anyhow::Result<()> {
     let verify = || {
-        let receipt = Receipt::from_bytes(&fs::read(path)?)?.verify(layout.network())?;
+        let receipt = Receipt::from_bytes(&fs::read(path)?)?
+            .verify_unconfirmed(&Schedule::new(layout.network().clone()))?;
         check_subject(record, receipt.guarantee())
     };
     verify().with_context(|| format!("receipt {}", path.display()))
