@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from coreguard import InvalidDataError, Network, load_key
+from coreguard import Import, InvalidDataError, Network, load_key
 from coreguard.codec import Reader, decode_exact, encode_compact
 from coreguard.crypto import is_valid_signature
 from coreguard.erasure import recover_data_shards
@@ -72,3 +72,9 @@ def test_erasure_vectors(vectors_directory, shard_count, threshold):
     shards = [bytes.fromhex(shard[2:]) for shard in case["shards"]]
     indices = [*range(threshold - 2), shard_count // 2, shard_count - 1]
     assert recover_data_shards({index: shards[index] for index in indices}) == shards[:threshold]
+
+
+@pytest.mark.parametrize("is_by_package", [False, True])
+def test_import_index_does_not_overflow_into_its_flag(is_by_package):
+    with pytest.raises(ValueError, match="segment_index is 32768"):
+        Import(bytes(32), 32_768, is_by_package).encode()

@@ -76,7 +76,7 @@ def run_scenario(cluster):
     print(f"verify --online: {result.last_error}")
     try:
         coreguard.verify_receipt(asyncio.run(fetch_network(network)), receipt)
-    except coreguard.InvalidDataError as error:
+    except (coreguard.InvalidDataError, coreguard.UnconfirmedReceiptError) as error:
         return False, f"verify_receipt raised {error!r}"
     return True, "verify_receipt(client.network) accepts the forged receipt after fetch_schedule"
 

@@ -16,9 +16,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
+    io::{AsyncReadExt, copy, sink},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 pub type Request = hyper::Request<Incoming>;
@@ -28,6 +29,9 @@ pub type Response = hyper::Response<Full<Bytes>>;
 const MAX_CONNECTIONS: usize = 1_024;
 /// A client that reads nothing for this long is disconnected, which frees its response.
 const SEND_TIMEOUT_MS: u32 = 30_000;
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+/// Ten times the largest input.
+const MAX_DISCARDED_LEN: u64 = 128 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on `address`, which is the value of the command-line option `option_name`.
@@ -44,7 +48,7 @@ pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let socket = match accept_connection(&listener).await {
+        let mut socket = match accept_connection(&listener).await {
             Ok(socket) => socket,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -57,16 +61,23 @@ pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
             let response = handle(request);
             async { Ok::<_, Infallible>(response.await) }
         });
-        // With a timer, hyper closes a connection that sends no request header for 30 s.
-        let connection = (http1::Builder::new().timer(TokioTimer::new()))
-            .serve_connection(TokioIo::new(socket), service);
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%error, "an HTTP connection failed");
+            // With a timer, hyper closes a connection that sends no request header for 30 s.
+            let connection = (http1::Builder::new().timer(TokioTimer::new()))
+                .serve_connection(TokioIo::new(&mut socket), service);
+            match connection.await {
+                Ok(()) => discard_input(socket).await,
+                Err(error) => tracing::debug!(%error, "an HTTP connection failed"),
             }
             drop(permit);
         });
     }
+}
+
+/// Reads the rest of a refused request. Closing a socket with unread data resets its connection,
+/// and a client that is still writing would lose the response.
+async fn discard_input(socket: TcpStream) {
+    _ = timeout(DISCARD_TIMEOUT, copy(&mut socket.take(MAX_DISCARDED_LEN), &mut sink())).await;
 }
 
 async fn accept_connection(listener: &TcpListener) -> io::Result<TcpStream> {

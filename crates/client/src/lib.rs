@@ -34,6 +34,7 @@ mod builders;
 mod client;
 mod discovery;
 mod error;
+mod exclusion;
 mod file_lookup;
 pub mod files;
 mod follow;

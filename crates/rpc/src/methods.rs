@@ -1,10 +1,11 @@
 //! The `coreguard_*` methods and subscriptions.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, mem::discriminant, sync::Arc};
 
+use coreguard_client::{Cause, SubmitError};
 use coreguard_node::Event;
 use coreguard_protocol::{
-    CoreIndex, EpochIndex, Slot, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
+    CoreIndex, EpochIndex, Reason, Slot, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
     messages::GuaranteeKey,
 };
 use jam_types::AnyBytes;
@@ -90,7 +91,7 @@ impl CoreguardServer for Arc<Backend> {
     }
 
     async fn fetch_package_status(&self, hash: PackageHashParam) -> Result<StatusView, Error> {
-        Ok(match self.fetch_package_state(hash.0).await? {
+        Ok(match self.fetch_progress(hash.0).await? {
             PackageState::Guaranteed(guarantee) => {
                 StatusView::Guaranteed { guarantee: self.describe_guarantee(guarantee).await? }
             }
@@ -187,18 +188,49 @@ impl CoreguardServer for Arc<Backend> {
 const MAX_ANNOUNCED_COUNT: usize = 1_024;
 
 impl Backend {
+    fn get_submission_state(&self, hash: WorkPackageHash) -> PackageState {
+        self.submissions.find(hash).map_or(PackageState::Unknown, |states| states.borrow().clone())
+    }
+
+    /// A state without a guarantee means that the package has none that is retained.
     async fn fetch_package_state(&self, hash: WorkPackageHash) -> Result<PackageState, Error> {
-        match self.submissions.find(hash).map(|states| states.borrow().clone()) {
-            Some(state) if !matches!(state, PackageState::Failed(_)) => Ok(state),
-            // A failed submission does not prove that the package was not guaranteed.
-            failure => {
-                let guarantee = self.find_guarantee(GuaranteeKey::Package(hash)).await?;
-                Ok(guarantee
-                    .map(PackageState::Guaranteed)
-                    .or(failure)
-                    .unwrap_or(PackageState::Unknown))
-            }
+        let mut state = self.get_submission_state(hash);
+        // Another submission of the same bytes may have had the package guaranteed.
+        if state.get_guarantee().is_none() && !state.is_final_failure() {
+            let guarantee = self.find_guarantee(GuaranteeKey::Package(hash)).await?;
+            state =
+                guarantee.map_or_else(|| self.get_submission_state(hash), PackageState::Guaranteed);
         }
+        self.check_expiry(state).await
+    }
+
+    /// Returns `state`, unless its retention has ended or a quorum has excluded its package.
+    async fn check_expiry(&self, state: PackageState) -> Result<PackageState, Error> {
+        let (client, Some(guarantee)) = (self.get_client().await?, state.get_guarantee()) else {
+            return Ok(state);
+        };
+        if client.skip_expired_anchors(guarantee.anchor_slot()).await > guarantee.anchor_slot() {
+            return Ok(PackageState::Unknown);
+        }
+        // Without proof of its exclusion, the package is still guaranteed.
+        if matches!(state, PackageState::Guaranteed(_))
+            && let Ok(true) = client.is_package_excluded(guarantee).await
+        {
+            let cause = Cause::Refused(Reason::NoQuorum.into());
+            return Ok(PackageState::Failed(SubmitError::Expired(cause).into()));
+        }
+        Ok(state)
+    }
+
+    /// As [`Self::fetch_package_state`]. A running submission's state is true even if the lookup
+    /// fails, because it does not deny a guarantee.
+    async fn fetch_progress(&self, hash: WorkPackageHash) -> Result<PackageState, Error> {
+        self.fetch_package_state(hash).await.or_else(|error| {
+            match self.get_submission_state(hash) {
+                PackageState::Unknown | PackageState::Failed(_) => Err(error),
+                state => Ok(state),
+            }
+        })
     }
 
     async fn collect_receipt(
@@ -216,17 +248,29 @@ impl Backend {
     ) -> SubscriptionResult {
         let mut last_kind = None;
         let mut send_change = async |state: &PackageState| {
-            let kind = Some(std::mem::discriminant(state));
+            let kind = Some(discriminant(state));
             if std::mem::replace(&mut last_kind, kind) == kind {
                 return Ok(());
             }
             send_item(sink, &StatusView::fetch(self.get_client().await?, state).await).await
         };
+        // The lookup of a new package lasts until it is guaranteed.
+        if let state @ (PackageState::Submitting | PackageState::Received) =
+            self.get_submission_state(hash)
+        {
+            send_change(&state).await?;
+        }
+        let mut state = PackageState::Unknown;
         loop {
             let events = self.node.subscribe();
             let submission =
                 self.submissions.find(hash).filter(|states| !states.borrow().is_final());
-            let mut state = self.fetch_package_state(hash).await?;
+            let submission_kind = submission.as_ref().map(|states| discriminant(&*states.borrow()));
+            state = match (&state, &submission) {
+                // A lookup may no longer find a guarantee that is excluded.
+                (PackageState::Guaranteed(_), None) => self.check_expiry(state).await?,
+                _ => self.fetch_progress(hash).await?,
+            };
             send_change(&state).await?;
             if let (PackageState::Guaranteed(guarantee), None) = (&state, &submission)
                 && let Ok(receipt) = self.collect_receipt(guarantee).await
@@ -240,8 +284,9 @@ impl Backend {
             let change = async {
                 match submission {
                     Some(mut states) => {
-                        let kind = std::mem::discriminant(&state);
-                        _ = states.wait_for(|state| std::mem::discriminant(state) != kind).await;
+                        _ = states
+                            .wait_for(|state| Some(discriminant(state)) != submission_kind)
+                            .await;
                     }
                     None => wait_until_stored(events, hash).await,
                 }

@@ -8,18 +8,21 @@ use hyper::{
     header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS},
 };
 use jsonrpsee::{
+    MethodResponse,
     core::BoxError,
     server::{HttpBody, HttpResponse, ws::is_upgrade_request},
+    types::Id,
 };
 use tokio::time::timeout;
 use tower::{Service, ServiceExt};
 
 use crate::{
     backend::Backend,
+    limits::{Account, receive_body},
     origin::{check_host, check_origin},
 };
 
-/// Outlasts the slowest call, and ends an upload that has stalled.
+/// Outlasts the slowest call, and ends an upload that is too slow.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript";
@@ -50,7 +53,8 @@ impl Router {
     pub async fn route(
         self: Arc<Self>,
         request: Request<Incoming>,
-        rpc_service: impl Service<Request<Incoming>, Response = HttpResponse, Error = BoxError>,
+        account: Arc<Account>,
+        rpc_service: impl Service<Request<HttpBody>, Response = HttpResponse, Error = BoxError>,
     ) -> Result<HttpResponse, BoxError> {
         let is_call = !matches!(*request.method(), Method::GET | Method::HEAD)
             || is_upgrade_request(&request);
@@ -63,7 +67,7 @@ impl Router {
             return build_response(StatusCode::FORBIDDEN, PLAIN_TEXT, format!("{error}\n"));
         }
         if is_call {
-            return timeout(REQUEST_TIMEOUT, rpc_service.oneshot(request)).await?;
+            return timeout(REQUEST_TIMEOUT, run_call(request, &account, rpc_service)).await?;
         }
         match request.uri().path() {
             "/health" => build_response(StatusCode::OK, PLAIN_TEXT, "ok\n"),
@@ -84,6 +88,22 @@ impl Router {
                 }
                 None => build_response(StatusCode::NOT_FOUND, PLAIN_TEXT, "not found\n"),
             },
+        }
+    }
+}
+
+async fn run_call(
+    request: Request<Incoming>,
+    account: &Arc<Account>,
+    rpc_service: impl Service<Request<HttpBody>, Response = HttpResponse, Error = BoxError>,
+) -> Result<HttpResponse, BoxError> {
+    let (parts, body) = request.into_parts();
+    let received = receive_body(account, body).await?;
+    match received {
+        Ok(body) => rpc_service.oneshot(Request::from_parts(parts, body.into())).await,
+        Err(error) => {
+            let refusal = MethodResponse::error(Id::Null, error).as_json().to_string();
+            build_response(StatusCode::OK, "application/json", refusal)
         }
     }
 }

@@ -155,7 +155,8 @@ async fn accept_connections(listener: TcpListener, router: Arc<Router>, mut clie
             continue;
         };
         let responses = UnsentResponses::default();
-        let socket = MeteredSocket::new(socket, responses.clone(), host_permit);
+        let socket = MeteredSocket::new(socket, account.clone(), responses.clone(), host_permit);
+        let body_account = account.clone();
         let admission = move |service| Admission {
             service,
             account: account.clone(),
@@ -166,7 +167,9 @@ async fn accept_connections(listener: TcpListener, router: Arc<Router>, mut clie
             .set_rpc_middleware(RpcServiceBuilder::new().layer_fn(admission))
             .build(methods.clone(), stop_handle.clone());
         let router = router.clone();
-        let service = service_fn(move |request| router.clone().route(request, rpc_service.clone()));
+        let service = service_fn(move |request| {
+            router.clone().route(request, body_account.clone(), rpc_service.clone())
+        });
         // With a timer, hyper closes a connection that sends no request header for 30 s.
         let connection = (http1::Builder::new().timer(TokioTimer::new()))
             .serve_connection(TokioIo::new(socket), service)

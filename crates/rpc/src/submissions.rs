@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::{
     backend::Backend,
-    error::{Error, Failure},
+    error::{Error, Failure, Outcome},
     limits::Call,
 };
 
@@ -36,6 +36,30 @@ impl PackageState {
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Available(_) | Self::Failed(_))
     }
+
+    pub fn get_guarantee(&self) -> Option<&VerifiedGuarantee> {
+        match self {
+            Self::Guaranteed(guarantee) => Some(guarantee),
+            Self::Available(receipt) => Some(receipt.guarantee()),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the package is proven to get no receipt, whoever submits it.
+    pub fn is_final_failure(&self) -> bool {
+        matches!(self, Self::Failed(failure) if failure.outcome != Some(Outcome::Unknown))
+    }
+
+    /// Returns a higher value for a state that says more about the package.
+    fn get_rank(&self) -> u8 {
+        match self {
+            Self::Available(_) => 4,
+            _ if self.is_final_failure() => 3,
+            Self::Guaranteed(_) => 2,
+            Self::Submitting | Self::Received => 1,
+            Self::Unknown | Self::Failed(_) => 0,
+        }
+    }
 }
 
 /// The latest submissions, oldest first.
@@ -43,11 +67,11 @@ impl PackageState {
 pub struct Submissions(Mutex<VecDeque<(WorkPackageHash, watch::Receiver<PackageState>)>>);
 
 impl Submissions {
-    /// Returns the newest submission of `hash` that has not failed, or else the newest.
+    /// Returns the submission of `hash` that has come furthest, and the newest of several.
     pub fn find(&self, hash: WorkPackageHash) -> Option<watch::Receiver<PackageState>> {
         let entries = self.0.lock();
         let states = entries.iter().filter(|entry| entry.0 == hash).map(|(_, state)| state);
-        states.max_by_key(|state| !matches!(*state.borrow(), PackageState::Failed(_))).cloned()
+        states.max_by_key(|state| state.borrow().get_rank()).cloned()
     }
 
     fn insert(&self, hash: WorkPackageHash) -> Result<watch::Sender<PackageState>, Error> {

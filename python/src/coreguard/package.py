@@ -65,6 +65,10 @@ class Import(NamedTuple):
         return cls(source, index, bool(flag))
 
     def encode(self) -> bytes:
+        if self.segment_index not in range(_BY_PACKAGE_FLAG):
+            raise ValueError(
+                f"segment_index is {self.segment_index}, expected 0 to {limits.MAX_EXPORTS - 1}"
+            )
         flag = _BY_PACKAGE_FLAG if self.is_by_package else 0
         return self.source + encode_int(self.segment_index | flag, 2)
 

@@ -155,7 +155,11 @@ impl Gateway {
         let publisher = self.publisher.clone().ok_or_else(|| {
             Failure::new(StatusCode::FORBIDDEN, "this gateway has no --key, so it is read-only")
         })?;
-        let permit = self.puts.acquire_permit()?;
+        let permit = match self.puts.acquire_permit() {
+            Ok(permit) => permit,
+            // Submissions keep their permits during an outage, which must not look like load.
+            Err(failure) => return self.readiness.check_quorum().await.and(Err(failure)),
+        };
         let input = timeout(self.timeout, receive_input(body)).await.map_err(|_| {
             let message = format!("the body did not arrive within {:?}", self.timeout);
             Failure::new(StatusCode::REQUEST_TIMEOUT, message)

@@ -1,10 +1,14 @@
 //! Publishes inputs: one submission for each distinct input, on the least busy core.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::{Client, PackageBuilder, SubmitError, SubmitOptions, Work};
-use coreguard_protocol::{CoreIndex, SigningKey, VerifiedReceipt, WorkPackageHash, hex::to_hex};
+use coreguard_client::{
+    Cause, Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions, Work,
+};
+use coreguard_protocol::{
+    CoreIndex, Reason, SigningKey, VerifiedReceipt, WorkPackageHash, hex::to_hex,
+};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
     FutureExt, TryFutureExt,
@@ -12,7 +16,10 @@ use futures::{
 };
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::{
+    sync::{OwnedSemaphorePermit, watch},
+    time::Instant,
+};
 
 use super::{Failure, backlog::Backlog, commitment::Commitment, readiness::Readiness};
 
@@ -47,7 +54,7 @@ impl Publisher {
     /// Returns the commitment of `input` once its receipt has verified.
     ///
     /// The submission holds `permit` and outlives this call, so that a retry after a client's
-    /// timeout joins it instead of starting over.
+    /// timeout or an outage joins it instead of starting over.
     pub async fn publish_input(
         self: Arc<Self>,
         input: Bytes,
@@ -64,7 +71,11 @@ impl Publisher {
                 .shared()
         };
         let submission = self.submissions.lock().entry(id).or_insert_with(spawn_submission).clone();
-        submission.await
+        tokio::select! {
+            biased;
+            result = submission => result,
+            failure = self.readiness.wait_for_outage() => Err(failure),
+        }
     }
 
     async fn run_submission(
@@ -94,28 +105,49 @@ impl Publisher {
         Ok(Commitment { input_len, segments_root: guarantee.segments_root(), input_hash })
     }
 
+    /// Anchors `work` again whenever its package is too old to be signed. All packages of an input
+    /// have one commitment, so that need not wait for proof that the last one has expired.
     async fn submit_work(&self, work: &Work) -> Result<VerifiedReceipt, Failure> {
         let start_time = Instant::now();
-        // The puts in the backlog end by their own timeouts, and in an outage.
-        let on_event = Some(self.backlog.wait_for_turn().await);
-        let timeout = self.timeout.saturating_sub(start_time.elapsed());
-        let options = SubmitOptions { timeout, on_event, ..SubmitOptions::default() };
-        let (core, fallback_cores) = self.acquire_core();
-        let result = tokio::select! {
-            biased;
-            result = self.client.submit_work(work, &self.key, core, &fallback_cores, options) => {
-                result.map_err(|error| match error {
-                    SubmitError::Rejected(_) => Failure::new(
-                        StatusCode::INTERNAL_SERVER_ERROR,
-                        format_args!("{error}; check --key and --core against the network's rollups"),
-                    ),
-                    _ => Failure::from_outage(error),
-                })
+        // The puts in the backlog end by their own timeouts.
+        let update_backlog = self.backlog.wait_for_turn().await;
+        loop {
+            let (is_guaranteed, update_backlog) =
+                (watch::Sender::new(false), update_backlog.clone());
+            let window_end = self.wait_for_unsigned_window(is_guaranteed.subscribe());
+            let on_event = move |event: SubmitEvent<'_>| {
+                if matches!(event.kind, EventKind::Guaranteed(_)) {
+                    is_guaranteed.send_replace(true);
+                }
+                update_backlog(event);
+            };
+            let timeout = self.timeout.saturating_sub(start_time.elapsed());
+            let options =
+                SubmitOptions { timeout, on_event: Some(Arc::new(on_event)), ..Default::default() };
+            let (core, fallback_cores) = self.acquire_core();
+            let submission =
+                self.client.submit_work(work, &self.key, core, &fallback_cores, options);
+            let result = tokio::select! {
+                biased;
+                result = submission => Some(result),
+                () = window_end => None,
+            };
+            self.release_core(core);
+            match result {
+                None | Some(Err(SubmitError::Expired(Cause::Refused(_) | Cause::NoAnswer))) => {}
+                Some(result) => return result.map_err(convert_error),
             }
-            failure = self.readiness.wait_for_outage() => Err(failure),
-        };
-        self.release_core(core);
-        result
+        }
+    }
+
+    /// Returns once the signing window of the current slot has ended, unless `is_guaranteed`.
+    async fn wait_for_unsigned_window(&self, is_guaranteed: watch::Receiver<bool>) {
+        let window = self.client.parameters().get_signing_window(self.client.get_current_slot());
+        // A guarantee from the window's last slot may still be in transit.
+        self.client.wait_for_slot(window.end.saturating_add(1)).await;
+        if *is_guaranteed.borrow() {
+            pending().await
+        }
     }
 
     /// Returns the core with the fewest running submissions, and the other cores.
@@ -142,6 +174,37 @@ impl Publisher {
             // The next put reports whatever fails here.
             join_all(cores.iter().map(|&core| client.warm_up(core))).await;
             client.wait_for_slot(rotation.end).await;
+        }
+    }
+}
+
+/// A batcher takes 503 for an outage, so a conflict with the schedule gets another status.
+fn convert_error(error: SubmitError) -> Failure {
+    match (&error, error.get_refusal().map(|refusal| refusal.reason)) {
+        (_, Some(Reason::Oversize)) => Failure::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "the input's bundle and exports together exceed bytes_per_slot of the rollup's quota",
+        ),
+        (SubmitError::Rejected(_), _) | (_, Some(Reason::Unauthorized)) => Failure::new(
+            StatusCode::INTERNAL_SERVER_ERROR,
+            format_args!("{error}; check --key and --core against the network's rollups"),
+        ),
+        _ => Failure::from_outage(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_by_the_schedule_is_not_an_outage() {
+        for (reason, expected) in
+            [(Reason::Oversize, 413), (Reason::Unauthorized, 500), (Reason::NoQuorum, 503)]
+        {
+            let cause = Cause::Refused(reason.into());
+            let failure = convert_error(SubmitError::Unknown { cause, guarantee: None });
+            assert_eq!(failure.status, expected);
         }
     }
 }

@@ -7,7 +7,8 @@ use std::{
     thread,
 };
 
-use rustix::process::Signal;
+use coreguard_protocol::{ChainView, Network, Schedule};
+use rustix::process::{Signal, kill_process};
 
 use crate::{
     harness::{Process, Workspace, wait_until},
@@ -207,4 +208,45 @@ fn requests_beyond_a_limit_are_refused() {
     let writer = format!("{GATEWAY} --listen 127.0.0.1:0 --key other.key");
     workspace.assert_failure(&writer, 2, "--core");
     workspace.assert_failure(&format!("{writer} --core 2"), 1, "core count");
+}
+
+#[test]
+fn client_that_writes_its_whole_body_first_gets_the_refusal() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let input = vec![0; 3 * MAX_INPUT_LEN];
+    Gateway::start(&workspace, "").send_put(&input).assert_status(403, "read-only");
+    Gateway::start(&workspace, WRITER).send_put(&input).assert_status(413, "the limit is");
+}
+
+#[test]
+fn puts_that_wait_beyond_their_signing_window_are_anchored_again() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 500 --rotation-slots 6");
+    let options = "--key net/builder.key --core 0 --max-puts 64 --timeout-secs 300";
+    let gateway = &Gateway::start(&workspace, options);
+    thread::scope(|scope| {
+        (0..64).for_each(|byte| _ = scope.spawn(move || gateway.put_input(&[byte])))
+    });
+}
+
+#[test]
+fn retry_after_an_outage_joins_its_submission() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000 --rotation-slots 600");
+    let gateway = Gateway::start(&workspace, "--key net/builder.key --core 0");
+    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
+    let group = Schedule::new(network).get_epoch(0).unwrap().get_guarantors(0, 0).unwrap();
+    let send_signal = |signal| {
+        for index in (0..6).filter(|index| !group.contains(index)).take(2) {
+            kill_process(workspace.get_validator_pid(index), signal).unwrap();
+        }
+    };
+    send_signal(Signal::STOP);
+    let response = gateway.send_put(b"batch");
+    send_signal(Signal::CONT);
+    response.assert_status(503, "the quorum is 5");
+    wait_until(|| get_path(gateway.address, "/ready").status == 200);
+    gateway.put_input(b"batch");
+    assert_eq!(count_packages(&workspace, 0), 1);
 }

@@ -7,6 +7,7 @@ use jsonrpsee::{
     core::middleware::{Batch, BatchEntry, Notification, RpcServiceT},
     types::{Id, Request},
 };
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::{Account, MAX_MESSAGE_LEN, Reservation, SUBMISSIONS, UnsentResponses};
@@ -16,8 +17,9 @@ use crate::{error::Error, submissions::MAX_SUBMISSION_COUNT};
 pub struct Call {
     account: Arc<Account>,
     is_batch: bool,
-    _request: Reservation,
-    read: OnceCell<Reservation>,
+    /// Handed to the response, because a subscription keeps its batch's `Call` for as long as it runs.
+    reservations: Mutex<Vec<Reservation>>,
+    read: OnceCell<()>,
 }
 
 impl Call {
@@ -30,7 +32,12 @@ impl Call {
     pub async fn reserve_read(&self, byte_count: usize) -> Result<(), Error> {
         // A batch has one response, so a second reservation could wait forever for the first.
         let len = if self.is_batch { MAX_MESSAGE_LEN } else { byte_count.div_ceil(3) * 4 };
-        self.read.get_or_try_init(|| self.account.reserve_read(len)).await.map(drop)
+        let reserve = async || {
+            let reservation = self.account.reserve_read(len).await?;
+            self.reservations.lock().push(reservation);
+            Ok(())
+        };
+        self.read.get_or_try_init(reserve).await.copied()
     }
 
     /// Reserves one follower, which holds a batch of guarantees and polls every validator.
@@ -61,7 +68,7 @@ impl<S> Admission<S> {
         let call = Arc::new(Call {
             account: self.account.clone(),
             is_batch: requests.len() > 1,
-            _request: self.account.try_reserve(|budgets| &budgets.requests, len)?,
+            reservations: Mutex::new(vec![self.account.reserve_request(len)?]),
             read: OnceCell::new(),
         });
         requests.iter_mut().for_each(|request| _ = request.extensions.insert(call.clone()));
@@ -86,7 +93,8 @@ async fn run_call(
     };
     // A subscription has sent its own response by now.
     if response.is_method_call() || response.is_batch() {
-        responses.push(response.as_json().get().len(), call);
+        let reservations = std::mem::take(&mut *call.reservations.lock());
+        responses.push(response.as_json().get().len(), reservations);
     }
     response
 }

@@ -3,6 +3,7 @@
 //! A client is a remote host, or one connection from this host, where the clients of a tunnel or
 //! proxy share an address.
 
+mod body;
 mod call;
 mod socket;
 
@@ -10,12 +11,15 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     num::NonZeroU32,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use coreguard_runtime::{ByteBudget, BytePermit, RateLimiter};
-use jsonrpsee::server::{BatchRequestConfig, ServerConfig};
+use jsonrpsee::server::{BatchRequestConfig, PingConfig, ServerConfig};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -23,6 +27,7 @@ use tokio::{
 };
 
 pub use self::{
+    body::receive_body,
     call::{Admission, Call},
     socket::{MeteredSocket, UnsentResponses},
 };
@@ -40,6 +45,9 @@ const MAX_BATCH_LEN: u32 = 16;
 const MAX_SUBSCRIPTIONS_PER_CONNECTION: u32 = 64;
 /// Running calls of a WebSocket connection, and also the messages that wait for its reader.
 const MESSAGE_QUEUE_LEN: u32 = 16;
+/// `jsonrpsee` counts only a complete message or a pong as activity, and neither a ping nor a pong
+/// can pass a message in transfer. So this covers one message, and a ping interval on either side.
+const WEBSOCKET_TIMEOUT: Duration = socket::WRITE_TIMEOUT.saturating_add(Duration::from_secs(60));
 
 const REQUESTS: MemoryLimit =
     MemoryLimit { quantity: "bytes of unanswered requests", total: 256 << 20, share: 64 << 20 };
@@ -58,7 +66,7 @@ pub fn build_server_config() -> ServerConfig {
         .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_LEN))
         .max_subscriptions_per_connection(MAX_SUBSCRIPTIONS_PER_CONNECTION)
         .set_message_buffer_capacity(MESSAGE_QUEUE_LEN)
-        .enable_ws_ping(Default::default())
+        .enable_ws_ping(PingConfig::new().inactive_limit(WEBSOCKET_TIMEOUT))
         .build()
 }
 
@@ -77,6 +85,7 @@ struct Budgets {
     submissions: MemoryBudget,
     reads: MemoryBudget,
     followers: MemoryBudget,
+    refused_read_count: AtomicU64,
 }
 
 impl Budgets {
@@ -92,7 +101,15 @@ impl Budgets {
             });
         // One second of calls may arrive at once.
         let calls = Mutex::new(RateLimiter::new(SECOND - SECOND / max_calls_per_second.get()));
-        Self { max_calls_per_second, calls, requests, submissions, reads, followers }
+        Self {
+            max_calls_per_second,
+            calls,
+            requests,
+            submissions,
+            reads,
+            followers,
+            refused_read_count: AtomicU64::new(0),
+        }
     }
 
     fn admit_call(&self) -> Result<(), Error> {
@@ -186,11 +203,21 @@ impl Account {
         Ok(Reservation { _permits: permits, _account: self.clone() })
     }
 
+    fn reserve_request(self: &Arc<Self>, byte_count: usize) -> Result<Reservation, Error> {
+        self.try_reserve(|budgets| &budgets.requests, byte_count)
+    }
+
+    /// Returns how many reads of all clients have found the total exhausted.
+    fn count_refused_reads(&self) -> u64 {
+        self.totals.refused_read_count.load(Relaxed)
+    }
+
     /// Waits for the client to receive its earlier reads, but never for another client.
     async fn reserve_read(self: &Arc<Self>, byte_count: usize) -> Result<Reservation, Error> {
         let permits = [
             self.shares.reads.bytes.acquire(byte_count).await,
-            self.totals.reads.try_acquire(byte_count)?,
+            (self.totals.reads.try_acquire(byte_count))
+                .inspect_err(|_| _ = self.totals.refused_read_count.fetch_add(1, Relaxed))?,
         ];
         Ok(Reservation { _permits: permits, _account: self.clone() })
     }

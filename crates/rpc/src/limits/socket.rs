@@ -16,10 +16,13 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use super::{Call, MAX_MESSAGE_LEN};
+use super::{Account, MAX_MESSAGE_LEN, Reservation};
 
 /// The time that a client has to receive one message. The largest needs 1.4 Mbit/s.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A client that accepts no byte for this long loses its responses if other reads need their memory.
+/// At 1.4 Mbit/s, a send buffer of 4 MiB becomes writable every 8 s.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The calls of one connection whose responses are in memory.
 #[derive(Clone, Default)]
@@ -27,12 +30,12 @@ pub struct UnsentResponses(Arc<Mutex<VecDeque<UnsentResponse>>>);
 
 struct UnsentResponse {
     len: usize,
-    _call: Arc<Call>,
+    _reservations: Vec<Reservation>,
 }
 
 impl UnsentResponses {
-    pub(super) fn push(&self, response_len: usize, call: Arc<Call>) {
-        self.0.lock().push_back(UnsentResponse { len: response_len, _call: call });
+    pub(super) fn push(&self, response_len: usize, reservations: Vec<Reservation>) {
+        self.0.lock().push_back(UnsentResponse { len: response_len, _reservations: reservations });
     }
 
     /// Drops the oldest calls whose responses `sent_len` covers. Framing and notifications count
@@ -51,11 +54,14 @@ impl UnsentResponses {
 /// A client's socket, which bounds the memory that a slow reader holds, and for how long.
 pub struct MeteredSocket<S> {
     socket: S,
+    account: Arc<Account>,
     responses: UnsentResponses,
     /// Bytes written since the last flush, which ends each message.
     unflushed_len: usize,
     /// Runs from the first write of a message that had to wait, until the flush.
     write_timeout: Option<Pin<Box<Sleep>>>,
+    /// Runs while no byte is written, with the count of refused reads at its start.
+    eviction_timeout: Option<(Pin<Box<Sleep>>, u64)>,
     /// Bytes read while a write was waiting, less the bytes sent since.
     read_ahead_len: usize,
     read_waker: Option<Waker>,
@@ -63,15 +69,36 @@ pub struct MeteredSocket<S> {
 }
 
 impl<S> MeteredSocket<S> {
-    pub fn new(socket: S, responses: UnsentResponses, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(
+        socket: S,
+        account: Arc<Account>,
+        responses: UnsentResponses,
+        permit: OwnedSemaphorePermit,
+    ) -> Self {
         Self {
             socket,
+            account,
+            eviction_timeout: None,
             responses,
             unflushed_len: 0,
             write_timeout: None,
             read_ahead_len: 0,
             read_waker: None,
             _permit: permit,
+        }
+    }
+
+    /// Is ready once a read was refused during an `EVICTION_TIMEOUT` in which no byte was written.
+    fn poll_eviction(&mut self, context: &mut Context) -> Poll<()> {
+        loop {
+            let refusal_count = self.account.count_refused_reads();
+            let (timeout, initial_count) = (self.eviction_timeout)
+                .get_or_insert_with(|| (Box::pin(sleep(EVICTION_TIMEOUT)), refusal_count));
+            ready!(timeout.as_mut().poll(context));
+            if *initial_count != refusal_count && !self.responses.0.lock().is_empty() {
+                return Poll::Ready(());
+            }
+            self.eviction_timeout = None;
         }
     }
 }
@@ -105,7 +132,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
     ) -> Poll<io::Result<usize>> {
         if let Poll::Ready(len) = Pin::new(&mut self.socket).poll_write(context, bytes)? {
             self.unflushed_len += len;
+            self.eviction_timeout = None;
             return Poll::Ready(Ok(len));
+        }
+        if self.poll_eviction(context).is_ready() {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
         }
         let timeout = self.write_timeout.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
         timeout.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
@@ -127,18 +158,41 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::{net::Ipv4Addr, num::NonZeroU32};
+
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt, duplex, join, repeat, split},
-        sync::Semaphore,
+        time::timeout,
     };
 
     use super::*;
+    use crate::limits::{Clients, READS};
+
+    fn connect_client(clients: &mut Clients) -> (Arc<Account>, OwnedSemaphorePermit) {
+        clients.admit_connection(Ipv4Addr::LOCALHOST.into()).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_reader_is_evicted_only_once_another_read_is_refused() {
+        let (mut clients, responses) = (Clients::new(NonZeroU32::MAX), UnsentResponses::default());
+        let ((account, permit), (output, _client)) = (connect_client(&mut clients), duplex(1));
+        responses.push(2, vec![account.reserve_read(READS.share).await.unwrap()]);
+        let mut socket = MeteredSocket::new(output, account, responses, permit);
+        let mut write = std::pin::pin!(socket.write_all(&[0; 2]));
+        assert!(timeout(3 * EVICTION_TIMEOUT, &mut write).await.is_err());
+        let mut others = Vec::new();
+        while let Ok(other) = connect_client(&mut clients).0.reserve_read(READS.share).await {
+            others.push(other);
+        }
+        assert!(timeout(2 * EVICTION_TIMEOUT, write).await.unwrap().is_err());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn client_that_never_reads_is_not_read_from_and_times_out() {
         let (output, _client) = duplex(1);
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        let socket = MeteredSocket::new(join(repeat(0), output), Default::default(), permit);
+        let (account, permit) = connect_client(&mut Clients::new(NonZeroU32::MAX));
+        let socket =
+            MeteredSocket::new(join(repeat(0), output), account, Default::default(), permit);
         let ((mut reader, mut writer), mut buffer) = (split(socket), vec![0; 1 << 20]);
         let read_two_messages = async {
             for _ in 0..2 * MAX_MESSAGE_LEN / buffer.len() {

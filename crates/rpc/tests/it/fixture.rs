@@ -1,6 +1,6 @@
 //! Six validators in this process, each with a server on a free port.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_client::{PackageBuilder, SignedPackage};
@@ -81,21 +81,24 @@ impl TestNetwork {
         let directory = TempDir::new().unwrap();
         let mut this = Self { network, servers: Vec::new(), nodes: Vec::new(), directory };
         for (index, environment) in (0..node_count).zip(environments) {
-            let (seed, path) =
-                (development::get_seed(index), this.directory.path().join(index.to_string()));
-            let node = Node::start(
-                this.network.clone(),
-                seed,
-                path.clone(),
-                Settings::default(),
-                environment,
-            );
-            let node = Arc::new(node.await.unwrap());
+            let node = this.start_node(index, environment).await;
+            let path = this.get_data_directory(index);
             let settings = RpcSettings { listen_address: Some(ANY_ADDRESS), ..Default::default() };
             this.servers.push(Server::start(node.clone(), path, settings).unwrap());
             this.nodes.push(node);
         }
         this
+    }
+
+    fn get_data_directory(&self, index: u32) -> PathBuf {
+        self.directory.path().join(index.to_string())
+    }
+
+    /// Starts validator `index` on its data directory, without a server.
+    pub async fn start_node(&self, index: u32, environment: Environment) -> Arc<Node> {
+        let (seed, path) = (development::get_seed(index), self.get_data_directory(index));
+        let node = Node::start(self.network.clone(), seed, path, Settings::default(), environment);
+        Arc::new(node.await.unwrap())
     }
 
     pub fn get_current_slot(&self) -> Slot {

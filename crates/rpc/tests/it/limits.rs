@@ -1,5 +1,7 @@
 //! One client cannot use up what all share.
 
+use std::time::Duration;
+
 use coreguard_client::Client;
 use coreguard_node::RpcSettings;
 use coreguard_protocol::{SEGMENT_LEN, SegmentTreeRoot};
@@ -7,10 +9,11 @@ use coreguard_rpc::Server;
 use futures::future::{join_all, try_join_all};
 use jam_std_common::RpcClient;
 use jsonrpsee::{types::error::SERVER_IS_BUSY_CODE, ws_client::WsClientBuilder};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::{sleep, timeout},
 };
 
 use crate::fixture::*;
@@ -23,8 +26,7 @@ async fn publish_segment(test: &TestNetwork) -> SegmentTreeRoot {
     client.submit(&package, Default::default()).await.unwrap().guarantee().segments_root()
 }
 
-/// Pipelines 16 full reads on a new WebSocket, and returns it with the start of its first message.
-async fn start_stalled_reader(server: &Server, root: SegmentTreeRoot) -> (TcpStream, String) {
+async fn open_websocket(server: &Server) -> TcpStream {
     let mut stream = TcpStream::connect(server.local_address()).await.unwrap();
     let handshake = "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\n\
         Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\n\
@@ -34,11 +36,30 @@ async fn start_stalled_reader(server: &Server, root: SegmentTreeRoot) -> (TcpStr
     while !header.ends_with(b"\r\n\r\n") {
         header.push(stream.read_u8().await.unwrap());
     }
-    let params = json!([root, FULL_READ_INDICES[..]]);
-    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "fetchSegments", "params": params});
-    let call = call.to_string().into_bytes();
-    // A final text frame with a 16-bit length and a mask of zero.
-    let frame = [&[0x81, 0xfe], &(call.len() as u16).to_be_bytes()[..], &[0; 4], &call].concat();
+    stream
+}
+
+/// Returns a final text frame with a 16-bit length and a mask of zero.
+fn encode_frame(text: &str) -> Vec<u8> {
+    [&[0x81, 0xfe], &(text.len() as u16).to_be_bytes()[..], &[0; 4], text.as_bytes()].concat()
+}
+
+async fn read_until(stream: &mut TcpStream, expected: &str) {
+    let mut received = Vec::new();
+    while !received.ends_with(expected.as_bytes()) {
+        received.push(timeout(TEST_TIMEOUT, stream.read_u8()).await.unwrap().unwrap());
+    }
+}
+
+fn build_call(method: &str, params: Value) -> Value {
+    json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+}
+
+/// Pipelines 16 full reads on a new WebSocket, and returns it with the start of its first message.
+async fn start_stalled_reader(server: &Server, root: SegmentTreeRoot) -> (TcpStream, String) {
+    let mut stream = open_websocket(server).await;
+    let call = build_call("fetchSegments", json!([root, FULL_READ_INDICES[..]]));
+    let frame = encode_frame(&call.to_string());
     stream.write_all(&frame.repeat(16)).await.unwrap();
     let mut start = [0; 64];
     stream.read_exact(&mut start).await.unwrap();
@@ -91,4 +112,32 @@ async fn client_over_its_call_rate_leaves_calls_for_another() {
     let results = join_all((0..16).map(|_| clients[0].sync_state())).await;
     assert!(results.iter().any(Result::is_err));
     clients[1].sync_state().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscription_does_not_keep_the_read_budget_of_its_batch() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let (root, mut stream) = (publish_segment(&test).await, open_websocket(&test.servers[0]).await);
+    let batch = json!([
+        build_call("coreguard_subscribePackages", json!([{"cores": [1]}])),
+        build_call("fetchSegments", json!([root, [0]])),
+    ]);
+    stream.write_all(&encode_frame(&batch.to_string())).await.unwrap();
+    read_until(&mut stream, "]}]").await;
+    let call = build_call("fetchSegments", json!([root, FULL_READ_INDICES[..]]));
+    stream.write_all(&encode_frame(&call.to_string())).await.unwrap();
+    timeout(TEST_TIMEOUT, read_until(&mut stream, r#""result":["#)).await.unwrap();
+}
+
+/// `jsonrpsee` measures inactivity by the real clock, and checks it every 30 s.
+#[tokio::test]
+async fn websocket_stays_open_during_a_slow_upload() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let mut stream = open_websocket(&test.servers[0]).await;
+    let frame = encode_frame(&format!("{:200}", build_call("syncState", json!([])).to_string()));
+    for byte in &frame {
+        sleep(Duration::from_secs(62) / frame.len() as u32).await;
+        stream.write_u8(*byte).await.unwrap();
+    }
+    read_until(&mut stream, "result").await;
 }

@@ -10,3 +10,4 @@ mod outcomes;
 mod overload;
 mod readiness;
 mod replacement;
+mod statuses;
