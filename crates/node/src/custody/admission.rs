@@ -145,7 +145,11 @@ impl Plan {
                 .any(|(_, votes)| votes.is_excluded_by_two_thirds(parameters));
             for (position, votes, has_excluded) in own.list_absent(slot, votes) {
                 match votes.decide(parameters, has_excluded) {
-                    Decision::Admit => plan.admitted.push(position),
+                    Decision::Admit => {
+                        plan.admitted.push(position);
+                        // Ingest refuses it if the clock jumps ahead meanwhile.
+                        plan.unsure.insert(position);
+                    }
                     Decision::Restore => plan.needs_revision = true,
                     Decision::AdmitWithinQuota => {
                         plan.limited.push((position, votes.get_count(Statement::Held)));
@@ -198,16 +202,7 @@ impl Synchronizer {
         let (own, tally) =
             self.read_seals(anchors, usize::MAX, parameters.quorum(), is_decided).await?;
         let mut plan = Plan::new(parameters, &own, &tally);
-
-        let mut stored = self.copy_admitted(&tally, &plan.admitted).await?;
-        let mut counts = BTreeMap::new();
-        for batch in plan.limited.chunks(COPY_BATCH_SIZE) {
-            let positions = batch.iter().map(|&(position, _)| position).collect();
-            let guarantees = self.copy_from_holders(&tally, positions).await?;
-            let guarantees = self.select_within_quota(guarantees, &mut counts).await?;
-            stored.extend(self.store_guarantees(Origin::Admitted, guarantees).await?);
-        }
-        stored.iter().for_each(|position| _ = plan.unsure.remove(position));
+        self.store_planned(&tally, &mut plan).await?;
 
         let Plan { answered_end, needs_revision, .. } = plan;
         let (closure, untimely) = (Closure::clone(&seals.get_closure()), take(&mut plan.untimely));
@@ -229,6 +224,34 @@ impl Synchronizer {
             self.revise(own, tally).await?;
         }
         Ok(answered_end)
+    }
+
+    /// Stores what the seals of the last known roster admit of the first slots of `anchors`, and
+    /// returns the end of the slots for which two thirds answered. That roster may have been
+    /// replaced, so it closes and withdraws nothing.
+    pub(super) async fn copy_history(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        let (parameters, _round) =
+            (self.chain.parameters(), self.transfers.round_lock.lock().await);
+        let is_decided = |own: &OwnSeal, tally: &SealTally| own.is_decided(parameters, tally);
+        let (own, tally) =
+            self.read_roster_seals(anchors, usize::MAX, parameters.quorum(), is_decided).await?;
+        let mut plan = Plan::new(parameters, &own, &tally);
+        self.store_planned(&tally, &mut plan).await?;
+        Ok(plan.answered_end)
+    }
+
+    /// Stores the reports that `plan` admits, which are then not unsure.
+    async fn store_planned(&self, tally: &SealTally, plan: &mut Plan) -> Result<(), RequestError> {
+        let mut stored = self.copy_admitted(tally, &plan.admitted).await?;
+        let mut counts = BTreeMap::new();
+        for batch in plan.limited.chunks(COPY_BATCH_SIZE) {
+            let positions = batch.iter().map(|&(position, _)| position).collect();
+            let guarantees = self.copy_from_holders(tally, positions).await?;
+            let guarantees = self.select_within_quota(guarantees, &mut counts).await?;
+            stored.extend(self.store_guarantees(Origin::Admitted, guarantees).await?);
+        }
+        stored.iter().for_each(|position| _ = plan.unsure.remove(position));
+        Ok(())
     }
 
     /// Returns whether a sample of the validators suggests that a round would admit or withdraw a
@@ -266,10 +289,21 @@ impl Synchronizer {
         min_count: usize,
         is_sufficient: impl Fn(&OwnSeal, &SealTally) -> bool,
     ) -> Result<(OwnSeal, SealTally), RequestError> {
-        let (chain, endpoint) = (&*self.chain, &self.peers.endpoint);
         if !self.peers.is_roster_current().await {
             return Err(Reason::UnknownEpoch.into());
         }
+        self.read_roster_seals(anchors, max_count, min_count, is_sufficient).await
+    }
+
+    /// As [`Self::read_seals`], even if the last known roster may have been replaced.
+    async fn read_roster_seals(
+        &self,
+        anchors: Range<Slot>,
+        max_count: usize,
+        min_count: usize,
+        is_sufficient: impl Fn(&OwnSeal, &SealTally) -> bool,
+    ) -> Result<(OwnSeal, SealTally), RequestError> {
+        let (chain, endpoint) = (&*self.chain, &self.peers.endpoint);
         let scope = SealScope::new(chain.parameters(), anchors, BTreeSet::new());
         let (seals, own_scope) = (self.custody.seals.clone(), scope.clone());
         let (bounds, lists) =

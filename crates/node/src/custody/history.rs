@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use coreguard_protocol::{Reason, Slot, codec, messages::SealScope};
+use coreguard_protocol::{ChainView, Reason, Slot, codec, messages::SealScope};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -37,12 +37,13 @@ impl Synchronizer {
         let (unsure_cursor, mut sweep_cursor) = (&AtomicU32::new(0), progress.saved_sweep_cursor);
         // Validators that start together must not run their rounds together.
         let mut due_time = Instant::now() + interval.mul_f64(rng.random());
+        let copy_cursor = &AtomicU32::new(0);
         loop {
             // An unsure report whose keys are not known keeps every package from being unknown.
             if !self.custody.seals.has_unidentified() {
                 let _ = timeout_at(due_time, progress.wait_for_demand()).await;
             }
-            while !self.retry(|| self.close_slots(unsure_cursor)).await {}
+            while !self.retry(|| self.close_slots(unsure_cursor, copy_cursor)).await {}
             // After an error, these two continue at the next interval.
             let _ = self.revisit_unsure(unsure_cursor).await;
             sweep_cursor = self.sweep(sweep_cursor).await.unwrap_or(sweep_cursor);
@@ -51,7 +52,7 @@ impl Synchronizer {
         }
     }
 
-    fn get_round_interval(&self) -> Duration {
+    pub(super) fn get_round_interval(&self) -> Duration {
         let parameters = self.chain.parameters();
         let interval_slots = Slot::from(parameters.validator_count) / VALIDATORS_PER_INTERVAL_SLOT;
         parameters.slot_duration() * interval_slots.max(MIN_INTERVAL_SLOTS)
@@ -62,7 +63,11 @@ impl Synchronizer {
     }
 
     /// Closes one or more of the settled slots, and returns whether that was all of them.
-    async fn close_slots(&self, unsure_cursor: &AtomicU32) -> Result<bool, RequestError> {
+    async fn close_slots(
+        &self,
+        unsure_cursor: &AtomicU32,
+        copy_cursor: &AtomicU32,
+    ) -> Result<bool, RequestError> {
         let end = self.get_settled_limit(self.wait_for_agreed_slot().await);
         if self.custody.seals.is_ahead_of_network() {
             let (seals, _round) =
@@ -75,7 +80,18 @@ impl Synchronizer {
             self.publish_progress().await;
             return Ok(true);
         }
-        self.run_round(start..end).await?;
+        if let Err(error) = self.run_round(start..end).await {
+            // After the schedule has ended, one silent validator prevents closing, but not repair.
+            let uncopied = start.max(copy_cursor.load(Ordering::Relaxed))..end;
+            if error.0.reason == Reason::UnknownEpoch
+                && self.peers.is_connected_to_two_thirds()
+                && self.chain.get_epoch_at(uncopied.start).is_some()
+                && !uncopied.is_empty()
+            {
+                copy_cursor.store(self.copy_history(uncopied).await?, Ordering::Relaxed);
+            }
+            return Err(error);
+        }
         let closed_end = self.get_first_open_anchor();
         if closed_end > start {
             return Ok(closed_end >= end);

@@ -27,6 +27,7 @@ mod recent;
 mod record;
 mod recoverability;
 mod repair;
+mod restoration;
 mod retirement;
 mod revision;
 mod seals;

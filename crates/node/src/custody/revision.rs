@@ -32,7 +32,7 @@ use crate::request::RequestError;
 
 /// Anyone can ask for an outcome, so one step covers no more anchor slots than this.
 const MAX_AWAITED_STEP_SLOTS: Slot = 64;
-const CONCURRENT_QUERY_COUNT: usize = 32;
+pub(super) const CONCURRENT_QUERY_COUNT: usize = 32;
 
 /// The changes that one reading of the seals justifies, each in ascending order.
 struct Revision {
@@ -79,6 +79,7 @@ impl Synchronizer {
     }
 
     async fn revisit_slots(&self, anchors: Range<Slot>) -> Result<(), RequestError> {
+        self.restore_certified(anchors.clone()).await?;
         self.withdraw_unrecoverable(anchors.clone()).await?;
         if self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
             self.run_round(anchors).await?;
@@ -97,14 +98,22 @@ impl Synchronizer {
             return Ok(());
         };
         drop((own, first_tally));
-        let seals = self.custody.seals.clone();
         let _suspension = self.custody.seals.suspend_answers(anchors.clone());
         let (own, tally) = self.read_seals(anchors, usize::MAX, usize::MAX, |_, _| false).await?;
         let Revision { withdrawn, restored } = self.plan_revision(&own, &tally).await;
         let result = self.copy_admitted(&tally, &restored).await;
         // After an error, commits may still be queued, and they must precede the next answer.
         self.store_guarantees(Origin::Admitted, Vec::new()).await?;
-        let restored = result?;
+        self.commit_withdrawals(withdrawn, result?).await
+    }
+
+    /// Durably adds `withdrawn` and removes `restored`. The caller holds the round lock.
+    pub(super) async fn commit_withdrawals(
+        &self,
+        withdrawn: Vec<ListPosition>,
+        restored: Vec<ListPosition>,
+    ) -> Result<(), RequestError> {
+        let seals = self.custody.seals.clone();
         let changed = [withdrawn.as_slice(), &restored].concat();
         run_blocking(Pool::Short, move || seals.update_withdrawn(withdrawn, &restored)).await?;
         self.inventory.recount(&changed);
@@ -115,6 +124,13 @@ impl Synchronizer {
         let mut revision = Revision::new(self.chain.parameters(), own, tally);
         let room = self.custody.seals.get_closure().count_withdrawal_room();
         revision.withdrawn.truncate(room);
+        for page in std::mem::take(&mut revision.withdrawn).chunks(MAX_REQUESTED_POSITIONS) {
+            // After an error, a later round withdraws the page.
+            let Ok(certified) = self.select_certified(page).await else { continue };
+            revision
+                .withdrawn
+                .extend(page.iter().filter(|each| certified.binary_search(each).is_err()));
+        }
         for page in std::mem::take(&mut revision.restored).chunks(MAX_REQUESTED_POSITIONS) {
             revision.restored.extend(self.select_widely_stored(tally, page).await);
         }

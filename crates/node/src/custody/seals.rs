@@ -130,6 +130,12 @@ impl Seals {
         self.get_closure().withdrawn.contains(&position)
     }
 
+    /// Returns whether this validator claims a shard of each of `positions`. It blocks on the disk.
+    pub fn check_shards(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
+        let summaries = self.catalog.summarize_all(positions)?;
+        Ok(summaries.iter().map(|summary| summary.is_some_and(|found| found.has_shard)).collect())
+    }
+
     pub(super) fn suspend_answers(&self, anchors: Range<Slot>) -> Suspension<'_> {
         self.state.lock().suspended_slots = anchors;
         Suspension(self)
@@ -147,6 +153,11 @@ impl Seals {
         // An unsure report's own hash is known without its guarantee.
         state.doubtful_keys.contains(&key)
             || !matches!(key, GuaranteeKey::Report(_)) && state.has_unidentified()
+    }
+
+    /// Returns whether a listing of `anchors` may lack a certified report.
+    pub fn has_unsure(&self, anchors: Range<Slot>) -> bool {
+        self.get_closure().list_unsure(anchors).next().is_some()
     }
 
     pub(super) fn has_unidentified(&self) -> bool {

@@ -100,7 +100,9 @@ impl Reads {
         if request.core.is_some() && anchors.len() > max_slot_count as usize {
             return Err(Reason::Oversize);
         }
-        Ok(self.custody.progress.is_synced(anchors, self.chain.get_current_slot()))
+        // A round publishes its unsure reports before its progress, so that is read first.
+        Ok(self.custody.progress.is_synced(anchors.clone(), self.chain.get_current_slot())
+            && !self.custody.seals.has_unsure(anchors))
     }
 }
 

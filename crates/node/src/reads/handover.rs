@@ -43,9 +43,9 @@ impl Reads {
     ) -> Result<(), RequestError> {
         let positions = call.receive().await?;
         let read = self.start_read(call);
-        let summaries = read.run_job(move |catalog| catalog.summarize_all(&positions)).await?;
-        let is_held = summaries.iter().map(|summary| summary.is_some_and(|found| found.has_shard));
-        read.reply(&Vec::from_iter(is_held)).await
+        let seals = self.custody.seals.clone();
+        let is_held = read.run_job(move |_| seals.check_shards(&positions)).await?;
+        read.reply(&is_held).await
     }
 
     /// Serves CE 235, from the index alone.

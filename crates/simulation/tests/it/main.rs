@@ -9,6 +9,8 @@ mod bundles;
 mod clock_errors;
 mod cpu_order;
 mod early_shards;
+mod ended_schedule;
+mod exclusions;
 mod failover;
 mod false_assurances;
 mod false_listings;
