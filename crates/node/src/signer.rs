@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
-    custody::{AssurableShard, Custody, SyncProgress, VerifiedHandover},
+    custody::{AssurableShard, Custody, Seals, SyncProgress, VerifiedHandover},
     request::RequestError,
     timing::SYNCING_RETRY_DELAY,
 };
@@ -31,12 +31,20 @@ pub struct Signer {
     log: Arc<SigningLog>,
     chain: Arc<Chain>,
     progress: Arc<SyncProgress>,
+    seals: Arc<Seals>,
 }
 
 impl Signer {
     pub fn new(seed: Seed, log: Arc<SigningLog>, chain: Arc<Chain>, custody: &Custody) -> Self {
         let (key, ticket_key) = (seed.derive_signing_key(), seed.derive_keyset().bandersnatch);
-        Self { key, ticket_key, log, chain, progress: custody.progress.clone() }
+        Self {
+            key,
+            ticket_key,
+            log,
+            chain,
+            progress: custody.progress.clone(),
+            seals: custody.seals.clone(),
+        }
     }
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
@@ -105,6 +113,9 @@ impl Signer {
         chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
         if guarantee.is_expired(chain.parameters(), slot) {
             return Err(Reason::Expired.into());
+        }
+        if !self.seals.may_assure(guarantee.into()) {
+            return Err(Reason::NotSynced.into());
         }
         let validator = chain.parameters().get_shard_holder(guarantee.core(), shard.index());
         Ok(Assurance::sign(chain.network(), guarantee, validator, &self.key))

@@ -145,9 +145,14 @@ impl Directory {
         len: usize,
     ) -> Result<Option<Bytes>, Error> {
         file.read(offset, len).map(Some).or_else(|_| {
-            self.open(IDENTITY_FILE)?.read_direct(0, DIRECT_ALIGNMENT)?;
+            self.check_readable()?;
             Ok(file.read(offset, len).ok())
         })
+    }
+
+    /// Reads `identity` from the device.
+    pub fn check_readable(&self) -> Result<(), Error> {
+        self.open(IDENTITY_FILE)?.read_direct(0, DIRECT_ALIGNMENT).map(drop)
     }
 
     /// Atomically and durably replaces the content of `name`.

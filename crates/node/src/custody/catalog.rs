@@ -23,6 +23,17 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Fails while the index lacks acknowledged records, whose absence must not become a statement.
+    /// It does not block.
+    pub fn check_index(&self) -> Result<(), Reason> {
+        self.store.is_recovered().then_some(()).ok_or(Reason::NotSynced)
+    }
+
+    /// Returns whether the store can tell that it has no other record with `key` than those it finds.
+    pub fn can_deny(&self, key: GuaranteeKey) -> Result<bool, RequestError> {
+        Ok(!self.store.has_damaged_head(to_store_key(key))?)
+    }
+
     /// Returns the newest few guarantees that match `key`. A reader that gets several surveys the
     /// validators for the rest.
     pub fn find_guarantees(
@@ -103,15 +114,17 @@ impl Catalog {
     pub fn list(&self, request: ListRequest) -> Result<Vec<ListPosition>, RequestError> {
         let ListRequest { first_slot, end_slot, core, after } = request;
         let after = after.map(to_store_position);
-        let page = self.store.list(first_slot..end_slot, core, after, MAX_LISTED_GUARANTEES)?;
+        let page =
+            self.store.list_indexed(first_slot..end_slot, core, after, MAX_LISTED_GUARANTEES)?;
         Ok(page
             .iter()
             .map(|entry| to_list_position((entry.anchor_slot, entry.report_hash)))
             .collect())
     }
 
-    /// Returns the whole listing of `scope`.
+    /// Returns the whole listing of `scope`. Damage excludes no report.
     pub(super) fn list_scope(&self, scope: &SealScope) -> Result<Vec<ListPosition>, RequestError> {
+        self.check_index()?;
         let mut positions = Vec::new();
         self.visit_summaries(scope.anchor_slots.clone(), &scope.cores, |entry| {
             positions.push(to_list_position((entry.anchor_slot, entry.report_hash)));
@@ -129,8 +142,12 @@ impl Catalog {
     ) -> Result<(), RequestError> {
         let (only_core, mut after) = (cores.first().copied().filter(|_| cores.len() == 1), None);
         loop {
-            let page =
-                self.store.list(anchor_slots.clone(), only_core, after, MAX_LISTED_GUARANTEES)?;
+            let page = self.store.list_indexed(
+                anchor_slots.clone(),
+                only_core,
+                after,
+                MAX_LISTED_GUARANTEES,
+            )?;
             let is_selected = |entry: &&Summary| cores.is_empty() || cores.contains(&entry.core);
             let continues = page.iter().filter(is_selected).all(&mut visit);
             match page.get(MAX_LISTED_GUARANTEES - 1) {

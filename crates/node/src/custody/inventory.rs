@@ -239,7 +239,7 @@ impl Synchronizer {
         self.chain.get_own_index().is_some() && !self.custody.catalog.get_stats().is_failing
     }
 
-    fn get_oldest_anchor(&self) -> Slot {
+    pub(super) fn get_oldest_anchor(&self) -> Slot {
         self.chain.parameters().get_oldest_retained_anchor(self.chain.get_current_slot())
     }
 

@@ -19,6 +19,7 @@ mod digests;
 mod handover;
 mod history;
 mod ingest;
+mod inheritance;
 mod inventory;
 mod maintenance;
 mod progress;
@@ -45,16 +46,13 @@ use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
-use self::{
-    cache::PackageCache,
-    ingest::Ingest,
-    seals::{Closure, Seals},
-};
+use self::{cache::PackageCache, ingest::Ingest, seals::Closure};
 pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
     record::{AssurableShard, decode_guarantee},
     retirement::{Retirement, VerifiedHandover},
+    seals::Seals,
     synchronizer::Synchronizer,
     verifier::{Arrival, Origin},
 };
@@ -136,6 +134,7 @@ impl Custody {
 impl LocalSource for Custody {
     fn is_synced(&self) -> bool {
         self.progress.get_first_synced_anchor(self.chain.get_current_slot()) == 0
+            && self.catalog.check_index().is_ok()
     }
 
     fn get_queueing_delay(&self) -> Duration {

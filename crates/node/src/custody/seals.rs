@@ -15,7 +15,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Slot, VerifiedGuarantee, codec,
+    Reason, Slot, VerifiedGuarantee, codec,
     messages::{
         GuaranteeKey, ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
         compute_slot_digests,
@@ -27,6 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::{
     Catalog,
     digests::{CachedDigests, DigestCache},
+    inheritance::{Inheritance, get_inherited_end},
     progress::load_state,
 };
 use crate::{chain::Chain, request::RequestError};
@@ -76,6 +77,7 @@ pub struct Seals {
     /// Held during a commit, so that no push lands in a slot after it is sealed.
     commit_lock: Mutex<()>,
     state: Mutex<State>,
+    pub(super) inheritance: Mutex<Inheritance>,
 }
 
 #[derive(Default)]
@@ -119,7 +121,15 @@ impl Seals {
     pub(super) fn new(chain: Arc<Chain>, catalog: Catalog, closure: Closure) -> Self {
         let (sealed_end, mut state) = (closure.closed_end.into(), State::default());
         state.set_closure(closure);
-        Self { chain, catalog, sealed_end, commit_lock: Mutex::default(), state: Mutex::new(state) }
+        let inheritance = Inheritance::load(catalog.store.files(), &state.closure.withdrawn);
+        Self {
+            chain,
+            catalog,
+            inheritance,
+            sealed_end,
+            commit_lock: Mutex::default(),
+            state: Mutex::new(state),
+        }
     }
 
     pub(super) fn get_closure(&self) -> Arc<Closure> {
@@ -132,8 +142,39 @@ impl Seals {
 
     /// Returns whether this validator claims a shard of each of `positions`. It blocks on the disk.
     pub fn check_shards(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
+        self.catalog.check_index()?;
         let summaries = self.catalog.summarize_all(positions)?;
-        Ok(summaries.iter().map(|summary| summary.is_some_and(|found| found.has_shard)).collect())
+        let uninherited_end = self.get_uninherited_end();
+        if positions.iter().any(|position| position.anchor_slot < uninherited_end) {
+            return Err(Reason::NotSynced.into());
+        }
+        let claims = positions.iter().zip(summaries).map(|(&position, summary)| {
+            summary.is_some_and(|found| found.has_shard) && !self.has_inherited_exclusion(position)
+        });
+        Ok(claims.collect())
+    }
+
+    /// Returns whether no earlier key of this index can have excluded the report at `position`.
+    pub fn may_assure(&self, position: ListPosition) -> bool {
+        position.anchor_slot >= self.get_uninherited_end()
+            && !self.has_inherited_exclusion(position)
+    }
+
+    fn has_inherited_exclusion(&self, position: ListPosition) -> bool {
+        self.is_withdrawn(position) && self.inheritance.lock().positions.contains(&position)
+    }
+
+    /// Returns whether [`Self::may_assure`] holds for every report from `first` to `last`.
+    pub fn may_assure_range(&self, first: ListPosition, last: ListPosition) -> bool {
+        let closure = self.get_closure();
+        let mut withdrawn = closure.withdrawn.range(first..).take_while(|&&each| each <= last);
+        self.may_assure(first) && !withdrawn.any(|&each| self.has_inherited_exclusion(each))
+    }
+
+    /// Returns the end of the anchor slots whose exclusions are still to be inherited.
+    pub(super) fn get_uninherited_end(&self) -> Slot {
+        let predecessor = self.inheritance.lock().find_pending_predecessor(&self.chain);
+        predecessor.map_or(0, |predecessor| get_inherited_end(&self.chain, &predecessor))
     }
 
     pub(super) fn suspend_answers(&self, anchors: Range<Slot>) -> Suspension<'_> {
@@ -143,8 +184,9 @@ impl Seals {
 
     /// Returns whether a request for the seal of `anchors` must be refused.
     pub fn is_suspended(&self, anchors: &Range<Slot>) -> bool {
+        let is_uninherited = anchors.start < self.get_uninherited_end();
         let suspended = &self.state.lock().suspended_slots;
-        anchors.start.max(suspended.start) < anchors.end.min(suspended.end)
+        is_uninherited || anchors.start.max(suspended.start) < anchors.end.min(suspended.end)
     }
 
     /// Returns whether an unsure report may have `key`, which then must not be called unknown.
@@ -179,8 +221,10 @@ impl Seals {
 
     /// Returns the anchor slots from `first_slot` on that may lack a report that was certified in time.
     pub(super) fn list_incomplete_slots(&self, first_slot: Slot) -> BTreeSet<Slot> {
+        let unconfirmed = self.inheritance.lock().unconfirmed.clone();
         let state = self.state.lock();
-        let unsure = state.closure.list_unsure(first_slot..Slot::MAX);
+        let unsure = (state.closure.list_unsure(first_slot..Slot::MAX))
+            .chain(unconfirmed.range(ListPosition::from_slot(first_slot)..));
         let doubtful = unsure.filter(|position| !state.untimely.contains(position));
         doubtful.map(|position| position.anchor_slot).collect()
     }

@@ -7,6 +7,7 @@
 //! | `history` | Schedules that |
 //! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
 //! | `restoration` | Reverses the withdrawal of a report whose shards a quorum stores |
+//! | `inheritance` | Takes over the exclusions of the index's previous holder |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Copies those shards in bulk from the index's earlier holders |
@@ -45,6 +46,7 @@ impl Synchronizer {
         supervisor.spawn_service("history", this.clone().follow_history());
         supervisor.spawn_service("awaited slots", this.clone().serve_awaited_slots());
         supervisor.spawn_service("restoration", this.clone().poll_withdrawn());
+        supervisor.spawn_service("inheritance", this.clone().follow_takeovers());
         supervisor.spawn_service("repair", this.clone().repair_shards());
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());

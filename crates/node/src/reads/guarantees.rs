@@ -102,7 +102,8 @@ impl Reads {
         }
         // A round publishes its unsure reports before its progress, so that is read first.
         Ok(self.custody.progress.is_synced(anchors.clone(), self.chain.get_current_slot())
-            && !self.custody.seals.has_unsure(anchors))
+            && !self.custody.seals.has_unsure(anchors)
+            && self.custody.catalog.check_index().is_ok())
     }
 }
 
@@ -119,8 +120,8 @@ fn look_up_keys(
             (false, _) => {
                 GuaranteeLookup::Found(guarantees.iter().map(|g| g.guarantee().clone()).collect())
             }
-            (true, true) => GuaranteeLookup::Unknown,
-            (true, false) => GuaranteeLookup::NotSynced,
+            (true, true) if catalog.can_deny(key)? => GuaranteeLookup::Unknown,
+            (true, _) => GuaranteeLookup::NotSynced,
         };
         batch_len += lookup.encoded_size();
         lookups.push(lookup);

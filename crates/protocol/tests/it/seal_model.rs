@@ -3,6 +3,8 @@
 //! Liars state anything to anyone, and any validator may be silent, start to lie, lose its disk or
 //! be replaced. A successor is an empty disk for which a retired key may claim the report. Liars and
 //! validators that have not recovered are at most a third at a time, but their total has no limit.
+//! A successor that ran before its term is no fault, and may hold a shard that its index has
+//! excluded. A disk that has lost only this report reopens its slot, like an empty one.
 //! A revision is two steps, its reading and its commit, and a client reads one validator per step.
 //! The fault limit covers the whole of a revision or of a client's reading.
 
@@ -25,6 +27,8 @@ struct Validator {
     is_revising: bool,
     /// Whether it has stated an exclusion to the client.
     is_counted: bool,
+    /// Whether it stores a shard that it neither claims nor assures, because of an inherited exclusion.
+    has_unclaimed_shard: bool,
 }
 
 const NEW_VALIDATOR: Validator = Validator {
@@ -33,6 +37,7 @@ const NEW_VALIDATOR: Validator = Validator {
     is_recovering: false,
     is_revising: false,
     is_counted: false,
+    has_unclaimed_shard: false,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +90,11 @@ struct Model {
     /// Whether only holders of a shard count towards reversing an exclusion.
     restores_by_shards: bool,
     is_silent_in_revision: bool,
+    /// The stored shards that reverse a withdrawal, whatever the seals say.
+    get_restoring_shard_count: fn(&Parameters) -> usize,
+    inherits_exclusions: bool,
+    /// What a holder states while it cannot read the report. By default it is silent.
+    unreadable_statement: Option<Statement>,
 }
 
 const MODEL: Model = Model {
@@ -96,6 +106,9 @@ const MODEL: Model = Model {
     withdraws_unrecoverable: true,
     restores_by_shards: true,
     is_silent_in_revision: true,
+    get_restoring_shard_count: Parameters::quorum,
+    inherits_exclusions: true,
+    unreadable_statement: None,
 };
 
 /// The fault limit of [`MODEL`].
@@ -163,6 +176,22 @@ impl Model {
         successors
     }
 
+    /// Returns the states after a takeover or a read error, of which there can be any number.
+    fn list_local_events(&self, state: &State) -> Vec<State> {
+        let mut successors = Vec::new();
+        for (index, &validator) in state.validators.iter().enumerate() {
+            let next = match validator.statement {
+                _ if validator.is_revising || !state.is_witnessed => None,
+                Excluded if self.inherits_exclusions => Some(Validator { has_unclaimed_shard: !validator.has_shard, ..validator }),
+                Excluded => Some(Validator { statement: Held, ..validator }),
+                Held => self.unreadable_statement.map(|statement| Validator { statement, ..validator }),
+                Open | Absent => None,
+            };
+            successors.extend(next.map(|next| state.replace_validator(index, Some(next))));
+        }
+        successors
+    }
+
     /// Returns the states after one step of a client that waits for an outcome.
     fn list_client_steps(&self, state: &State) -> Vec<State> {
         let (mut successors, mut votes) = (Vec::new(), Votes::default());
@@ -186,7 +215,13 @@ impl Model {
     fn list_steps(&self, state: &State, validator: Validator, tallies: &[Votes]) -> Vec<Validator> {
         let (parameters, Validator { statement, has_shard, .. }) =
             (&self.get_parameters(), validator);
-        let change = |statement| Validator { statement, is_revising: false, ..validator };
+        let change = |statement| Validator {
+            statement,
+            is_revising: false,
+            has_shard: has_shard || validator.has_unclaimed_shard && statement == Held,
+            has_unclaimed_shard: validator.has_unclaimed_shard && statement != Held,
+            ..validator
+        };
         if validator.is_revising {
             return vec![
                 change(if statement == Held { Excluded } else { Held }),
@@ -217,6 +252,9 @@ impl Model {
                 state.has_window_ended && state.count_honest(|other| other.statement == Open) == 0;
             let should_withdraw = self.withdraws_unrecoverable && is_settled && is_unrecoverable;
             steps.extend(should_withdraw.then_some(change(Excluded)));
+        }
+        if statement == Excluded && has_shard && shard_count + liar_count >= (self.get_restoring_shard_count)(parameters) {
+            steps.push(change(Held));
         }
         for votes in tallies {
             if statement == Held {
@@ -297,6 +335,7 @@ impl Model {
                 return Err((violation, state));
             }
             successors.extend(self.list_client_steps(&state));
+            successors.extend(self.list_local_events(&state));
             for mut next in successors.into_iter().chain(self.list_faults(&state)) {
                 next.validators.sort();
                 let holder_count = next.count_honest(|other| other.has_shard);
@@ -437,4 +476,22 @@ fn model_detects_a_restoration_by_guarantees_alone() {
         Model { restores_by_shards: false, ..MODEL },
         Violation::ExpiredReportCertified,
     );
+}
+
+#[test]
+fn model_detects_a_restoration_by_two_thirds_of_stored_shards() {
+    let model = Model { get_restoring_shard_count: Parameters::two_thirds, ..MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_a_successor_that_inherits_no_exclusions() {
+    let model = Model { inherits_exclusions: false, ..MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_an_unreadable_report_that_is_stated_as_unsure() {
+    let model = Model { unreadable_statement: Some(Absent), ..MODEL };
+    assert_violation(model, Violation::CertifiedReportExcluded);
 }

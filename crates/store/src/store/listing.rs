@@ -20,13 +20,43 @@ impl Store {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Summary>, Error> {
+        self.list_summaries(anchor_slots, core, after, limit, |rows| self.summarize(rows))
+    }
+
+    /// As [`Self::list`], with the reports whose guarantee is damaged.
+    pub fn list_indexed(
+        &self,
+        anchor_slots: Range<u32>,
+        core: Option<u16>,
+        after: Option<Position>,
+        limit: usize,
+    ) -> Result<Vec<Summary>, Error> {
+        self.list_summaries(anchor_slots, core, after, limit, |rows| {
+            let SlotRow { anchor_slot, report_hash, core, .. } = rows[0];
+            Some(Summary {
+                anchor_slot,
+                report_hash,
+                core,
+                has_shard: self.has_shard(rows, |_| true),
+            })
+        })
+    }
+
+    fn list_summaries(
+        &self,
+        anchor_slots: Range<u32>,
+        core: Option<u16>,
+        after: Option<Position>,
+        limit: usize,
+        summarize: impl Fn(&[SlotRow]) -> Option<Summary>,
+    ) -> Result<Vec<Summary>, Error> {
         let mut summaries = Vec::new();
         self.visit_slots(anchor_slots, after, |rows| {
             if summaries.len() == limit {
                 return ControlFlow::Break(());
             }
             if core.is_none_or(|core| core == rows[0].core) {
-                summaries.extend(self.summarize(rows));
+                summaries.extend(summarize(rows));
             }
             ControlFlow::Continue(())
         })?;

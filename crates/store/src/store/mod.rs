@@ -10,6 +10,7 @@ mod write;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -37,6 +38,9 @@ pub struct Store {
     direct_record_bytes: usize,
     recent_heads: RwLock<RecentHeads>,
     writer: Mutex<Writer>,
+    is_recovered: AtomicBool,
+    /// Whether the last check of the device failed.
+    is_unreadable: AtomicBool,
     damage: Mutex<DamageSet>,
     scrub_state: Mutex<ScrubState>,
     write_failures: Arc<WriteFailures>,
@@ -76,6 +80,8 @@ impl Store {
             direct_record_bytes: tuning.direct_record_bytes,
             recent_heads: RwLock::default(),
             writer: Mutex::new(Writer::new(last_batch)),
+            is_recovered: false.into(),
+            is_unreadable: false.into(),
             damage: Mutex::default(),
             scrub_state: Mutex::default(),
             write_failures,
@@ -99,7 +105,23 @@ impl Store {
             None => Ok(()),
         };
         let probe = self.write_failures.try_resolve(|| self.probe_commit());
+        if self.is_unreadable.load(Ordering::Relaxed) {
+            self.check_device()?;
+        }
         self.index.maintain().and(recovery).and(probe)
+    }
+
+    /// Returns whether every acknowledged record is visible. The last batch before a restart is not
+    /// until the disk accepts writes.
+    pub fn is_recovered(&self) -> bool {
+        self.is_recovered.load(Ordering::SeqCst)
+    }
+
+    /// Fails if the device reads nothing, in which case a failed read proves no damage.
+    fn check_device(&self) -> Result<(), Error> {
+        let result = self.sections.directory.check_readable();
+        self.is_unreadable.store(result.is_err(), Ordering::Relaxed);
+        result
     }
 
     /// Removes every section whose records are all anchored before `anchor_slot_end`. Older
@@ -136,7 +158,8 @@ impl Store {
         let mut stats = self.index.get_stats();
         stats.damaged_count = self.damage.lock().get_count() as u64;
         stats.failed_write_count = self.write_failures.get_count();
-        stats.is_failing = self.write_failures.is_failing();
+        stats.is_failing =
+            self.write_failures.is_failing() || self.is_unreadable.load(Ordering::Relaxed);
         for totals in self.sections.table.read().values() {
             stats.section_count += 1;
             stats.record_count += u64::from(totals.record_count);

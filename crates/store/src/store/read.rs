@@ -141,7 +141,18 @@ impl Store {
     /// Returns `None` if the head is unreadable, or its section is gone.
     pub(super) fn read_head(&self, location: Location) -> Result<Option<StoredRecord>, Error> {
         let Some(file) = self.open_section(location)? else { return Ok(None) };
-        Ok(StoredRecord::read_head(&self.sections, &file, location).ok().flatten())
+        let read = || StoredRecord::read_head(&self.sections, &file, location);
+        read().or_else(|_| self.check_device().and_then(|()| read()))
+    }
+
+    /// Returns whether the index has a retained record that may have `key` and cannot be read.
+    pub fn has_damaged_head(&self, key: Key) -> Result<bool, Error> {
+        for KeyRow { location, .. } in self.index.find_key(key)? {
+            if self.get_head(location)?.is_none() && self.sections.is_retained(location) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Looks up the report of an unreadable record, and marks it unless it was superseded.
@@ -167,6 +178,7 @@ impl Store {
         match file.and_then(|file| read(BlockReader::new(&file, self.header.salt, record))) {
             Some(value) => Ok(value),
             None if self.sections.is_retained(record.location) => {
+                self.check_device()?;
                 let position = (record.entry.anchor_slot, report_hash);
                 self.damage.lock().insert(record.location, position, Damage::Shard);
                 Err(Error::Damaged { report_hash })

@@ -3,6 +3,8 @@
 //! A batch is written only after the previous one is durable, so only the last batch of the last
 //! section is in doubt. It may be torn, or present in the page cache alone.
 
+use std::sync::atomic::Ordering;
+
 use super::Store;
 use super::damage::Damage;
 use super::write::Writer;
@@ -73,6 +75,7 @@ impl Store {
             self.index.insert(&records);
         }
         writer.unconfirmed_batch = None;
+        self.is_recovered.store(true, Ordering::SeqCst);
         Ok(())
     }
 }

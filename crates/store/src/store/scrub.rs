@@ -110,6 +110,9 @@ impl Store {
             len if len < self.direct_record_bytes => file.read(range.start, len),
             len => file.read_direct(range.start, len),
         };
+        if blocks.is_err() {
+            self.check_device()?;
+        }
         Ok(blocks.is_ok_and(|blocks| record.verify_blocks(self.header.salt, &blocks)))
     }
 }

@@ -1,0 +1,176 @@
+//! Makes a successor exclude what its predecessor has excluded.
+//!
+//! Final answers count indices, not keys. A successor that ran before its term may hold a report
+//! that its index has excluded, so it states and assures nothing about the predecessor's slots until
+//! it has read that key's seal. If the predecessor is silent, the index counts as one of the faults.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    MAX_CLOCK_SKEW, PeerDetails, Slot, Statement, Tenure, codec, list_tenures,
+    messages::{ListPosition, SealScope},
+};
+use coreguard_request::seals::SealReader;
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_store::StateFiles;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Synchronizer, progress::load_state};
+use crate::{chain::Chain, request::RequestError};
+
+const INHERITANCE_STATE: &str = "inherited-exclusions";
+/// A predecessor counts as silent after this many failed readings.
+const MAX_FAILURE_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub struct Inheritance {
+    /// The start of the last term whose exclusions were inherited.
+    term_start: Slot,
+    /// The reports that were withdrawn then.
+    pub positions: BTreeSet<ListPosition>,
+    /// Those for which only the predecessor's word is known.
+    pub unconfirmed: BTreeSet<ListPosition>,
+}
+
+impl Inheritance {
+    pub fn load(files: &StateFiles, withdrawn: &BTreeSet<ListPosition>) -> Mutex<Self> {
+        let (term_start, positions) = load_state(files, INHERITANCE_STATE).unwrap_or_default();
+        Mutex::new(Self { term_start, unconfirmed: withdrawn & &positions, positions })
+    }
+
+    /// Returns the predecessor whose exclusions are still to be inherited, from one epoch before
+    /// this validator's term.
+    pub fn find_pending_predecessor(&self, chain: &Chain) -> Option<Tenure> {
+        let (own_index, slot) = (chain.get_own_index()?, chain.get_current_slot());
+        let tenures = [slot, slot.saturating_add(chain.parameters().epoch_slots)]
+            .into_iter()
+            .map(|slot| list_tenures(chain, own_index, slot))
+            .find(|tenures| {
+                tenures.first().is_some_and(|last| last.holder.ed25519 == chain.own_key)
+            })?;
+        tenures.into_iter().nth(1).filter(|predecessor| predecessor.end_slot > self.term_start)
+    }
+}
+
+/// Returns the end of the anchor slots that `predecessor` can have closed in its term.
+pub fn get_inherited_end(chain: &Chain, predecessor: &Tenure) -> Slot {
+    chain.parameters().get_settled_anchor_end(predecessor.end_slot)
+}
+
+impl Synchronizer {
+    pub(super) async fn follow_takeovers(self: Arc<Self>) {
+        let inheritance = &self.custody.seals.inheritance;
+        loop {
+            let slot = self.wait_for_agreed_slot().await;
+            let predecessor = inheritance.lock().find_pending_predecessor(&self.chain);
+            if let Some(predecessor) = predecessor.filter(|tenure| tenure.end_slot <= slot) {
+                // A client whose clock is behind still asks the predecessor.
+                sleep(2 * MAX_CLOCK_SKEW).await;
+                self.retry(|| self.inherit_exclusions(&predecessor)).await;
+            }
+            if !inheritance.lock().unconfirmed.is_empty() {
+                // After an error, the reports stay unconfirmed.
+                let _ = self.confirm_inherited().await;
+                sleep(self.get_round_interval()).await;
+            }
+            sleep(self.chain.get_time_until_next_slot(Default::default())).await;
+        }
+    }
+
+    async fn inherit_exclusions(&self, predecessor: &Tenure) -> Result<(), RequestError> {
+        let (peer, term_start) = (predecessor.holder.to_peer(), predecessor.end_slot);
+        let mut anchors = self.get_oldest_anchor()..get_inherited_end(&self.chain, predecessor);
+        let seals = self.custody.seals.clone();
+        // No report is admitted between the reading and its commit.
+        let _round = self.transfers.round_lock.lock().await;
+        let room = seals.get_closure().count_withdrawal_room();
+        let (mut excluded, mut failure_count) = (Vec::new(), 0);
+        while !anchors.is_empty() && failure_count < MAX_FAILURE_COUNT && excluded.len() < room {
+            let end = self.read_exclusions(&peer, anchors.clone(), &mut excluded).await?;
+            if end == anchors.start {
+                failure_count += 1;
+                sleep(MAX_CLOCK_SKEW).await;
+            }
+            anchors.start = end;
+        }
+        if !anchors.is_empty() {
+            tracing::warn!(peer = %peer.id, ?anchors, "cannot inherit the predecessor's exclusions");
+        }
+        excluded.truncate(room);
+        let positions = {
+            let mut inheritance = seals.inheritance.lock();
+            inheritance.unconfirmed.extend(&excluded);
+            inheritance.positions.extend(&excluded);
+            inheritance.positions.clone()
+        };
+        self.commit_withdrawals(excluded, Vec::new()).await?;
+        let (files, is_empty) = (self.custody.catalog.store.files().clone(), positions.is_empty());
+        let save =
+            move || files.write_state(INHERITANCE_STATE, &codec::encode(&(term_start, positions)));
+        // A full disk must not silence a validator that has inherited nothing.
+        run_blocking(Pool::Short, save)
+            .await
+            .or_else(|error| is_empty.then_some(()).ok_or(error))?;
+        seals.inheritance.lock().term_start = term_start;
+        Ok(())
+    }
+
+    /// Adds to `excluded` the reports of the first slots of `anchors` that this validator knows and
+    /// `peer` has excluded. Returns the end of the slots for which `peer` answered.
+    async fn read_exclusions(
+        &self,
+        peer: &PeerDetails,
+        anchors: Range<Slot>,
+        excluded: &mut Vec<ListPosition>,
+    ) -> Result<Slot, RequestError> {
+        let (parameters, seals) = (self.chain.parameters(), self.custody.seals.clone());
+        let scope = SealScope::new(parameters, anchors, BTreeSet::new());
+        let (own_scope, anchors) = (scope.clone(), scope.anchor_slots.clone());
+        let mut positions = seals.get_closure().withdrawn.clone();
+        let (bounds, lists) =
+            run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
+        let reader =
+            SealReader::new(&self.peers.endpoint, TrafficClass::Background, parameters, scope)
+                .with_own_seal(bounds, &lists);
+        reader.query_index(peer.clone(), &[]).await;
+        let tally = reader.into_tally();
+        let is_unanswered = |&slot: &Slot| tally.count_votes(slot).unlisted.count_all() == 0;
+        let end = anchors.clone().find(is_unanswered).unwrap_or(anchors.end);
+        for (&anchor_slot, list) in &lists {
+            let hashes = list.held.union(&list.unsure);
+            positions.extend(hashes.map(|&report_hash| ListPosition { anchor_slot, report_hash }));
+        }
+        for slot in anchors.start..end {
+            let votes = tally.count_votes(slot);
+            let known =
+                positions.range(ListPosition::from_slot(slot)..ListPosition::from_slot(slot + 1));
+            excluded.extend(known.filter(|position| {
+                let votes = votes.listed.get(&position.report_hash).unwrap_or(&votes.unlisted);
+                votes.get_count(Statement::Excluded) > 0
+            }));
+        }
+        Ok(end)
+    }
+
+    /// Restores each unconfirmed report, or finds that an honest validator has excluded it too.
+    async fn confirm_inherited(&self) -> Result<(), RequestError> {
+        let (parameters, seals) = (self.chain.parameters(), &self.custody.seals);
+        let mut remaining = seals.inheritance.lock().unconfirmed.clone();
+        while let Some((first, last)) = remaining.first().zip(remaining.last()) {
+            let anchors = first.anchor_slot..last.anchor_slot + 1;
+            self.run_round(anchors.clone()).await?;
+            let (_, tally) = self.read_seals(anchors, usize::MAX, usize::MAX, |_, _| false).await?;
+            let later = remaining.split_off(&ListPosition::from_slot(tally.anchor_slots().end));
+            for position in std::mem::replace(&mut remaining, later) {
+                let votes = tally.count_votes(position.anchor_slot);
+                let votes = votes.listed.get(&position.report_hash).unwrap_or(&votes.unlisted);
+                if votes.has_honest_exclusion(parameters) || !seals.is_withdrawn(position) {
+                    seals.inheritance.lock().unconfirmed.remove(&position);
+                }
+            }
+        }
+        self.refresh_inventory().await
+    }
+}
