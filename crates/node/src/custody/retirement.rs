@@ -14,7 +14,7 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::{
-    methods::{CheckMayStop, ConfirmHandover},
+    methods::{CheckMayStop, ConfirmHandover, GetProcessInfo},
     seals::{SealReader, SealTally, SlotVotes},
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -32,7 +32,8 @@ use crate::{
 };
 
 /// CE 236 waits this long for the result of a new pass, and then answers with the last one,
-/// provided that the running pass has obtained a signature of every successor meanwhile.
+/// provided that the running pass has obtained a signature of every successor meanwhile, and that
+/// none has restarted.
 const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pass fails after this many unanswered requests in a row.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -139,9 +140,19 @@ impl Retirement {
         let new_pass = last_pass.wait_for(|&(start_time, _)| start_time >= request_time);
         let is_finished = timeout(PASS_TIMEOUT, new_pass).await.is_ok();
         let is_current = is_finished || *self.last_round_time.lock() >= Some(request_time);
-        let confirmed = last_pass.borrow().1.clone();
-        let may_stop = is_current && confirmed.is_some() && confirmed == self.list_successors();
+        let (start_time, confirmed) = last_pass.borrow().clone();
+        let mut may_stop = is_current && confirmed.is_some() && confirmed == self.list_successors();
+        for successor in confirmed.iter().flatten().filter(|_| !is_finished) {
+            may_stop = may_stop && self.has_run_since(&successor.holder, start_time).await;
+        }
         call.reply(&may_stop).await
+    }
+
+    /// An earlier pass says nothing about a successor that has restarted, perhaps on another disk.
+    async fn has_run_since(&self, successor: &Validator, time: Instant) -> bool {
+        let elapsed = time.elapsed();
+        let info = self.peers.call::<GetProcessInfo>(&successor.to_peer(), &()).await;
+        info.is_ok_and(|info| Duration::from_millis(info.uptime_ms) >= elapsed)
     }
 
     async fn run_passes(self: Arc<Self>) {

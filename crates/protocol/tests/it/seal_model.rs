@@ -182,9 +182,13 @@ impl Model {
         for (index, &validator) in state.validators.iter().enumerate() {
             let next = match validator.statement {
                 _ if validator.is_revising || !state.is_witnessed => None,
-                Excluded if self.inherits_exclusions => Some(Validator { has_unclaimed_shard: !validator.has_shard, ..validator }),
+                Excluded if self.inherits_exclusions => {
+                    Some(Validator { has_unclaimed_shard: !validator.has_shard, ..validator })
+                }
                 Excluded => Some(Validator { statement: Held, ..validator }),
-                Held => self.unreadable_statement.map(|statement| Validator { statement, ..validator }),
+                Held => {
+                    self.unreadable_statement.map(|statement| Validator { statement, ..validator })
+                }
                 Open | Absent => None,
             };
             successors.extend(next.map(|next| state.replace_validator(index, Some(next))));
@@ -253,7 +257,10 @@ impl Model {
             let should_withdraw = self.withdraws_unrecoverable && is_settled && is_unrecoverable;
             steps.extend(should_withdraw.then_some(change(Excluded)));
         }
-        if statement == Excluded && has_shard && shard_count + liar_count >= (self.get_restoring_shard_count)(parameters) {
+        if statement == Excluded
+            && has_shard
+            && shard_count + liar_count >= (self.get_restoring_shard_count)(parameters)
+        {
             steps.push(change(Held));
         }
         for votes in tallies {
