@@ -118,8 +118,11 @@ impl Chain {
     }
 
     /// Returns the index whose shards this validator holds, also one epoch before and after its term.
+    /// Custody outlasts the schedule, so the last known epoch stands for all later ones.
     pub fn get_own_index(&self) -> Option<ValIndex> {
-        self.get_adjacent_epochs().find_map(|epoch| epoch.find_validator(&self.own_key))
+        let current = self.parameters().get_epoch_index(self.get_current_slot());
+        (current.saturating_sub(1)..=current.saturating_add(1))
+            .find_map(|index| self.get_latest_epoch(index).find_validator(&self.own_key))
     }
 
     /// Returns the epoch whose validators should assure `guarantee` now. Custody may have passed to
