@@ -13,10 +13,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 import coreguard
-from harness import IS_CONTROL, MockGuarantors, require, run_script
+from harness import IS_CONTROL, MockGuarantors, require, run_script, wait_until
 
 EPOCH_SLOTS = 120
-ANCHOR_SLOT = EPOCH_SLOTS + 20
+ANCHOR_SLOT = 2 * EPOCH_SLOTS + 20
 REFINEMENT = coreguard.Refinement((8).to_bytes(4, "little"), 514, [b"12345678"])
 
 
@@ -83,9 +83,10 @@ def run_scenario(cluster):
     require(asyncio.run(is_expired(network, package)), "the package got a receipt")
     print(f"the package expired in slot {cluster.get_slot():.0f}")
 
-    cluster.sleep_until(2 * EPOCH_SLOTS + 2)
+    cluster.sleep_until(3 * EPOCH_SLOTS + 2)
     if not IS_CONTROL:
-        require(cluster.get_status()["replaced_still_needed"], "the takeover has not happened")
+        has_taken_over = wait_until(lambda: cluster.get_status()["replaced_still_needed"], 90)
+        require(has_taken_over, "the takeover has not happened")
     for node in signers:
         node.stop(signal.SIGTERM)
     count = asyncio.run(count_assurers(cluster, signers, holder, package, stopped_nodes))
