@@ -9,3 +9,5 @@ An independent tester of custody found it (`custody/read_errors_deny_package`): 
 **Test:** `read_errors_deny_no_certified_package`.
 
 **Cost:** a second index lookup before each `Unknown`.
+
+**What remains:** `status` fails if every validator refuses its lookups, so the script stops there.

@@ -9,3 +9,5 @@ An independent tester of custody found it (`custody/restart_on_full_disk_hides_p
 **Test:** `restart_on_full_disks_denies_no_certified_package`.
 
 **Cost:** such a validator counts as down for final answers until its disk accepts writes.
+
+**What remains:** the last batch is unreadable until then, so the script still fails at its `fetch`, which is refused. Its other answers are right.
