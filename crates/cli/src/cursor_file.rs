@@ -28,7 +28,9 @@ impl CursorFile {
     /// Returns the file at `path`, and its cursor unless it is absent or empty.
     pub fn open(path: &Path) -> Result<(Self, Option<Cursor>)> {
         // Compaction replaces the file, so it cannot carry the lock itself.
-        let lock = File::create(path.with_added_extension("lock"))?;
+        let path = &files::resolve_target(path)?;
+        let lock =
+            File::options().create(true).append(true).open(path.with_added_extension("lock"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("it is locked by another process"),
             result => result?,
@@ -44,7 +46,7 @@ impl CursorFile {
     }
 
     /// Saves `cursor`. After a power loss, the file may hold an earlier one.
-    pub fn save(&mut self, cursor: &Cursor) -> io::Result<()> {
+    pub fn save(&mut self, cursor: &str) -> io::Result<()> {
         let line = format!("{cursor}\n");
         match &mut self.log {
             Some((file, len)) if *len < COMPACTION_LEN => {

@@ -6,6 +6,7 @@
 mod authority_monitor;
 mod commands;
 mod cursor_file;
+mod delivery;
 mod description;
 mod devnet;
 mod gateway;

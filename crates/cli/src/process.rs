@@ -1,14 +1,19 @@
 //! The process's runtime, signals and resource limits.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use coreguard_runtime::{build_client_executor, build_executor};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    runtime::Runtime,
+    runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
+    sync::oneshot,
+    time::sleep,
 };
+
+/// How long a blocked thread may leave SIGINT or SIGTERM unhandled.
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_open_file_limit() {
@@ -52,9 +57,29 @@ pub fn run_on_runtime<T>(
         tokio::select! {
             biased;
             result = task => result.map(Some),
-            result = async { listen_for_shutdown()?.await; Ok(None) } => result,
+            result = async { wait_for_shutdown().await.map(|()| None) } => result,
         }
     })
+}
+
+/// Completes on SIGINT or SIGTERM. If the caller's thread is blocked, as in a write to a full pipe,
+/// another thread ends the process [`SIGNAL_TIMEOUT`] after the signal.
+async fn wait_for_shutdown() -> Result<()> {
+    let shutdown = listen_for_shutdown()?;
+    let (_guard, dropped) = oneshot::channel::<()>();
+    let run_watchdog = move || -> Result<()> {
+        Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let shutdown = listen_for_shutdown()?;
+            tokio::select! {
+                biased;
+                _ = dropped => Ok(()),
+                () = async { shutdown.await; sleep(SIGNAL_TIMEOUT).await } => std::process::exit(1),
+            }
+        })
+    };
+    thread::Builder::new().spawn(run_watchdog).context("cannot start the signal thread")?;
+    shutdown.await;
+    Ok(())
 }
 
 /// Returns once [`run_until_shutdown`] handles signals, for a task that has to clean up after itself.

@@ -7,7 +7,7 @@ use coreguard_protocol::{
     messages::GuaranteeKey,
 };
 use coreguard_recovery::Source;
-use coreguard_refine::{BuilderAuthorizer, Refiner, compute_report};
+use coreguard_refine::{BuilderAuthorizer, Refiner, ReportError, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::BoxFuture;
 
@@ -48,6 +48,12 @@ impl Client {
         refiner: Arc<dyn Refiner>,
     ) -> Result<Audit, Error> {
         self.audit_within_limit(guarantee, refiner, &mut 0).await
+    }
+
+    /// Returns whether an audit of `guarantee` with the built-in refiner may succeed after `error`.
+    pub fn is_audit_retriable(&self, guarantee: &VerifiedGuarantee, error: &Error) -> bool {
+        let is_unknown_program = matches!(error, Error::Report(ReportError::Refine(failure)) if failure.is_unknown_program());
+        !is_unknown_program && !error.is_guarantor_fault() && !self.is_expired(guarantee)
     }
 
     async fn audit_within_limit(

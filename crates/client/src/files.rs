@@ -41,7 +41,7 @@ pub fn is_same_target(first: &Path, second: &Path) -> io::Result<bool> {
 }
 
 /// Follows symbolic links, and refuses to replace or remove a directory or a device.
-pub(crate) fn resolve_target(path: &Path) -> io::Result<PathBuf> {
+pub fn resolve_target(path: &Path) -> io::Result<PathBuf> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let is_special = path.metadata().is_ok_and(|metadata| !metadata.is_file());
     if is_special || path.as_os_str().as_encoded_bytes().ends_with(b"/") {

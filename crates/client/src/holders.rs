@@ -1,71 +1,151 @@
 //! Asks all validators which guarantees they hold their shards of (CE 232 and 251).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use coreguard_protocol::{
-    Epoch, PeerDetails, VerifiedGuarantee,
+    ChainView, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
     messages::{HoldingsRequest, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::{CheckShards, ConfirmHoldings};
-use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::{Client, Error, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
 
 /// Fewer positions are sent one by one, which never needs a second round trip.
 const MIN_SUMMARIZED_COUNT: usize = 16;
 
+/// For how long a poll waits for slow validators.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PollMode {
+    /// While they could complete a quorum of holders.
+    Complete,
+    /// While they could complete a quorum of answers, for a caller that soon asks again.
+    Repeated,
+}
+
+/// The answers about one page of guarantees.
+struct HolderCounts {
+    pending_count: usize,
+    answer_count: usize,
+    holder_counts: Vec<usize>,
+}
+
 impl Client {
-    /// Returns whether each of `guarantees` is certified: a quorum of validators confirms, over
-    /// authenticated connections, that it holds the shards. While too many validators are down,
-    /// that is false even for a package that has a receipt.
+    /// Returns whether each of `guarantees` is certified: `true` if a quorum of validators confirms,
+    /// over authenticated connections, that it holds the shards, and `false` if two thirds deny it.
+    /// Otherwise it is `None`, since validators that are down or lost a disk may have assured it.
     pub async fn check_certified(
         &self,
         guarantees: &[VerifiedGuarantee],
-    ) -> Result<Vec<bool>, Error> {
-        let (epoch, mut certified) = (self.fetch_latest_epoch().await?, BTreeSet::new());
-        let mut sorted = guarantees.to_vec();
-        sorted.sort_by_key(|guarantee| ListPosition::from(guarantee));
-        for page in sorted.chunks(MAX_REQUESTED_POSITIONS) {
-            for (guarantee, count) in page.iter().zip(self.poll_holders(&epoch, page).await) {
-                certified
-                    .extend((count >= self.parameters().quorum()).then(|| guarantee.report_hash()));
-            }
-        }
-        Ok(guarantees
-            .iter()
-            .map(|guarantee| certified.contains(&guarantee.report_hash()))
-            .collect())
+    ) -> Result<Vec<Option<bool>>, Error> {
+        self.poll_certified(guarantees, PollMode::Complete).await
     }
 
-    /// Counts the holders of each guarantee of `page`, at least up to a quorum.
-    async fn poll_holders(&self, epoch: &Epoch, page: &[VerifiedGuarantee]) -> Vec<usize> {
-        let parameters = self.parameters();
+    pub(crate) async fn poll_certified(
+        &self,
+        guarantees: &[VerifiedGuarantee],
+        mode: PollMode,
+    ) -> Result<Vec<Option<bool>>, Error> {
+        let mut sorted = guarantees.to_vec();
+        sorted.sort_by_key(|guarantee| ListPosition::from(guarantee));
+        let first_slot = sorted.first().map_or(Slot::MAX, VerifiedGuarantee::anchor_slot);
+        let (epoch, mut results) = (self.fetch_epochs_since(first_slot).await?, BTreeMap::new());
+        for page in sorted.chunks(MAX_REQUESTED_POSITIONS) {
+            let hashes = page.iter().map(VerifiedGuarantee::report_hash);
+            results.extend(hashes.zip(self.poll_holders(&epoch, page, mode).await));
+        }
+        Ok(guarantees.iter().map(|guarantee| results[&guarantee.report_hash()]).collect())
+    }
+
+    async fn poll_holders(
+        &self,
+        epoch: &Epoch,
+        page: &[VerifiedGuarantee],
+        mode: PollMode,
+    ) -> Vec<Option<bool>> {
+        let (parameters, quorum) = (self.parameters(), self.parameters().quorum());
         let positions = Vec::from_iter(page.iter().map(ListPosition::from));
         let summary = HoldingsRequest::new(page).filter(|summary| {
             page.len() >= MIN_SUMMARIZED_COUNT && summary.is_within_limit(parameters)
         });
-        let (counts, all_certified) = (Mutex::new(vec![0; page.len()]), Notify::new());
-        let ask = async |peer| {
-            let holdings =
-                self.fetch_holdings(peer, &positions, summary.as_ref()).await.ok_or(())?;
-            let mut counts = counts.lock();
-            counts
-                .iter_mut()
-                .zip(holdings)
-                .for_each(|(count, is_held)| *count += usize::from(is_held));
-            if counts.iter().all(|&count| count >= parameters.quorum()) {
-                all_certified.notify_one();
+        let counts = watch::Sender::new(HolderCounts {
+            pending_count: parameters.validator_count.into(),
+            answer_count: 0,
+            holder_counts: vec![0; page.len()],
+        });
+        let ask = async |validator, peer| {
+            let mut holdings = self.fetch_holdings(peer, &positions, summary.as_ref()).await;
+            if let Some(holdings) = &mut holdings {
+                Box::pin(self.add_former_holdings(epoch, validator, page, holdings)).await;
             }
-            Ok::<_, ()>(())
+            counts.send_modify(|counts| {
+                counts.pending_count = counts.pending_count.saturating_sub(1);
+                counts.answer_count += usize::from(holdings.is_some());
+                (counts.holder_counts.iter_mut().zip(holdings.iter().flatten()))
+                    .for_each(|(count, &is_held)| *count += usize::from(is_held));
+            });
+            holdings.map(drop).ok_or(())
         };
-        let deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
+        let is_all_certified =
+            |counts: &HolderCounts| counts.holder_counts.iter().all(|&count| count >= quorum);
+        let is_decided = |counts: &HolderCounts| {
+            let is_open = |&count: &usize| count < quorum && count + counts.pending_count >= quorum;
+            !counts.holder_counts.iter().any(is_open)
+                || mode == PollMode::Repeated && counts.answer_count >= quorum
+        };
+        let (started_at, timeout) = (Instant::now(), 2 * REQUEST_TIMEOUT);
+        let wait_for_stragglers = async {
+            _ = counts.subscribe().wait_for(is_decided).await;
+            sleep(2 * started_at.elapsed() + MIN_STRAGGLER_WAIT).await;
+        };
         tokio::select! {
             biased;
-            () = all_certified.notified() => {}
-            _ = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, |_, peer| ask(peer)) => {}
+            () = async { _ = counts.subscribe().wait_for(is_all_certified).await } => {}
+            () = wait_for_stragglers => {}
+            _ = self.recovery.ask_all(epoch, timeout, started_at + timeout, |index, peer| ask(index, peer)) => {}
         }
-        counts.into_inner()
+        let HolderCounts { answer_count, holder_counts, .. } = &*counts.borrow();
+        let decide = |&count: &usize| match count >= quorum {
+            true => Some(true),
+            false => (answer_count - count >= parameters.two_thirds()).then_some(false),
+        };
+        holder_counts.iter().map(decide).collect()
+    }
+
+    /// Sets those `holdings` of index `validator` that a replaced key has not handed over yet.
+    async fn add_former_holdings(
+        &self,
+        epoch: &Epoch,
+        validator: ValIndex,
+        page: &[VerifiedGuarantee],
+        holdings: &mut [bool],
+    ) {
+        let Some(first_index) = holdings.iter().position(|is_held| !is_held) else { return };
+        let first_epoch = self.parameters().get_epoch_index(page[first_index].anchor_slot());
+        let successor = epoch.get_validator(validator).to_peer();
+        let mut predecessors = self.schedule.get_holders(validator, first_epoch..epoch.index());
+        predecessors.retain(|holder| holder.to_peer().id != successor.id);
+        if predecessors.is_empty() {
+            return;
+        }
+        let missing = page.iter().zip(&*holdings).filter(|(_, is_held)| !**is_held);
+        let missing = Vec::from_iter(missing.map(|(guarantee, _)| guarantee));
+        let mut listed = self.recovery.select_listed(&successor, missing).await;
+        for predecessor in predecessors {
+            if listed.is_empty() {
+                break;
+            }
+            let positions = Vec::from_iter(listed.iter().copied());
+            let reply = self.fetch_holdings(predecessor.to_peer(), &positions, None).await;
+            for (position, is_held) in positions.iter().zip(reply.into_iter().flatten()) {
+                if is_held && let Ok(index) = page.binary_search_by_key(position, Into::into) {
+                    holdings[index] = listed.remove(position);
+                }
+            }
+        }
     }
 
     /// Returns whether `peer` holds each of `positions`, which `summary` describes.
@@ -80,6 +160,7 @@ impl Client {
         {
             return Some(vec![true; positions.len()]);
         }
-        self.call::<CheckShards>(peer, positions).await.ok()
+        let holdings = self.call::<CheckShards>(peer, positions).await.ok()?;
+        (holdings.len() == positions.len()).then_some(holdings)
     }
 }

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, ops::Range};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Assurance, CoreIndex, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee, Votes,
+    WorkReportHash,
     messages::{
         GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
         MAX_LISTED_GUARANTEES, SealScope,
@@ -21,6 +22,13 @@ use tokio::time::Instant;
 
 use crate::{Client, Error, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
 
+/// The validators that are asked in turn for listed guarantees, before a search.
+const MAX_COPIED_PEER_COUNT: usize = 4;
+/// A request for guarantees has this many times fewer keys than one that failed.
+const RETRY_DIVISOR: usize = 8;
+/// A reply is cut at 1 MiB. One with fewer bytes of valid guarantees than this is not continued.
+const MIN_CONTINUED_REPLY_LEN: usize = 1 << 19;
+
 /// A merge of several validators' listings of one core.
 pub(crate) struct Listing<'a> {
     pub client: &'a Client,
@@ -32,21 +40,25 @@ pub(crate) struct Listing<'a> {
 }
 
 impl Listing<'_> {
-    pub async fn run(self, anchor_slots: Range<Slot>) -> Result<Vec<VerifiedGuarantee>, Error> {
+    pub async fn run(
+        self,
+        epoch: &Epoch,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let Self { client, core, .. } = self;
         client.check_core(core)?;
-        let (parameters, epoch) = (client.parameters(), client.fetch_confirmed_epoch().await?);
+        let parameters = client.parameters();
         let (slot, max_slots) =
             (client.get_current_slot(), ListRequest::get_max_core_slots(parameters));
-        // More than a third include an honest validator, and a holder of every certified package.
-        let lister_count = parameters.confirmation_threshold().min(self.max_lister_count);
+        // Two thirds include an honest holder of every certified package.
+        let lister_count = parameters.two_thirds().min(self.max_lister_count);
         let (mut listers, mut guarantees) = (client.shuffle_validators(), Vec::new());
         let mut first_slot = anchor_slots.start;
         // A guarantor's clock may already be in the next slot.
         while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
             let range = first_slot..anchor_slots.end.min(first_slot.saturating_add(max_slots));
             first_slot = range.end;
-            guarantees.extend(self.list_range(&epoch, &mut listers, lister_count, range).await?);
+            guarantees.extend(self.list_range(epoch, &mut listers, lister_count, range).await?);
         }
         Ok(guarantees)
     }
@@ -78,8 +90,10 @@ impl Listing<'_> {
             };
             let positions =
                 pages.iter().flat_map(|(_, page)| page).filter(is_in_round).copied().collect();
-            let mut found =
-                client.copy_listed(epoch.get_validator(pages[0].0).to_peer(), positions).await?;
+            let peers = Vec::from_iter(
+                pages.iter().map(|(lister, _)| epoch.get_validator(*lister).to_peer()),
+            );
+            let mut found = client.copy_listed(&peers, positions).await?;
             found.retain(|guarantee| {
                 guarantee.core() == core && anchor_slots.contains(&guarantee.anchor_slot())
             });
@@ -104,7 +118,7 @@ impl Client {
     /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
     ///
     /// Each is verified. Settled slots are listed from the validators' seals, and the others from
-    /// the listings of more than a third of the validators.
+    /// their listings. It fails unless two thirds of the validators answer for each slot.
     pub async fn list_guarantees(
         &self,
         core: CoreIndex,
@@ -128,8 +142,21 @@ impl Client {
         }
         let listing =
             Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
-        guarantees.extend(listing.run(first_slot..anchor_slots.end).await?);
+        let epoch = self.fetch_confirmed_epoch().await?;
+        guarantees.extend(listing.run(&epoch, first_slot..anchor_slots.end).await?);
         Ok(guarantees)
+    }
+
+    /// Returns what the last known validators list, after [`Self::list_guarantees`] has failed with
+    /// [`Error::UnknownEpoch`]. They may have been replaced, so the result may be incomplete.
+    pub async fn list_known_guarantees(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let listing =
+            Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
+        listing.run(&*self.fetch_latest_epoch().await?, anchor_slots).await
     }
 
     /// Lists the first slots of `scope` whose seals name every certified report, and returns their end.
@@ -178,10 +205,7 @@ impl Client {
             positions.first().into_iter().flat_map(|&first| tally.list_holders(first)),
         );
         self.shuffle(&mut holders);
-        match holders.pop() {
-            Some(holder) => self.copy_listed(holder, positions).await,
-            None => self.find_listed(positions).await,
-        }
+        self.copy_listed(&holders, positions).await
     }
 
     /// Returns up to `sample_count` packages from across the retention window, each with the number
@@ -241,21 +265,30 @@ impl Client {
         Ok(pages)
     }
 
-    /// As [`Self::find_listed`], but asks `peer` alone first, since a search asks several
-    /// validators for every position.
+    /// As [`Self::find_listed`], but first asks a few of `peers`, one request at a time. A search asks
+    /// several validators for every position, and keeps nothing if its replies are too long or slow.
     async fn copy_listed(
         &self,
-        peer: PeerDetails,
+        peers: &[PeerDetails],
         mut positions: BTreeSet<ListPosition>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
-        let mut requests = Vec::new();
-        for hashes in hashes.chunks(MAX_GUARANTEE_KEYS) {
-            requests.push(self.recovery.copy_guarantees(&peer, hashes, TrafficClass::Reads));
+        let (mut guarantees, mut max_key_count) = (Vec::new(), MAX_GUARANTEE_KEYS);
+        for peer in peers.iter().take(MAX_COPIED_PEER_COUNT) {
+            let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
+            let mut remaining = &hashes[..];
+            while !remaining.is_empty() {
+                let keys = &remaining[..remaining.len().min(max_key_count)];
+                let reply = self.recovery.copy_guarantees(peer, keys, TrafficClass::Reads).await;
+                let Ok(mut found) = reply else {
+                    // The reply may have been too long for the link.
+                    max_key_count = keys.len().div_ceil(RETRY_DIVISOR);
+                    break;
+                };
+                remaining = &remaining[count_answered_keys(keys, &found)..];
+                found.retain(|guarantee| positions.remove(&guarantee.into()));
+                guarantees.extend(found);
+            }
         }
-        let mut guarantees =
-            Vec::from_iter(join_all(requests).await.into_iter().flatten().flatten());
-        guarantees.retain(|guarantee| positions.remove(&guarantee.into()));
         guarantees.extend(self.find_listed(positions).await?);
         guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
         Ok(guarantees)
@@ -290,4 +323,12 @@ impl Client {
             move || Assurance::verify_all(&*schedule, &guarantee, epoch_index, &assurances);
         run_blocking(Pool::Short, verify).await.into_iter().filter(|&is_valid| is_valid).count()
     }
+}
+
+/// Returns how many of the first `keys` a reply with the guarantees `found` has answered.
+fn count_answered_keys(keys: &[WorkReportHash], found: &[VerifiedGuarantee]) -> usize {
+    let reply_len: usize = found.iter().map(|guarantee| guarantee.encode().len()).sum();
+    let last = found.last().filter(|_| reply_len >= MIN_CONTINUED_REPLY_LEN);
+    last.and_then(|last| keys.iter().position(|&key| key == last.report_hash()))
+        .map_or(keys.len(), |index| index + 1)
 }

@@ -14,6 +14,7 @@ mod error;
 mod exporters;
 mod gather;
 mod guarantees;
+mod listed;
 mod lookup;
 mod package;
 mod peers;

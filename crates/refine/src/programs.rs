@@ -151,7 +151,11 @@ impl Refiner for BuiltinRefiner {
     fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
         let code_hash = &input.item.code_hash;
         let program = Program::from_code_hash(code_hash).ok_or_else(|| {
-            RefineFailure(format!("this build lacks program {}", to_hex(code_hash)))
+            RefineFailure(format!(
+                "{} {}",
+                RefineFailure::UNKNOWN_PROGRAM_PREFIX,
+                to_hex(code_hash)
+            ))
         })?;
         program.run(input)
     }

@@ -87,3 +87,12 @@ impl ItemOutput {
 #[derive(Debug, thiserror::Error)]
 #[error("refine failed locally: {0}")]
 pub struct RefineFailure(pub String);
+
+impl RefineFailure {
+    pub(crate) const UNKNOWN_PROGRAM_PREFIX: &str = "this build lacks program";
+
+    /// Returns whether this build lacks the program, which no retry changes.
+    pub fn is_unknown_program(&self) -> bool {
+        self.0.starts_with(Self::UNKNOWN_PROGRAM_PREFIX)
+    }
+}

@@ -72,7 +72,8 @@ impl Backend {
         guarantee: VerifiedGuarantee,
     ) -> Result<GuaranteeView, Error> {
         let client = self.get_client().await?;
-        let is_certified = client.check_certified(std::slice::from_ref(&guarantee)).await?.pop();
+        let is_certified =
+            client.check_certified(std::slice::from_ref(&guarantee)).await?.pop().flatten();
         Ok(GuaranteeView::fetch(client, &guarantee, is_certified).await)
     }
 

@@ -32,6 +32,8 @@ pub enum FollowParam {
 pub struct FollowedPackage {
     guarantee: GuaranteeView,
     cursor: String,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_disputed: bool,
 }
 
 impl Backend {
@@ -56,7 +58,11 @@ impl Backend {
                 let guarantee =
                     GuaranteeView::fetch(self.get_client().await?, &guarantee, Some(true)).await;
                 let cursor = follower.cursor().to_string();
-                send_item(&sink, &FollowedPackage { guarantee, cursor }).await?;
+                send_item(
+                    &sink,
+                    &FollowedPackage { guarantee, cursor, is_disputed: follower.is_disputed() },
+                )
+                .await?;
             }
         })
         .await

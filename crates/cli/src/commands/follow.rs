@@ -2,18 +2,20 @@
 
 use std::{
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
-use coreguard_client::{Client, Cursor, PackageFilter};
+use coreguard_client::{Client, Cursor, Follower, PackageFilter};
 use coreguard_protocol::{CoreIndex, Public, Slot, VerifiedGuarantee, hex::parse_hex};
 use coreguard_refine::BuiltinRefiner;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::audit::describe_audit;
 use crate::{
     cursor_file::CursorFile,
+    delivery::{Delivery, POLL_INTERVAL},
     description::{TABLE_HEADER, format_row},
     inputs::NetworkArg,
     output::{Report, check_output, is_stream, print_progress, write_stdout},
@@ -42,51 +44,84 @@ pub struct Args {
 }
 
 pub fn run(args: Args, is_json: bool) -> Result<Report> {
-    let task = async |client: &Client| print_packages(&args, client, is_json).await;
-    run_until_shutdown(args.network.run_with_client(task))?;
-    Ok(Report::default())
+    let mut delivery = None;
+    let task = async |client: &Client| print_packages(&args, client, is_json, &mut delivery).await;
+    let result = run_until_shutdown(args.network.run_with_client(task));
+    result.and(delivery.map_or(Ok(()), Delivery::finish)).map(|()| Report::default())
 }
 
 /// Returns once the reader of standard output has closed it.
-async fn print_packages(args: &Args, client: &Client, is_json: bool) -> Result<()> {
+async fn print_packages(
+    args: &Args,
+    client: &Client,
+    is_json: bool,
+    delivery: &mut Option<Delivery>,
+) -> Result<()> {
     let filter =
         PackageFilter { cores: args.cores.iter().copied().collect(), builder: args.builder };
     let mut follower =
         client.follow(Cursor::new(client.network(), filter.clone(), args.from_slot))?;
-    let mut cursor_file = args.cursor.as_deref().map(open_cursor_file).transpose()?;
-    if let Some(cursor) = cursor_file.as_mut().and_then(|(_, cursor)| cursor.take()) {
-        ensure!(
-            *cursor.filter() == filter,
-            "--cursor was written with another --core or --builder; use one file for each selection"
-        );
-        follower = client.follow(cursor)?;
+    if let Some(path) = &args.cursor {
+        let (file, cursor) = open_cursor_file(path, &args.network)?;
+        if let Some(cursor) = cursor {
+            ensure!(
+                *cursor.filter() == filter,
+                "--cursor was written with another --core or --builder; use one file for each selection"
+            );
+            follower = client.follow(cursor)?;
+        }
+        *delivery = Some(Delivery::new(file)?);
     }
     if !is_json {
         print_progress(TABLE_HEADER);
     }
     loop {
-        if let Some(guarantee) = follower.advance_cursor().await? {
-            let (report, status) = describe_package(args, client, &guarantee).await?;
-            let line = if is_json {
-                let report = report.with_description(client.describe_package(&guarantee).await);
-                report.with("is_certified", true).into_json().to_string()
-            } else {
-                format_row(&guarantee, client.find_builder(&guarantee).await, status)
-            };
-            if !write_stdout(&(line + "\n"))? {
-                return Ok(());
+        let line = {
+            let mut next_line = pin!(format_next_line(args, client, &mut follower, is_json));
+            loop {
+                match timeout(POLL_INTERVAL, &mut next_line).await {
+                    Ok(line) => break line?,
+                    Err(_) => delivery.as_mut().map_or(Ok(()), Delivery::save_delivered)?,
+                }
             }
+        };
+        if !write_stdout(&line)? {
+            return Ok(());
         }
         // Nothing is awaited since the line was written, so SIGINT and SIGTERM cannot repeat it.
-        if let Some((file, _)) = &mut cursor_file {
-            file.save(follower.cursor()).context("cannot write --cursor")?;
+        if let Some(delivery) = delivery {
+            delivery.add_cursor(line.len(), follower.cursor().to_string())?;
         }
     }
 }
 
-fn open_cursor_file(path: &Path) -> Result<(CursorFile, Option<Cursor>)> {
+/// Returns the line of the next package, or an empty string if the cursor has moved without one.
+async fn format_next_line(
+    args: &Args,
+    client: &Client,
+    follower: &mut Follower,
+    is_json: bool,
+) -> Result<String> {
+    let Some(guarantee) = follower.advance_cursor().await? else { return Ok(String::new()) };
+    let (report, status) = describe_package(args, client, &guarantee).await?;
+    if !is_json {
+        let status = if follower.is_disputed() && !args.audit { "disputed" } else { status };
+        return Ok(format_row(&guarantee, client.find_builder(&guarantee).await, status) + "\n");
+    }
+    let mut report = (report.with_description(client.describe_package(&guarantee).await))
+        .with("is_certified", true);
+    if follower.is_disputed() {
+        report = report.with("is_disputed", true);
+    }
+    if args.cursor.is_some() {
+        report = report.with("cursor", follower.cursor().to_string());
+    }
+    Ok(format!("{}\n", report.into_json()))
+}
+
+fn open_cursor_file(path: &Path, network: &NetworkArg) -> Result<(CursorFile, Option<Cursor>)> {
     ensure!(!is_stream(path), "--cursor is {}, but must be a regular file", path.display());
-    check_output(path, &[])?;
+    check_output(path, &[&network.network_file.path])?;
     CursorFile::open(path).with_context(|| format!("cannot use {} as --cursor", path.display()))
 }
 
@@ -105,11 +140,9 @@ async fn describe_package(
             Ok(audit) => return Ok((describe_audit(report, &audit), "audited")),
             Err(error) => error,
         };
-        let is_expired = client.is_expired(guarantee);
         let (is_valid, status) = match error {
             _ if error.is_guarantor_fault() => (Some(false), "invalid"),
-            coreguard_client::Error::Report(_) => (None, "unaudited"),
-            _ if is_expired => (None, "unaudited"),
+            _ if !client.is_audit_retriable(guarantee, &error) => (None, "unaudited"),
             _ => {
                 tracing::warn!("{error}; retrying the audit");
                 sleep(client.parameters().slot_duration()).await;

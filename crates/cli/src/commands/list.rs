@@ -2,8 +2,8 @@
 
 use std::{mem, ops::Range};
 
-use anyhow::{Result, ensure};
-use coreguard_client::Client;
+use anyhow::{Context, Result, ensure};
+use coreguard_client::{Client, Error};
 use coreguard_protocol::{CoreIndex, Slot, VerifiedGuarantee};
 use futures::{StreamExt, stream};
 
@@ -17,6 +17,8 @@ use crate::{
 const WINDOW_SLOTS: Slot = 2_048;
 /// The JSON description of a package with imports takes one request.
 const MAX_CONCURRENT_DESCRIPTIONS: usize = 32;
+const INCOMPLETE_MESSAGE: &str = "the listing may be incomplete, because not every validator of the \
+    last known schedule record confirms that the schedule has ended";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,12 +57,26 @@ async fn print_packages(
     let mut first_slot = client.skip_expired_anchors(slots.start).await;
     let slot = client.get_current_slot();
     let mut text = if is_json { r#"{"packages":["#.into() } else { format!("{TABLE_HEADER}\n") };
-    let mut separator = "";
+    let (mut separator, mut completeness) = ("", Ok(()));
     loop {
         let window_end = first_slot.saturating_add(WINDOW_SLOTS);
         let is_last = window_end >= slots.end || window_end > slot;
         let end_slot = if is_last { slots.end } else { window_end };
-        let guarantees = client.list_guarantees(core, first_slot..end_slot).await?;
+        let mut guarantees = Vec::new();
+        if completeness.is_ok() {
+            match client.list_guarantees(core, first_slot..end_slot).await {
+                Err(error @ Error::UnknownEpoch { .. }) => {
+                    completeness = Err(error).context(INCOMPLETE_MESSAGE)
+                }
+                result => guarantees = result?,
+            }
+        }
+        if completeness.is_err() {
+            let Ok(known) = client.list_known_guarantees(core, first_slot..end_slot).await else {
+                return completeness;
+            };
+            guarantees = known;
+        }
         let certifications = client.check_certified(&guarantees).await?;
         let mut entries = stream::iter(guarantees.iter().zip(certifications))
             .map(|(guarantee, is_certified)| format_entry(client, guarantee, is_certified, is_json))
@@ -69,11 +85,11 @@ async fn print_packages(
             text.extend([separator, &entry]);
             separator = if is_json { "," } else { "" };
         }
-        if is_last && is_json {
+        if is_last && is_json && completeness.is_ok() {
             text += "]}\n";
         }
         if !write_stdout(&mem::take(&mut text))? || is_last {
-            return Ok(());
+            return completeness;
         }
         first_slot = end_slot;
     }
@@ -82,11 +98,15 @@ async fn print_packages(
 async fn format_entry(
     client: &Client,
     guarantee: &VerifiedGuarantee,
-    is_certified: bool,
+    is_certified: Option<bool>,
     is_json: bool,
 ) -> String {
     if !is_json {
-        let status = if is_certified { "certified" } else { "guaranteed" };
+        let status = match is_certified {
+            Some(true) => "certified",
+            Some(false) => "guaranteed",
+            None => "unknown",
+        };
         return format_row(guarantee, client.find_builder(guarantee).await, status) + "\n";
     }
     let report = Report::from_guarantee(client.parameters(), guarantee)

@@ -39,6 +39,15 @@ pub async fn run_follower(args: &Args, client: &Client, sequencer: Public) -> Re
         {
             pending.entry(height).or_insert(guarantee);
         }
+        // The sequencer anchors no block before its parent.
+        if let Some((&height, guarantee)) = pending.first_key_value() {
+            ensure!(
+                height == checkpoint.state.height + 1
+                    || follower.cursor().get_first_open_slot() <= guarantee.anchor_slot(),
+                "block {} has expired or was never certified; copy checkpoint.json from a current follower to --dir",
+                checkpoint.state.height
+            );
+        }
         // `pending` is not saved, so a restart must list its blocks again.
         if pending.is_empty() {
             checkpoint.cursor = Some(follower.cursor().to_string());

@@ -40,12 +40,12 @@ impl PackageFilter {
 pub struct Cursor {
     pub(super) network_id: NetworkId,
     filter: PackageFilter,
-    /// Whether `boundary` has moved. From then on, it is an error if retention overtakes it.
+    /// Whether a follower has seen `boundary` retained. It is then an error if retention overtakes it.
     pub(super) has_advanced: bool,
     /// Every position before this one is finished, unless it is in `undecided`.
     pub(super) boundary: ListPosition,
     /// The finished positions from `boundary` on.
-    finished: BTreeSet<ListPosition>,
+    pub(super) finished: BTreeSet<ListPosition>,
     /// Reports before `boundary` that a quorum has neither confirmed nor excluded.
     pub(super) undecided: BTreeSet<ListPosition>,
 }
@@ -68,10 +68,21 @@ impl Cursor {
         &self.filter
     }
 
+    /// Returns the oldest anchor slot of any package that a follower can still return.
+    pub fn get_first_open_slot(&self) -> Slot {
+        self.undecided.first().unwrap_or(&self.boundary).anchor_slot.min(self.boundary.anchor_slot)
+    }
+
     /// Returns whether the package at `position` was returned, or never will be.
     pub(super) fn is_finished(&self, position: &ListPosition) -> bool {
         (*position < self.boundary || self.finished.contains(position))
             && !self.undecided.contains(position)
+    }
+
+    /// Returns the anchor slot whose expiry makes the cursor expire. A new cursor has none.
+    pub(super) fn get_required_slot(&self) -> Option<Slot> {
+        let position = if self.has_advanced { Some(&self.boundary) } else { self.finished.first() };
+        position.map(|position| position.anchor_slot)
     }
 
     pub(super) fn mark_finished(&mut self, position: ListPosition) {

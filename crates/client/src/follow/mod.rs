@@ -5,6 +5,7 @@
 //! In between, *sampled* polls ask a few validators, to find new packages early.
 
 mod cursor;
+mod disputes;
 mod order;
 
 use std::{
@@ -23,8 +24,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 pub use self::cursor::{Cursor, PackageFilter};
-use self::order::OrderedPackages;
-use crate::{Client, Error, listing::Listing};
+use self::{
+    disputes::{ReturnedPackages, Selection},
+    order::OrderedPackages,
+};
+use crate::{Client, Error, holders::PollMode, listing::Listing};
 
 const POLLS_PER_SLOT: u32 = 24;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,6 +39,12 @@ const SAMPLED_LISTER_COUNT: usize = 3;
 const MAX_UNDECIDED_COUNT: usize = 4_096;
 /// The pairs of a core and an anchor slot in one poll, which bound its memory.
 const MAX_CORE_SLOTS_PER_POLL: Slot = 16_384;
+/// Failed polls halve their scope down to this many anchor slots, for the sake of a slow link.
+const MIN_SLOTS_PER_POLL: Slot = 256;
+/// A poll ends with the anchor slot in which it has found this many guarantees, of up to 50 KB each.
+const MAX_GUARANTEES_PER_POLL: usize = 2_048;
+/// While the end of the schedule is unconfirmed, the boundary stays, so each package enlarges the cursor.
+const MAX_UNCONFIRMED_FINISHED_COUNT: usize = 4_096;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 
 /// The certified packages that a [`Cursor`] selects. See [`Client::follow`].
@@ -51,6 +61,15 @@ pub struct Follower {
     clock_lead_slots: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
+    /// Unfinished positions that had no guarantee, or no shards on two thirds of the validators, when
+    /// they were last checked. Their expiry skips no package.
+    uncertified: BTreeSet<ListPosition>,
+    returned: ReturnedPackages,
+    /// Those of the last `certified` packages that have another certified report.
+    disputed: BTreeSet<ListPosition>,
+    is_disputed: bool,
+    /// The most anchor slots in the next complete poll.
+    max_scope_slots: Slot,
     /// A poll runs only while this is empty.
     certified: OrderedPackages,
     /// The pause before each sampled poll.
@@ -73,6 +92,11 @@ impl Client {
             settled_end: 0,
             next_revisited_slot: 0,
             clock_lead_slots: 0,
+            uncertified: BTreeSet::new(),
+            returned: ReturnedPackages::new(cursor.clone()),
+            disputed: BTreeSet::new(),
+            is_disputed: false,
+            max_scope_slots: MAX_CORE_SLOTS_PER_POLL,
             cursor,
             candidates: BTreeMap::new(),
             certified: OrderedPackages::default(),
@@ -96,10 +120,19 @@ impl Follower {
         &self.cursor
     }
 
+    /// Returns whether colluding guarantors had another report of the last package certified.
+    ///
+    /// The follower audits such reports, and omits those that it proves false. It returns a package
+    /// hash again only with this flag, if the later report is correct or cannot be audited.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed
+    }
+
     /// Waits for the next certified package. Those that are already certified come in the order of
     /// their anchor slots, and the others as they are certified. It is cancel-safe.
     ///
-    /// Network failures are logged and retried. The only error is [`Error::ExpiredCursor`].
+    /// Network failures are logged and retried. The only error is [`Error::ExpiredCursor`]: a
+    /// package that may have been certified has expired before the follower could confirm it.
     pub async fn next_package(&mut self) -> Result<VerifiedGuarantee, Error> {
         loop {
             if let Some(guarantee) = self.advance_cursor().await? {
@@ -111,10 +144,11 @@ impl Follower {
     /// As [`Self::next_package`], but returns `None` when the cursor has moved without a package.
     /// Saving it then keeps the cursor of an idle core from expiring.
     pub async fn advance_cursor(&mut self) -> Result<Option<VerifiedGuarantee>, Error> {
-        let old_boundary = self.cursor.boundary;
+        let old_state = (self.cursor.boundary, self.cursor.has_advanced);
         loop {
             let guarantee = self.pop_certified();
-            if guarantee.is_some() || self.cursor.boundary != old_boundary {
+            if guarantee.is_some() || (self.cursor.boundary, self.cursor.has_advanced) != old_state
+            {
                 return Ok(guarantee);
             }
             let slot_duration = self.client.parameters().slot_duration();
@@ -125,10 +159,17 @@ impl Follower {
                 continue;
             }
             match self.run_complete_poll().await {
-                Ok(()) => {}
+                Ok(()) => {
+                    self.max_scope_slots = (2 * self.max_scope_slots).min(MAX_CORE_SLOTS_PER_POLL)
+                }
                 Err(error @ Error::ExpiredCursor { .. }) => return Err(error),
                 Err(error) => {
                     tracing::warn!("{error}; retrying");
+                    self.max_scope_slots = (self.max_scope_slots / 2).max(MIN_SLOTS_PER_POLL);
+                    if matches!(error, Error::UnknownEpoch { .. }) {
+                        // Its error adds nothing to the one above.
+                        let _ = Box::pin(self.run_unconfirmed_poll()).await;
+                    }
                     sleep(slot_duration).await;
                 }
             }
@@ -137,30 +178,59 @@ impl Follower {
 
     /// Returns the next certified package, and moves the cursor past it.
     fn pop_certified(&mut self) -> Option<VerifiedGuarantee> {
-        let guarantee =
-            self.certified.pop_next().inspect(|next| self.cursor.mark_finished(next.into()));
-        let listed_end = ListPosition::from_slot(self.listed_end);
-        let next_position = self.certified.get_lowest_position();
-        self.cursor.advance_to(next_position.map_or(listed_end, |next| next.min(listed_end)));
+        let guarantee = self.certified.pop_next();
+        if let Some(guarantee) = &guarantee {
+            self.cursor.mark_finished(guarantee.into());
+            self.returned.insert(guarantee);
+            self.is_disputed = self.disputed.remove(&guarantee.into());
+        }
+        let next_slot =
+            self.certified.get_lowest_position().map_or(Slot::MAX, |next| next.anchor_slot);
+        self.cursor.advance_to(ListPosition::from_slot(next_slot.min(self.listed_end)));
         guarantee
     }
 
+    /// Finds the packages that a quorum of the last known validators holds. They may have been
+    /// replaced, so their listings move no boundary.
+    async fn run_unconfirmed_poll(&mut self) -> Result<(), Error> {
+        let (client, slot) = (self.client.clone(), self.client.get_current_slot());
+        let first_slot = self.listed_end.max(client.parameters().get_oldest_retained_anchor(slot));
+        for start in (first_slot..=slot).step_by(MIN_SLOTS_PER_POLL as usize) {
+            if self.cursor.finished.len() + self.candidates.len() >= MAX_UNCONFIRMED_FINISHED_COUNT
+            {
+                break;
+            }
+            self.list_candidates(start..start.saturating_add(MIN_SLOTS_PER_POLL), usize::MAX)
+                .await?;
+        }
+        self.check_candidates(PollMode::Complete).await.map(drop)
+    }
+
     async fn run_sampled_poll(&mut self) -> Result<(), Error> {
-        let (client, is_known) = (&self.client, &|position: &_| self.is_known(position));
+        let client = &self.client;
         let oldest_slot = client.parameters().get_oldest_retained_anchor(client.get_current_slot());
         let first_slot = self.listed_end.max(self.settled_end).max(oldest_slot);
-        let mut listings = Vec::new();
+        self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
+        if Instant::now() < self.scatter_deadline {
+            self.check_candidates(PollMode::Repeated).await?;
+        }
+        Ok(())
+    }
+
+    async fn list_candidates(
+        &mut self,
+        anchor_slots: Range<Slot>,
+        max_lister_count: usize,
+    ) -> Result<(), Error> {
+        let (client, is_known) = (&self.client, &|position: &_| self.is_known(position));
+        let (epoch, mut listings) = (client.fetch_latest_epoch().await?, Vec::new());
         for &core in &self.cursor.filter().cores {
-            let listing =
-                Listing { client, core, max_lister_count: SAMPLED_LISTER_COUNT, is_known };
-            listings.push(listing.run(first_slot..Slot::MAX));
+            let listing = Listing { client, core, max_lister_count, is_known };
+            listings.push(listing.run(&epoch, anchor_slots.clone()));
         }
         let guarantees =
             stream::iter(listings).buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().await?;
         self.add_candidates(guarantees);
-        if Instant::now() < self.scatter_deadline {
-            self.check_candidates().await?;
-        }
         Ok(())
     }
 
@@ -190,7 +260,11 @@ impl Follower {
         }
         let oldest_retained = parameters.get_oldest_retained_anchor(slot);
         self.clock_lead_slots = local_slot.saturating_sub(slot);
-        if self.cursor.has_advanced && first_slot < oldest_retained {
+        let unconfirmed = self.cursor.undecided.difference(&self.uncertified).next();
+        let required_slots = unconfirmed.map(|position| position.anchor_slot).into_iter();
+        if let Some(first_slot) = required_slots.chain(self.cursor.get_required_slot()).min()
+            && first_slot < oldest_retained
+        {
             return Err(Error::ExpiredCursor { first_slot, oldest_retained });
         }
         if start > first_slot.max(oldest_retained) {
@@ -201,7 +275,12 @@ impl Follower {
         let expired_end = get_expired_end(parameters, slot);
         let (mut closed_end, mut attested, mut doubtful) =
             (start, BTreeSet::new(), BTreeSet::new());
+        let mut is_truncated = false;
         for anchor_slot in tally.anchor_slots() {
+            if attested.len() >= MAX_GUARANTEES_PER_POLL && anchor_slot >= expired_end {
+                is_truncated = true;
+                break;
+            }
             let votes = tally.count_votes(anchor_slot);
             self.remove_excluded(anchor_slot, &votes);
             let SlotVotes { unlisted, listed, .. } = votes;
@@ -217,31 +296,57 @@ impl Follower {
         }
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
         self.drop_excluded().await?;
-        self.restore_undecided(oldest_retained).await;
-        self.check_candidates().await?;
+        let mut uncertified = self.restore_undecided(oldest_retained).await;
+        uncertified.extend(self.check_candidates(PollMode::Complete).await?);
+        // Validators deny what has expired during this poll, so the earlier results stand for that.
+        let end_slot = slot.saturating_add(client.get_current_slot().saturating_sub(local_slot));
+        let reliable_start = ListPosition::from_slot(get_expired_end(parameters, end_slot));
+        self.uncertified.retain(|position| {
+            *position < reliable_start && position.anchor_slot >= oldest_retained
+        });
+        self.uncertified.extend(uncertified.split_off(&reliable_start));
+        self.returned.remove_finished_slots(&self.cursor);
 
         // Whatever is neither certified nor excluded stays among the cursor's exceptions.
         let room = MAX_UNDECIDED_COUNT.saturating_sub(self.cursor.undecided.len());
         closed_end =
             closed_end.min(doubtful.iter().nth(room).map_or(Slot::MAX, |next| next.anchor_slot));
+        // A new cursor has no claim to the packages that expire while it starts.
+        let required_start = if self.cursor.has_advanced { 0 } else { expired_end };
         let undecided = Vec::from_iter(
             (attested.iter().chain(&doubtful).chain(self.candidates.keys()).copied())
-                .filter(|position| position.anchor_slot < closed_end)
+                .filter(|position| (required_start..closed_end).contains(&position.anchor_slot))
                 .filter(|position| {
                     !self.cursor.is_finished(position) && !self.certified.contains(position)
                 }),
         );
+        self.warn_of_waiting_packages();
         self.cursor.undecided.extend(undecided);
+        self.cursor.advance_to(ListPosition::from_slot(start));
+        self.cursor.has_advanced = true;
         (self.listed_end, self.settled_end) = (closed_end, parameters.get_settled_anchor_end(slot));
-        if closed_end < tally.anchor_slots().end || closed_end >= live_end {
+        if !is_truncated && (closed_end < tally.anchor_slots().end || closed_end >= live_end) {
             self.next_complete_poll =
                 Instant::now() + parameters.slot_duration() * COMPLETE_POLL_INTERVAL_SLOTS;
         }
         Ok(())
     }
 
+    fn warn_of_waiting_packages(&self) {
+        let mut waiting = (self.cursor.undecided.difference(&self.uncertified))
+            .filter(|position| self.candidates.contains_key(position));
+        if let Some(first) = waiting.next() {
+            tracing::warn!(
+                "waiting for a quorum to confirm {} packages, the oldest of anchor slot {}",
+                1 + waiting.count(),
+                first.anchor_slot
+            );
+        }
+    }
+
     /// Makes each retained position of `cursor.undecided` a candidate, if its guarantee is found.
-    async fn restore_undecided(&mut self, oldest_retained: Slot) {
+    /// Returns the others.
+    async fn restore_undecided(&mut self, oldest_retained: Slot) -> BTreeSet<ListPosition> {
         self.candidates.retain(|position, _| position.anchor_slot >= oldest_retained);
         self.cursor.undecided.retain(|position| position.anchor_slot >= oldest_retained);
         let mut positions = self.cursor.undecided.clone();
@@ -249,8 +354,9 @@ impl Follower {
         // An invented report, about which validators are unsure, must not hide the others.
         let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
         let found = self.client.recovery.find_known_reports(&hashes, TrafficClass::Reads).await;
-        let is_expected = |guarantee: &VerifiedGuarantee| positions.contains(&guarantee.into());
+        let is_expected = |guarantee: &VerifiedGuarantee| positions.remove(&guarantee.into());
         self.add_candidates(found.into_iter().flatten().filter(is_expected).collect());
+        positions
     }
 
     /// Drops the undecided reports of one scope that a quorum has excluded since. The scopes take turns.
@@ -276,8 +382,7 @@ impl Follower {
             let votes = votes.listed.get(&position.report_hash).unwrap_or(&votes.unlisted);
             votes.is_excluded_by_quorum(self.client.parameters())
         };
-        let positions =
-            ListPosition::from_slot(anchor_slot)..ListPosition::from_slot(anchor_slot + 1);
+        let positions = get_slot_positions(anchor_slot);
         let candidates = self.candidates.extract_if(positions.clone(), |each, _| is_excluded(each));
         candidates.for_each(drop);
         self.cursor.undecided.extract_if(positions, is_excluded).for_each(drop);
@@ -286,7 +391,8 @@ impl Follower {
     /// Returns the longest scope of one poll at the start of `anchor_slots`.
     fn create_scope(&self, Range { start, end }: Range<Slot>) -> SealScope {
         let cores = self.cursor.filter().cores.clone();
-        let max_end = start.saturating_add(MAX_CORE_SLOTS_PER_POLL / cores.len().max(1) as Slot);
+        let slot_count = MAX_CORE_SLOTS_PER_POLL / cores.len().max(1) as Slot;
+        let max_end = start.saturating_add(slot_count.min(self.max_scope_slots));
         SealScope::new(self.client.parameters(), start..end.clamp(start, max_end), cores)
     }
 
@@ -297,7 +403,8 @@ impl Follower {
     fn add_candidates(&mut self, guarantees: Vec<VerifiedGuarantee>) {
         for guarantee in guarantees {
             // Seals list unsure reports whatever their core.
-            if !self.cursor.filter().cores.contains(&guarantee.core()) {
+            let filter = self.cursor.filter();
+            if !filter.cores.contains(&guarantee.core()) || !filter.is_match(&guarantee) {
                 self.cursor.mark_finished((&guarantee).into());
                 continue;
             }
@@ -307,21 +414,31 @@ impl Follower {
     }
 
     /// Moves the candidates that a quorum holds to `certified`. Repair may certify the others at any
-    /// time during retention.
-    async fn check_candidates(&mut self) -> Result<(), Error> {
+    /// time during retention. Returns the positions of those that are proven to have no certificate yet.
+    async fn check_candidates(&mut self, mode: PollMode) -> Result<Vec<ListPosition>, Error> {
         let guarantees = Vec::from_iter(self.candidates.values().cloned());
-        let is_certified = self.client.check_certified(&guarantees).await?;
-        let confirmed: Vec<_> = (self.candidates.keys().zip(is_certified))
-            .filter_map(|(&position, is_certified)| is_certified.then_some(position))
-            .collect();
-        let guarantees = confirmed.iter().map(|position| self.candidates[position].clone());
-        let (selected, others): (Vec<_>, Vec<_>) =
-            guarantees.partition(|guarantee| self.cursor.filter().is_match(guarantee));
-        self.certified = OrderedPackages::fetch(&self.client, selected).await;
-        others.iter().for_each(|guarantee| self.cursor.mark_finished(guarantee.into()));
-        confirmed.iter().for_each(|position| _ = self.candidates.remove(position));
-        Ok(())
+        let results = self.client.poll_certified(&guarantees, mode).await?;
+        let (mut selected, mut uncertified) = (Vec::new(), Vec::new());
+        for (guarantee, is_certified) in guarantees.into_iter().zip(results) {
+            match is_certified {
+                Some(true) => selected.push(guarantee),
+                Some(false) => uncertified.push(ListPosition::from(&guarantee)),
+                None => {}
+            }
+        }
+        let Selection { accepted, disputed, rejected } =
+            self.returned.select_reports(&self.client, selected).await?;
+        self.certified = OrderedPackages::fetch(&self.client, accepted).await;
+        self.disputed = disputed;
+        rejected.iter().for_each(|guarantee| self.cursor.mark_finished(guarantee.into()));
+        rejected.iter().for_each(|guarantee| _ = self.candidates.remove(&guarantee.into()));
+        self.candidates.retain(|position, _| !self.certified.contains(position));
+        Ok(uncertified)
     }
+}
+
+fn get_slot_positions(anchor_slot: Slot) -> Range<ListPosition> {
+    ListPosition::from_slot(anchor_slot)..ListPosition::from_slot(anchor_slot.saturating_add(1))
 }
 
 /// Returns the end of the anchor slots that expire within two complete polls of `slot`. With a very

@@ -6,9 +6,11 @@ use coreguard_protocol::{
     VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition},
 };
+use coreguard_recovery::Error::{Expired, InvalidEncoding};
 use futures::{StreamExt, stream};
+use tokio::time::sleep;
 
-use crate::Client;
+use crate::{Client, Error, Source};
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
 
@@ -21,26 +23,29 @@ pub(super) struct OrderedPackages(
 impl OrderedPackages {
     /// A report does not name imported roots, so this fetches each package whose order is in doubt.
     pub async fn fetch(client: &Client, guarantees: Vec<VerifiedGuarantee>) -> Self {
-        let get_group = |guarantee: &VerifiedGuarantee| {
-            (guarantee.anchor_slot(), guarantee.report().authorizer_hash)
+        let mut counts = BTreeMap::<_, usize>::new();
+        let get_groups = |guarantee: &VerifiedGuarantee| {
+            let (slot, core) = (guarantee.anchor_slot(), Some(guarantee.core()));
+            [
+                (slot, None, None),
+                (slot, core, None),
+                (slot, core, Some(guarantee.report().authorizer_hash)),
+            ]
         };
-        let mut group_sizes = BTreeMap::<_, usize>::new();
-        for guarantee in &guarantees {
-            *group_sizes.entry(get_group(guarantee)).or_default() += 1;
+        for group in guarantees.iter().flat_map(get_groups) {
+            *counts.entry(group).or_default() += 1;
         }
         let entries = guarantees.into_iter().map(|guarantee| {
+            // An authorizer hash covers the core, so it tells builders apart only within one core.
+            let [slot_count, core_count, builder_count] =
+                get_groups(&guarantee).map(|group| counts[&group]);
             let is_in_doubt =
-                group_sizes[&get_group(&guarantee)] > 1 && guarantee.count_imports() > 0;
+                (builder_count > 1 || slot_count > core_count) && guarantee.count_imports() > 0;
             async move {
-                let mut keys = BTreeSet::new();
-                if is_in_doubt && let Some(package) = client.find_package(&guarantee).await {
-                    keys.extend(
-                        package
-                            .contents()
-                            .import_specs()
-                            .map(|import| GuaranteeKey::from(import.root)),
-                    );
-                }
+                let keys = match is_in_doubt {
+                    true => fetch_import_keys(client, &guarantee).await,
+                    false => BTreeSet::new(),
+                };
                 (ListPosition::from(&guarantee), (guarantee, keys))
             }
         });
@@ -68,5 +73,33 @@ impl OrderedPackages {
         // Packages with equal segments roots can appear to import from each other.
         let position = independent.map_or(lowest, |(position, _)| *position);
         self.0.remove(&position).map(|(guarantee, _)| guarantee)
+    }
+}
+
+/// Returns the keys that the package of `guarantee` imports from. It retries until the package
+/// arrives, has expired, or is proven not to be in the bundle.
+async fn fetch_import_keys(
+    client: &Client,
+    guarantee: &VerifiedGuarantee,
+) -> BTreeSet<GuaranteeKey> {
+    loop {
+        let fetch = async {
+            let options = client.prepare_read([guarantee], Source::Any).await?;
+            Ok(client.recovery.fetch_package_header(guarantee, options).await?)
+        };
+        match Box::pin(fetch).await {
+            Ok(package) => {
+                return package
+                    .contents()
+                    .import_specs()
+                    .map(|import| import.root.into())
+                    .collect();
+            }
+            Err(Error::Recovery(Expired { .. } | InvalidEncoding { .. })) => {
+                return BTreeSet::new();
+            }
+            Err(error) => tracing::warn!("{error}; retrying, since its imports decide the order"),
+        }
+        sleep(client.parameters().slot_duration()).await;
     }
 }

@@ -1,0 +1,142 @@
+//! Decides between certified reports with one anchor slot and package hash, which only colluding
+//! guarantors can cause.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use coreguard_protocol::{
+    Slot, VerifiedGuarantee, WorkPackageHash, hex::to_hex, messages::ListPosition,
+};
+use coreguard_refine::BuiltinRefiner;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use super::{Cursor, MAX_CONCURRENT_LISTINGS};
+use crate::{Client, Error};
+
+type PackageKey = (Slot, WorkPackageHash);
+
+/// The packages that a follower has returned, in the slots that can still gain a report.
+pub(super) struct ReturnedPackages {
+    /// Where the follower started. It has the report hashes of earlier runs, but no package hashes.
+    initial_cursor: Cursor,
+    keys: BTreeSet<PackageKey>,
+}
+
+/// What a follower does with newly certified reports. It tries the remaining ones again.
+#[derive(Default)]
+pub(super) struct Selection {
+    pub accepted: Vec<VerifiedGuarantee>,
+    /// Those of `accepted` whose package has another certified report.
+    pub disputed: BTreeSet<ListPosition>,
+    /// Reports that are proven false.
+    pub rejected: Vec<VerifiedGuarantee>,
+}
+
+impl ReturnedPackages {
+    pub fn new(initial_cursor: Cursor) -> Self {
+        Self { initial_cursor, keys: BTreeSet::new() }
+    }
+
+    pub fn insert(&mut self, guarantee: &VerifiedGuarantee) {
+        self.keys.insert(get_key(guarantee));
+    }
+
+    /// Forgets the slots in which `cursor` has finished every position.
+    pub fn remove_finished_slots(&mut self, cursor: &Cursor) {
+        self.keys.retain(|&(slot, _)| {
+            slot >= cursor.boundary.anchor_slot
+                || cursor.undecided.range(super::get_slot_positions(slot)).next().is_some()
+        });
+    }
+
+    /// Audits those of `certified` that share their package with each other or with a returned one.
+    pub async fn select_reports(
+        &self,
+        client: &Client,
+        certified: Vec<VerifiedGuarantee>,
+    ) -> Result<Selection, Error> {
+        let earlier_keys = self.fetch_earlier_keys(client, &certified).await?;
+        let (mut groups, mut selection) = (BTreeMap::<_, Vec<_>>::new(), Selection::default());
+        for guarantee in certified {
+            groups.entry(get_key(&guarantee)).or_default().push(guarantee);
+        }
+        for (key, group) in groups {
+            if group.len() == 1 && !self.keys.contains(&key) && !earlier_keys.contains(&key) {
+                selection.accepted.extend(group);
+                continue;
+            }
+            tracing::warn!(
+                "package {} is disputed: it has several certified reports",
+                to_hex(&key.1)
+            );
+            if let Err(error) = selection.audit_group(client, group).boxed().await {
+                tracing::warn!("{error}; retrying the audit");
+            }
+        }
+        Ok(selection)
+    }
+
+    /// Returns the packages that earlier runs returned in the anchor slots of `guarantees`.
+    async fn fetch_earlier_keys(
+        &self,
+        client: &Client,
+        guarantees: &[VerifiedGuarantee],
+    ) -> Result<BTreeSet<PackageKey>, Error> {
+        let cursor = &self.initial_cursor;
+        let (mut positions, mut passed_slots) = (BTreeSet::new(), BTreeSet::new());
+        for guarantee in guarantees {
+            let slot = guarantee.anchor_slot();
+            positions.extend(cursor.finished.range(super::get_slot_positions(slot)));
+            if ListPosition::from_slot(slot) < cursor.boundary {
+                passed_slots.insert((guarantee.core(), slot));
+            }
+        }
+        let mut requests = vec![client.find_listed(positions).boxed()];
+        for (core, slot) in passed_slots {
+            // A request for a single slot would ask the validators for an outcome.
+            requests.push(client.list_guarantees(core, slot..slot.saturating_add(2)).boxed());
+        }
+        let mut found: Vec<_> = stream::iter(requests)
+            .buffer_unordered(MAX_CONCURRENT_LISTINGS)
+            .try_concat()
+            .boxed()
+            .await?;
+        found.retain(|other| cursor.is_finished(&other.into()) && cursor.filter().is_match(other));
+        Ok(found.iter().map(get_key).collect())
+    }
+}
+
+impl Selection {
+    /// Adds the reports of one disputed package, or none if an audit has to be repeated.
+    async fn audit_group(
+        &mut self,
+        client: &Client,
+        group: Vec<VerifiedGuarantee>,
+    ) -> Result<(), Error> {
+        let mut accepted = BTreeSet::new();
+        for guarantee in &group {
+            match client.audit(guarantee, Arc::new(BuiltinRefiner)).await {
+                Ok(_) => {
+                    accepted = [ListPosition::from(guarantee)].into();
+                    break;
+                }
+                Err(error) if error.is_guarantor_fault() => {}
+                Err(error) if client.is_audit_retriable(guarantee, &error) => return Err(error),
+                // It may be the correct report.
+                Err(_) => _ = accepted.insert(guarantee.into()),
+            }
+        }
+        for guarantee in group {
+            let is_accepted = accepted.contains(&(&guarantee).into());
+            (if is_accepted { &mut self.accepted } else { &mut self.rejected }).push(guarantee);
+        }
+        self.disputed.extend(accepted);
+        Ok(())
+    }
+}
+
+fn get_key(guarantee: &VerifiedGuarantee) -> PackageKey {
+    (guarantee.anchor_slot(), guarantee.package_hash())
+}
