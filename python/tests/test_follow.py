@@ -45,7 +45,7 @@ async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_p
 
             devnet.kill_validators([1])
             listed = await client.list_packages(0)
-            assert [each.is_certified for each in listed] == [False] * 3
+            assert [each.is_certified for each in listed] == [None] * 3
             with pytest.raises(UnavailableError, match="4 validators assure"):
                 await client.collect_receipt(listed[0].guarantee)
 

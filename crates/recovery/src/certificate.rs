@@ -1,13 +1,17 @@
 //! Collects a fresh availability certificate from the assurers (CE 206).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Assurance, Certificate, VerifiedGuarantee};
-use coreguard_request::{call, gather::Failure, methods::GetAssurance};
+use coreguard_protocol::{Assurance, Certificate, EpochIndex, VerifiedGuarantee};
+use coreguard_request::{Decision, Fanout, call, gather::Failure, methods::GetAssurance};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::FutureExt;
 
 use crate::{Error, FetchOptions, Recovery, Source, peers::Holder, recovery::Fetch};
+
+/// How long the newer keys may lack a quorum before those of an earlier replacement are asked too.
+const HANDOVER_DELAY: Duration = Duration::from_secs(1);
 
 impl Recovery {
     /// Returns a verified certificate from the validators that now hold the shards of `guarantee`.
@@ -20,10 +24,65 @@ impl Recovery {
         let class = TrafficClass::Reads;
         let fetch = Fetch::start(FetchOptions { source: Source::Shards, class, timeout });
         // A certificate for the previous epoch admits both the outgoing and the incoming keys.
-        let previous_epoch = self.get_latest_epoch()?.index().saturating_sub(1);
-        let epoch = previous_epoch.max(self.get_guarantee_epoch(guarantee));
+        let first_epoch = self.get_guarantee_epoch(guarantee);
+        let last_epoch = self.get_latest_epoch()?.index().saturating_sub(1).max(first_epoch);
+        let mut epochs = self.list_handover_epochs(first_epoch, last_epoch);
+        epochs.insert(last_epoch);
+        let mut attempts = Vec::new();
+        for epoch in epochs.into_iter().rev() {
+            attempts
+                .push(self.collect_assurances(guarantee, epoch, epoch < last_epoch, fetch).boxed());
+        }
+        let mut outcome = None;
+        let add_result = |result: Result<Certificate, Error>| {
+            let decision = Decision::stop_if(result.is_ok());
+            if result.is_ok() || outcome.is_none() {
+                outcome = Some(result);
+            }
+            decision
+        };
+        Fanout::new(attempts, 1).widen_every(HANDOVER_DELAY).run(add_result).boxed().await;
+        outcome.unwrap_or(Err(Error::Unreachable))
+    }
+
+    /// Returns the epochs of `first_epoch..end_epoch` after which some index has another key.
+    fn list_handover_epochs(
+        &self,
+        first_epoch: EpochIndex,
+        end_epoch: EpochIndex,
+    ) -> BTreeSet<EpochIndex> {
+        let is_replaced = |validator, epochs| {
+            let holders = self.inner.chain.get_holders(validator, epochs);
+            holders.iter().any(|holder| holder.ed25519 != holders[0].ed25519)
+        };
+        (0..self.parameters().validator_count)
+            .filter(|&validator| is_replaced(validator, first_epoch..end_epoch + 1))
+            .flat_map(|validator| {
+                (first_epoch..end_epoch)
+                    .filter(move |&epoch| is_replaced(validator, epoch..epoch + 2))
+            })
+            .collect()
+    }
+
+    /// Collects a certificate from the keys of `epoch` and the next one. With `needs_successor`, a
+    /// replaced key is asked only if the current holder of its index lists the report.
+    async fn collect_assurances(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        epoch: EpochIndex,
+        needs_successor: bool,
+        fetch: Fetch,
+    ) -> Result<Certificate, Error> {
+        let (class, latest) = (TrafficClass::Reads, &*self.get_latest_epoch()?);
         let request_assurance = |holder: Holder| async move {
             let (endpoint, report_hash) = (&self.inner.endpoint, guarantee.report_hash());
+            let current = latest.get_validator(holder.validator).to_peer();
+            if needs_successor
+                && current.id != holder.id
+                && self.select_listed(&current, vec![guarantee]).await.is_empty()
+            {
+                return Err(Failure::UNANSWERED);
+            }
             let assurance =
                 call::<GetAssurance>(endpoint, &holder.to_peer(), class, &report_hash).await?;
             let (chain, guarantee) = (self.inner.chain.clone(), guarantee.clone());
@@ -33,8 +92,13 @@ impl Recovery {
             is_valid.then_some(assurance).ok_or(Failure::Invalid)
         };
         let quorum = self.parameters().quorum();
-        let candidates =
-            self.plan_assurer_requests(self.rank_assurers(epoch)?, quorum, size_of::<Assurance>());
+        // The signature of a later key would count as a bad reply.
+        let mut holders = self.rank_assurers(epoch)?;
+        holders.retain(|holder| {
+            let signers = self.inner.chain.get_holders(holder.validator, epoch..epoch + 2);
+            signers.iter().any(|signer| signer.ed25519 == holder.id.0)
+        });
+        let candidates = self.plan_assurer_requests(holders, quorum, size_of::<Assurance>());
         let assurances = self.collect(candidates, fetch.deadline, request_assurance).await;
         if assurances.len() < quorum {
             return Err(Error::NoQuorum { actual: assurances.len(), quorum });

@@ -102,6 +102,11 @@ class Cursor:
         is_recorded = position in self.finished or position in self.undecided
         return position >= self.boundary and not is_recorded
 
+    def get_required_slot(self) -> int | None:
+        """Returns the anchor slot whose expiry makes the cursor expire. A new cursor has none."""
+        position = self.boundary if self.has_advanced else min(self.finished, default=None)
+        return position.anchor_slot if position else None
+
     def mark_done(self, position: Position) -> Self:
         finished = self.finished | {position} if position >= self.boundary else self.finished
         return replace(self, finished=finished, undecided=self.undecided - {position})

@@ -5,20 +5,22 @@ import logging
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from itertools import groupby
 from typing import Self
 
 from .clock import fetch_confirmed_slot
 from .cursor import Cursor
-from .errors import CoreguardError, ExpiredCursorError, UnavailableError
+from .disputes import ReturnedPackages
+from .errors import ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
 from .lookup import fetch_guarantee
+from .order import sort_by_imports
 from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position, Report
 from .seals import ClosedSlots, fetch_closed_slots, get_max_scope_slots, skip_expiring_slots
-from .search import fetch_header
 
 _logger = logging.getLogger(__name__)
 
@@ -39,12 +41,27 @@ class Follower:
         self._peers = peers
         self._parameters = peers.network.parameters
         self._cursor = cursor
+        self._returned = ReturnedPackages(peers, cursor)
+        self._is_disputed = False
+        # Undecided positions whose shards two thirds lacked at the last check. Their expiry skips
+        # no package.
+        self._uncertified: set[Position] = set()
+        # A new cursor has no claim to the packages before this slot, which expire while it starts.
+        self._first_required_slot = 0
         self._guarantees = self._run_passes()
 
     @property
     def cursor(self) -> Cursor:
         """Resumes after the last package that was returned."""
         return self._cursor
+
+    @property
+    def is_disputed(self) -> bool:
+        """Whether colluding guarantors had another report of the last package certified.
+
+        Reports that are proven false are omitted. A package hash repeats only with this flag.
+        """
+        return self._is_disputed
 
     def __aiter__(self) -> Self:
         return self
@@ -57,6 +74,7 @@ class Follower:
             self._guarantees = self._run_passes()
             raise
         self._cursor = self._cursor.mark_done(guarantee.report.position)
+        self._is_disputed = self._returned.add_report(guarantee.report)
         return guarantee
 
     async def _run_passes(self) -> AsyncIterator[Guarantee]:
@@ -81,8 +99,10 @@ class Follower:
             # Only a confirmed slot may move the boundary: the local clock can be ahead.
             confirmed_slot = None
             if is_complete:
-                with suppress(UnavailableError):
+                try:
                     confirmed_slot = await self._apply_retention()
+                except UnavailableError as error:
+                    _logger.warning("the follower will retry: %s", error)
             current_slot = (
                 parameters.get_current_slot() if confirmed_slot is None else confirmed_slot
             )
@@ -96,7 +116,7 @@ class Follower:
                 with suppress(UnavailableError):
                     slots = skip_expiring_slots(parameters, scope, confirmed_slot)
                     closed = await fetch_closed_slots(self._peers, cursor.cores, slots)
-                async for guarantee in self._resolve_undecided():
+                async for guarantee in self._resolve_undecided(confirmed_slot):
                     yield guarantee
             has_closed_scope = scope.stop <= closed.end_slot < end_slot
             slots = scope if has_closed_scope else range(start, end_slot)
@@ -112,7 +132,7 @@ class Follower:
         sealed_positions = sorted(closed.positions, reverse=True)
         async for guarantees, end_slot in listing.fetch_batches(slots, closed_end_slot):
             # The caller may have paused since the previous batch for longer than retention.
-            if self._has_expired(self._parameters.get_current_slot()):
+            if self._find_expired_slot(self._parameters.get_current_slot()) is not None:
                 await self._apply_retention()
             # A report that the listing lacks may still be certified, unless a quorum excludes it.
             while sealed_positions and sealed_positions[-1].anchor_slot < end_slot:
@@ -130,20 +150,41 @@ class Follower:
     async def _apply_retention(self) -> int:
         """Drops what has expired by a quorum's floors, and returns the slot of those floors."""
         confirmed_slot = await fetch_confirmed_slot(self._peers)
-        if self._has_expired(confirmed_slot):
-            raise ExpiredCursorError(self._cursor.boundary.anchor_slot)
+        if (expired_slot := self._find_expired_slot(confirmed_slot)) is not None:
+            raise ExpiredCursorError(expired_slot)
+        if not self._cursor.has_advanced:
+            parameters = self._parameters
+            self._first_required_slot = skip_expiring_slots(parameters, range(0), confirmed_slot).start
+            cursor = self._cursor.advance_boundary(parameters.get_first_retained_slot(confirmed_slot))
+            self._cursor = replace(cursor, has_advanced=True)
+        self._returned.remove_finished_slots(self._cursor)
         for position in self._cursor.undecided:
             if self._parameters.get_retention_end_slot(position.anchor_slot) <= confirmed_slot:
                 self._cursor = self._cursor.mark_done(position)
         return confirmed_slot
 
-    def _has_expired(self, slot: int) -> bool:
-        end_slot = self._parameters.get_retention_end_slot(self._cursor.boundary.anchor_slot)
-        return self._cursor.has_advanced and end_slot <= slot
+    def _find_expired_slot(self, slot: int) -> int | None:
+        """Returns an anchor slot that has expired in `slot`, and may have had another package."""
+        slots = [each.anchor_slot for each in self._cursor.undecided - self._uncertified]
+        slots = [each for each in slots if each >= self._first_required_slot]
+        if (required_slot := self._cursor.get_required_slot()) is not None:
+            slots.append(max(required_slot, self._first_required_slot))
+        get_end_slot = self._parameters.get_retention_end_slot
+        return min((each for each in slots if get_end_slot(each) <= slot), default=None)
 
-    async def _resolve_undecided(self) -> AsyncIterator[Guarantee]:
-        peers, guarantees = self._peers, []
-        for position, count in (await count_holders(peers, sorted(self._cursor.undecided))).items():
+    async def _resolve_undecided(self, confirmed_slot: int) -> AsyncIterator[Guarantee]:
+        peers, parameters, guarantees = self._peers, self._parameters, []
+        start_slot = parameters.get_current_slot()
+        counts = await count_holders(peers, sorted(self._cursor.undecided))
+        # Validators deny what has expired meanwhile, so the earlier result stands for that.
+        confirmed_slot += parameters.get_current_slot() - start_slot
+        reliable_slot = skip_expiring_slots(parameters, range(0), confirmed_slot).start
+        self._uncertified = {
+            position
+            for position, count in counts.items()
+            if (position in self._uncertified if position.anchor_slot < reliable_slot else count.decide_certified(parameters) is False)
+        }
+        for position, count in counts.items():
             # Repair may certify the others at any time during retention.
             if count.minimum < self._parameters.quorum:
                 continue
@@ -154,7 +195,7 @@ class Follower:
             else:
                 self._cursor = self._cursor.mark_done(position)
         for _, group in groupby(guarantees, lambda each: each.report.anchor_slot):
-            for guarantee in await self._sort_by_imports(list(group)):
+            for guarantee in await self._prepare_slot(list(group)):
                 yield guarantee
 
     async def _select_certified(
@@ -173,34 +214,17 @@ class Follower:
                     certified.append(guarantees[position])
                 elif slot < closed_end_slot:
                     self._cursor = self._cursor.mark_undecided(position)
-            for guarantee in await self._sort_by_imports(certified):
+            for guarantee in await self._prepare_slot(certified):
                 yield guarantee
 
     def _has_builder(self, report: Report) -> bool:
         key = self._cursor.builder
         return key is None or report.authorizer_hash == compute_authorizer_hash(report.core, key)
 
-    async def _sort_by_imports(self, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
-        """Moves each package of one anchor slot after its builder's packages that it imports."""
-        unvisited, ordered = list(guarantees), []
-
-        async def visit_guarantee(guarantee: Guarantee) -> None:
-            unvisited.remove(guarantee)
-            report = guarantee.report
-            others = [g for g in unvisited if g.report.authorizer_hash == report.authorizer_hash]
-            if others and any(digest.import_count for digest in report.digests):
-                sources = set()
-                # A false report has no package, and must not block the follower.
-                with suppress(CoreguardError):
-                    holders = await self._peers.fetch_holders(report.anchor_slot)
-                    header = await fetch_header(self._peers, holders, guarantee)
-                    sources = {each.source for each in header.imports}
-                for other in others:
-                    keys = {other.report.segments_root, other.report.package_hash}
-                    if keys & sources and other in unvisited:
-                        await visit_guarantee(other)
-            ordered.append(guarantee)
-
-        while unvisited:
-            await visit_guarantee(unvisited[0])
+    async def _prepare_slot(self, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
+        """Orders the certified packages of one anchor slot, without false reports of a dispute."""
+        accepted = await self._returned.select_reports(guarantees)
+        ordered = await sort_by_imports(self._peers, accepted)
+        for position in {g.report.position for g in guarantees} - {g.report.position for g in accepted}:
+            self._cursor = self._cursor.mark_done(position)
         return ordered

@@ -3,7 +3,8 @@
 from collections.abc import AsyncGenerator, Callable, Collection, Iterator, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
-from itertools import pairwise
+from functools import partial
+from itertools import compress, pairwise
 
 from .clock import fetch_confirmed_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
@@ -20,6 +21,8 @@ _PAGE_LENGTH = 4096
 _MAX_PAGE_SIZE = 3 + _PAGE_LENGTH * 36
 _MAX_SCANNED_ENTRIES = 1 << 20
 _MAX_CHECK_LENGTH = 512
+_PREDECESSOR_TIMEOUT_SECS = 5.0
+_STRAGGLER_TIMEOUT_SECS = 0.5
 # Seals name the reports that these listers omit.
 _MAX_SEALED_LISTER_COUNT = 16
 
@@ -29,7 +32,8 @@ class ListedPackage:
     """A verified guarantee, and whether a quorum confirms that it holds the report's shards."""
 
     guarantee: Guarantee
-    is_certified: bool
+    is_certified: bool | None
+    """`None` if neither a quorum confirms it nor two thirds deny it."""
 
 
 @dataclass
@@ -38,6 +42,12 @@ class HolderCount:
 
     minimum: int
     maximum: int
+
+    def decide_certified(self, parameters: Parameters) -> bool | None:
+        """Validators that are down or have lost a disk may have assured the report."""
+        if self.minimum >= parameters.quorum:
+            return True
+        return False if self.maximum <= parameters.max_faulty_count else None
 
 
 async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPackage]:
@@ -56,18 +66,18 @@ async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPac
 
     async def append_packages(guarantees: dict[Position, Guarantee]) -> None:
         for position, count in (await count_holders(peers, list(guarantees))).items():
-            packages.append(ListedPackage(guarantees[position], count.minimum >= parameters.quorum))
+            packages.append(ListedPackage(guarantees[position], count.decide_certified(parameters)))
 
     packages: list[ListedPackage] = []
     slots = range(max(slots.start, parameters.get_first_retained_slot(current_slot)), slots.stop)
     async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots, sealed_end_slot):
         sealed.difference_update(guarantees)
         await append_packages(guarantees)
-    await append_packages(await _fetch_sealed_guarantees(peers, core, sealed))
+    await append_packages(await fetch_sealed_guarantees(peers, core, sealed))
     return sorted(packages, key=lambda each: each.guarantee.report.position)
 
 
-async def _fetch_sealed_guarantees(
+async def fetch_sealed_guarantees(
     peers: Peers, core: int, positions: set[Position]
 ) -> dict[Position, Guarantee]:
     """Returns the guarantees of `core` among `positions`, which may include false ones."""
@@ -101,27 +111,62 @@ async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Pos
     if not counts:
         return counts
 
-    async def request_flags(connection: Connection, _: Validator) -> bytes:
-        all_flags = b""
-        for start in range(0, len(positions), _MAX_CHECK_LENGTH):
-            batch = positions[start : start + _MAX_CHECK_LENGTH]
-            request = b"".join(map(Position.encode, batch))
-            [reply] = await connection.send_request(232, [request], 1, 2 + len(batch))
-            flags = decode_exact(reply, Reader.read_blob)
-            if len(flags) != len(batch) or max(flags) > 1:
-                raise InvalidDataError(f"CE 232 reply is not {len(batch)} booleans")
-            all_flags += flags
-        return all_flags
+    holders = await peers.fetch_holders(min(positions).anchor_slot)
+    successors = {each.index: each.validator for each in holders if each.is_current}
+    predecessors = [each for each in holders if not each.is_current]
+
+    async def request_flags(connection: Connection, validator: Validator) -> list[bool]:
+        held = await _request_held(positions, connection, validator)
+        for holder in predecessors:
+            if successors[holder.index] == validator and len(held) < len(counts):
+                # Retired keys must not confirm a report that their successors have excluded.
+                with suppress(CoreguardError):
+                    listed = await _select_listed(connection, sorted(counts.keys() - held))
+                    if listed:
+                        request = partial(_request_held, listed)
+                        held |= await peers.query_validator(holder.validator, request, _PREDECESSOR_TIMEOUT_SECS)
+        return [position in held for position in counts]
 
     validators = await peers.fetch_current_validators()
-    async with aclosing(peers.poll_pooled(validators, request_flags)) as replies:
-        async for flags in replies:
-            for count, is_held in zip(counts.values(), flags, strict=True):
-                count.minimum += is_held
-                count.maximum -= not is_held
-            if not any(c.minimum < parameters.quorum <= c.maximum for c in counts.values()):
-                break
+    with suppress(TimeoutError):
+        async with asyncio.timeout(None) as timeout, aclosing(peers.poll_pooled(validators, request_flags)) as replies:
+            async for flags in replies:
+                for count, is_held in zip(counts.values(), flags, strict=True):
+                    count.minimum += is_held
+                    count.maximum -= not is_held
+                if all(each.decide_certified(parameters) is not None for each in counts.values()):
+                    break
+                if not any(c.minimum < parameters.quorum <= c.maximum for c in counts.values()):
+                    # Further answers can only turn an unknown result into a denial.
+                    timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_TIMEOUT_SECS)
     return counts
+
+
+async def _request_held(
+    positions: Sequence[Position], connection: Connection, _: Validator
+) -> set[Position]:
+    held: set[Position] = set()
+    for start in range(0, len(positions), _MAX_CHECK_LENGTH):
+        batch = positions[start : start + _MAX_CHECK_LENGTH]
+        request = b"".join(map(Position.encode, batch))
+        [reply] = await connection.send_request(232, [request], 1, 2 + len(batch))
+        flags = decode_exact(reply, Reader.read_blob)
+        if len(flags) != len(batch) or max(flags) > 1:
+            raise InvalidDataError(f"CE 232 reply is not {len(batch)} booleans")
+        held.update(compress(batch, flags))
+    return held
+
+
+async def _select_listed(connection: Connection, positions: list[Position]) -> list[Position]:
+    """Returns those of the ascending `positions` that a validator lists."""
+    listed: list[Position] = []
+    while positions:
+        slots = range(positions[0].anchor_slot, positions[-1].anchor_slot + 1)
+        page = await _request_page(connection, None, slots, None, needs_sync=False)
+        listed += sorted(set(page).intersection(positions))
+        end_slot = page[-1].anchor_slot if len(page) == _PAGE_LENGTH else slots.stop
+        positions = [p for p in positions if p.anchor_slot >= max(end_slot, slots.start + 1)]
+    return sorted(set(listed))
 
 
 class Listing:
@@ -168,7 +213,8 @@ class Listing:
     def _split_slots(self, slots: range, sealed_end_slot: int) -> Iterator[tuple[range, int]]:
         """Yields `slots` in ranges that CE 208 accepts, with their lister counts."""
         parameters = self._parameters
-        count = parameters.max_faulty_count + 1 if self._is_complete else 1
+        # Two thirds include an honest holder of every certified report.
+        count = parameters.quorum - 1 if self._is_complete else 1
         sealed_count = max(0, sealed_end_slot - slots.start)
         step = _MAX_SCANNED_ENTRIES // parameters.core_count
         for part, lister_count in [
@@ -210,7 +256,8 @@ class Listing:
             return validator, sorted({each for page in pages for each in page})[:_PAGE_LENGTH]
 
         peers, pages = self._peers, {}
-        validators = await fetch_confirmed_validators(peers)
+        # An incomplete listing denies nothing, so it may come from replaced validators.
+        validators = await (fetch_confirmed_validators(peers) if self._is_complete else peers.fetch_current_validators())
         validators = [each for each in validators if each not in self._excluded_validators]
         async with aclosing(peers.poll_pooled(validators, request_pages, lister_count)) as replies:
             async for validator, page in replies:
@@ -247,13 +294,14 @@ class Listing:
 
 
 async def _request_page(
-    connection: Connection, core: int, slots: range, after: Position | None
+    connection: Connection, core: int | None, slots: range, after: Position | None, *, needs_sync: bool = True
 ) -> tuple[Position, ...]:
     request = encode_int(slots.start, 4) + encode_int(slots.stop, 4)
-    request += encode_option(encode_int(core, 2)) + encode_option(after.encode() if after else None)
+    request += encode_option(None if core is None else encode_int(core, 2))
+    request += encode_option(after.encode() if after else None)
     [reply] = await connection.send_request(208, [request], 1, _MAX_PAGE_SIZE)
     is_synced, page = decode_exact(reply, lambda r: (r.read_tag(2), r.read_list(Position.read)))
-    if not is_synced:
+    if needs_sync and not is_synced:
         raise UnavailableError(f"the validator has not synced the slots of {slots}")
     is_ascending = all(left < right for left, right in pairwise([after, *page] if after else page))
     if not is_ascending or any(position.anchor_slot not in slots for position in page):

@@ -20,7 +20,7 @@ use coreguard_protocol::{
     messages::{ListPosition, SealScope},
 };
 use coreguard_request::seals::{SealTally, SlotVotes};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 pub use self::cursor::{Cursor, PackageFilter};
@@ -155,10 +155,10 @@ impl Follower {
             if Instant::now() < self.next_complete_poll {
                 sleep(self.poll_interval.max(MIN_POLL_INTERVAL)).await;
                 // The next complete poll reports an error that persists.
-                let _ = self.run_sampled_poll().await;
+                let _ = self.run_sampled_poll().boxed().await;
                 continue;
             }
-            match self.run_complete_poll().await {
+            match self.run_complete_poll().boxed().await {
                 Ok(()) => {
                     self.max_scope_slots = (2 * self.max_scope_slots).min(MAX_CORE_SLOTS_PER_POLL)
                 }
@@ -168,7 +168,7 @@ impl Follower {
                     self.max_scope_slots = (self.max_scope_slots / 2).max(MIN_SLOTS_PER_POLL);
                     if matches!(error, Error::UnknownEpoch { .. }) {
                         // Its error adds nothing to the one above.
-                        let _ = Box::pin(self.run_unconfirmed_poll()).await;
+                        let _ = self.run_unconfirmed_poll().boxed().await;
                     }
                     sleep(slot_duration).await;
                 }
@@ -248,8 +248,9 @@ impl Follower {
         let actual = tally.count_indices();
         let slot = tally.get_confirmed_slot().filter(|_| actual >= quorum);
         let mut slot = slot.ok_or(Error::TooFewAnswers { quorum, actual })?;
-        if slot > client.get_current_slot() {
-            client.sync_clock().await;
+        if slot > client.get_current_slot() && client.sync_clock().await {
+            // The scope came from a slow clock. The next poll starts at once.
+            return Ok(());
         }
         // What has expired is final, so it follows the validators' time. Their seals state their wall
         // clocks, more than a third of which can be ahead for a while.
@@ -269,6 +270,12 @@ impl Follower {
         }
         if start > first_slot.max(oldest_retained) {
             // The scope omitted retained slots. The next poll starts at once.
+            return Ok(());
+        }
+
+        if tally.anchor_slots().end < oldest_retained {
+            // The clock is still slow, and the boundary must not move to an expired slot.
+            sleep(parameters.slot_duration()).await;
             return Ok(());
         }
 
@@ -417,7 +424,7 @@ impl Follower {
     /// time during retention. Returns the positions of those that are proven to have no certificate yet.
     async fn check_candidates(&mut self, mode: PollMode) -> Result<Vec<ListPosition>, Error> {
         let guarantees = Vec::from_iter(self.candidates.values().cloned());
-        let results = self.client.poll_certified(&guarantees, mode).await?;
+        let results = self.client.poll_certified(&guarantees, mode).boxed().await?;
         let (mut selected, mut uncertified) = (Vec::new(), Vec::new());
         for (guarantee, is_certified) in guarantees.into_iter().zip(results) {
             match is_certified {

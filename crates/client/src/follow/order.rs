@@ -7,7 +7,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use crate::{Client, Error, Source};
@@ -65,15 +65,40 @@ impl OrderedPackages {
         let lowest = self.get_lowest_position()?;
         let slot_entries =
             self.0.iter().take_while(|(position, _)| position.anchor_slot == lowest.anchor_slot);
-        let independent = slot_entries.clone().find(|(position, (_, keys))| {
-            let mut others = slot_entries.clone().filter(|(other, _)| other != position);
-            keys.is_empty()
-                || !others.any(|(_, (other, _))| keys.iter().any(|key| key.is_match(other)))
-        });
-        // Packages with equal segments roots can appear to import from each other.
-        let position = independent.map_or(lowest, |(position, _)| *position);
+        let find_exporter = |importer: ListPosition, is_root_counted: bool| {
+            let keys = self.0[&importer].1.iter();
+            let keys =
+                keys.filter(|key| is_root_counted || matches!(key, GuaranteeKey::Package(_)));
+            let mut exporters = keys.flat_map(|&key| {
+                slot_entries.clone().filter(move |(_, (other, keys))| is_origin(key, other, keys))
+            });
+            exporters.find_map(|(&position, _)| (position != importer).then_some(position))
+        };
+        let mut positions = slot_entries.clone().map(|(&position, _)| position);
+        let mut position =
+            positions.find(|&each| find_exporter(each, true).is_none()).unwrap_or(lowest);
+        // Packages with equal segments roots can appear to import from each other. Such a cycle is
+        // broken at an import by root, since one by package hash is certain.
+        for is_root_counted in [true, false] {
+            let mut visited = BTreeSet::new();
+            while visited.insert(position) {
+                position = find_exporter(position, is_root_counted).unwrap_or(position);
+            }
+        }
         self.0.remove(&position).map(|(guarantee, _)| guarantee)
     }
+}
+
+/// Returns whether `key` names `guarantee`, and is not a root that it has itself imported.
+fn is_origin(
+    key: GuaranteeKey,
+    guarantee: &VerifiedGuarantee,
+    import_keys: &BTreeSet<GuaranteeKey>,
+) -> bool {
+    let mut mappings = guarantee.report().sr_lookup.iter();
+    key.is_match(guarantee)
+        && !import_keys.contains(&key)
+        && !mappings.any(|&(_, root)| key == GuaranteeKey::SegmentsRoot(root))
 }
 
 /// Returns the keys that the package of `guarantee` imports from. It retries until the package
@@ -87,7 +112,7 @@ async fn fetch_import_keys(
             let options = client.prepare_read([guarantee], Source::Any).await?;
             Ok(client.recovery.fetch_package_header(guarantee, options).await?)
         };
-        match Box::pin(fetch).await {
+        match fetch.boxed().await {
             Ok(package) => {
                 return package
                     .contents()

@@ -10,7 +10,8 @@ use coreguard_protocol::{
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, RepeatedKey, Route, TestPackage, get_builder_key,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, Link, RepeatedKey, Route, TestPackage,
+    get_builder_key,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -107,7 +108,8 @@ fn guarantee_without_shards_is_listed_as_uncertified_and_not_followed() {
 
         let client = cluster.create_client();
         let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
-        let expected = listed.iter().map(|guarantee| guarantee.package_hash() != uncertified_hash);
+        let expected =
+            listed.iter().map(|guarantee| Some(guarantee.package_hash() != uncertified_hash));
         assert_eq!(listed.len(), 19);
         assert_eq!(client.check_certified(&listed).await.unwrap(), Vec::from_iter(expected));
         let mut follower = client.follow(create_cursor(cluster, None)).unwrap();
@@ -210,5 +212,108 @@ fn wrong_clocks_of_most_validators_expire_no_cursor_and_skip_no_package() {
         for follower in [&mut old_follower, &mut new_follower] {
             assert_eq!(collect_hashes(cluster, follower, 5).await, [package.hash()]);
         }
+    });
+}
+
+#[test]
+fn cursor_that_was_saved_before_its_first_slot_closed_expires() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        let filter = create_cursor(cluster, None).filter().clone();
+        let cursor = Cursor::new(cluster.schedule.network(), filter, cluster.get_slot());
+        certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, &cursor);
+        follower.next_package().await.unwrap();
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(70).await;
+        certify_small(cluster, 0).await;
+        let result = resume_from(cluster, follower.cursor()).next_package().await;
+        assert!(matches!(result, Err(Error::ExpiredCursor { .. })));
+    });
+}
+
+#[test]
+fn package_that_expires_unconfirmed_is_an_error() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        for host in 0..2 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_check = context.kind == kind::CHECK_SHARDS && !context.is_initiator;
+                Some(if is_check { codec::encode(&vec![false]) } else { message })
+            }));
+        }
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        let deadline = Instant::now() + cluster.parameters().slot_duration() * 45;
+        let result = timeout_at(deadline, follower.next_package()).await;
+        assert!(matches!(result, Ok(Err(Error::ExpiredCursor { .. }))));
+    });
+}
+
+#[test]
+fn importer_follows_its_exporter_of_another_core() {
+    run(async |cluster| {
+        let mut packages = Vec::new();
+        for _ in 0..8 {
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            let exporter = certify_small(cluster, 0).await;
+            let root = SegmentTreeRoot::from(exporter.exports.root());
+            let work = build_work(cluster, 10).import(root, 0);
+            let importer = cluster.prepare(1, work);
+            certify(cluster, &importer).await;
+            packages.extend([exporter, importer]);
+        }
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        for package in packages {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
+    });
+}
+
+#[test]
+fn listing_fails_unless_two_thirds_answer() {
+    run(async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.kill(0..3);
+        let listed = cluster.create_client().list_guarantees(0, 0..Slot::MAX).await;
+        assert_eq!(listed.unwrap().len(), 1);
+        cluster.kill([3]);
+        cluster.create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap_err();
+    });
+}
+
+#[test]
+fn second_report_of_a_package_is_not_returned() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        follower.next_package().await.unwrap();
+        let mut resumed = resume_from(cluster, follower.cursor());
+        let (pair, slot) = (cluster.get_pair(0), package.report.context.anchor_slot);
+        let forgery = cluster.forge(&package, RepeatedKey::PackageHash, pair, slot);
+        let forged = [forgery.guarantee.clone()];
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+        assert_eq!(cluster.create_client().check_certified(&forged).await.unwrap(), [true.into()]);
+
+        assert_eq!(collect_hashes(cluster, &mut follower, 6).await, []);
+        assert_eq!(collect_hashes(cluster, &mut resumed, 6).await, []);
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(follower.next_package().await.unwrap().report_hash(), package.report.hash());
+        assert_eq!(collect_hashes(cluster, &mut follower, 6).await, []);
+    });
+}
+
+#[test]
+fn quorum_that_needs_a_slow_validator_confirms_a_package() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(2).await;
+        cluster.kill([0]);
+        cluster.network.set_link(1, Link { delay: Duration::from_millis(1_200), ..cluster.link });
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
     });
 }
