@@ -11,6 +11,7 @@ from coreguard import Client, Cursor, ExpiredCursorError, InvalidDataError, Unav
 from coreguard.codec import encode_int, encode_list
 from coreguard.listing import _request_page
 from coreguard.report import Position
+from coreguard.search import fetch_header
 
 
 async def submit_blocks(devnet, client, cores, label):
@@ -203,3 +204,44 @@ async def test_follower_and_listing_keep_a_sealed_report_that_every_lister_omits
             assert not follower.cursor.undecided
             listed = await client.list_packages(0)
             assert [each.guarantee.report.hash for each in listed] == hashes
+
+
+async def test_order_holds_across_cores_after_a_failed_fetch(devnet, client, monkeypatch):
+    failed_hashes = set()
+
+    async def fail_first_fetch(peers, holders, guarantee):
+        if guarantee.report.hash not in failed_hashes:
+            failed_hashes.add(guarantee.report.hash)
+            raise UnavailableError("no validator answers")
+        return await fetch_header(peers, holders, guarantee)
+
+    monkeypatch.setattr("coreguard.order.fetch_header", fail_first_fetch)
+    slot = devnet.network.parameters.get_current_slot() + 1
+    await devnet.wait_for_slot(slot)
+    hashes: list[bytes] = []
+    imports: list[tuple[bytes, int]] = []
+    while hashes == sorted(hashes):
+        data = f"cores {len(hashes)}".encode()
+        package = devnet.build_package(len(hashes) % 2, data, imports=imports, anchor_slot=slot)
+        report = (await client.submit_package(package)).report
+        hashes.append(report.hash)
+        imports = [(report.segments_root, 0)]
+    cursor = Cursor.create(devnet.network, [0, 1], from_slot=slot)
+    assert await read_hashes(client.follow_packages(cursor), len(hashes)) == hashes
+
+
+@pytest.mark.parametrize("field", ["finished", "undecided"])
+async def test_cursor_with_an_expired_position_expires(devnet, client, monkeypatch, field):
+    await devnet.wait_for_slot(2)
+    monkeypatch.setattr(
+        "coreguard.network.Parameters.get_retention_end_slot", lambda _, slot: slot * 10_000 + 1
+    )
+    monkeypatch.setattr("coreguard.network.Parameters.get_first_retained_slot", lambda *_: 1)
+    await submit_blocks(devnet, client, [1], field)
+    cursor, positions = Cursor.create(devnet.network, [1]), frozenset([Position(0)])
+    if field == "finished":
+        cursor = replace(cursor, finished=positions)
+    else:
+        cursor = replace(cursor.advance_boundary(1), undecided=positions)
+    with pytest.raises(ExpiredCursorError, match="slot 0"):
+        await read_hashes(client.follow_packages(cursor), 1)

@@ -75,7 +75,9 @@ class ReturnedPackages:
         return {
             guarantee.report.package_hash
             for position, guarantee in guarantees.items()
-            if position.anchor_slot == slot and not cursor.is_new(position) and position not in cursor.undecided
+            if position.anchor_slot == slot
+            and not cursor.is_new(position)
+            and position not in cursor.undecided
         }
 
     async def _is_proven_false(self, report: Report) -> bool:
@@ -90,6 +92,6 @@ class ReturnedPackages:
         header = read_bundle_header(reader, peers.network, report.package_hash)
         if not can_refine(header):
             return not report.matches_package(header)
-        package = Package(encoding[: reader.offset], b"".join(bundle.extrinsics))
+        package = Package(header.core, encoding[: reader.offset], b"".join(bundle.extrinsics))
         inputs = (package, header, bundle.imports, dict(report.mappings), None, None)
         return report != await asyncio.to_thread(compute_report, peers.network.parameters, *inputs)

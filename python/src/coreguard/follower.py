@@ -154,8 +154,12 @@ class Follower:
             raise ExpiredCursorError(expired_slot)
         if not self._cursor.has_advanced:
             parameters = self._parameters
-            self._first_required_slot = skip_expiring_slots(parameters, range(0), confirmed_slot).start
-            cursor = self._cursor.advance_boundary(parameters.get_first_retained_slot(confirmed_slot))
+            self._first_required_slot = skip_expiring_slots(
+                parameters, range(0), confirmed_slot
+            ).start
+            cursor = self._cursor.advance_boundary(
+                parameters.get_first_retained_slot(confirmed_slot)
+            )
             self._cursor = replace(cursor, has_advanced=True)
         self._returned.remove_finished_slots(self._cursor)
         for position in self._cursor.undecided:
@@ -182,7 +186,11 @@ class Follower:
         self._uncertified = {
             position
             for position, count in counts.items()
-            if (position in self._uncertified if position.anchor_slot < reliable_slot else count.decide_certified(parameters) is False)
+            if (
+                position in self._uncertified
+                if position.anchor_slot < reliable_slot
+                else count.decide_certified(parameters) is False
+            )
         }
         for position, count in counts.items():
             # Repair may certify the others at any time during retention.
@@ -225,6 +233,8 @@ class Follower:
         """Orders the certified packages of one anchor slot, without false reports of a dispute."""
         accepted = await self._returned.select_reports(guarantees)
         ordered = await sort_by_imports(self._peers, accepted)
-        for position in {g.report.position for g in guarantees} - {g.report.position for g in accepted}:
+        for position in {g.report.position for g in guarantees} - {
+            g.report.position for g in accepted
+        }:
             self._cursor = self._cursor.mark_done(position)
         return ordered

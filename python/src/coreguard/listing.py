@@ -1,5 +1,6 @@
 """Lists the guarantees of cores (CE 208), and counts the validators that hold them (CE 232)."""
 
+import asyncio
 from collections.abc import AsyncGenerator, Callable, Collection, Iterator, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ from .clock import fetch_confirmed_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, InvalidDataError, UnavailableError
 from .lookup import KeyKind, fetch_confirmed_validators, request_lookups
-from .network import MAX_CLOCK_SKEW_MS, Validator
+from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position
@@ -124,12 +125,17 @@ async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Pos
                     listed = await _select_listed(connection, sorted(counts.keys() - held))
                     if listed:
                         request = partial(_request_held, listed)
-                        held |= await peers.query_validator(holder.validator, request, _PREDECESSOR_TIMEOUT_SECS)
+                        held |= await peers.query_validator(
+                            holder.validator, request, _PREDECESSOR_TIMEOUT_SECS
+                        )
         return [position in held for position in counts]
 
     validators = await peers.fetch_current_validators()
     with suppress(TimeoutError):
-        async with asyncio.timeout(None) as timeout, aclosing(peers.poll_pooled(validators, request_flags)) as replies:
+        async with (
+            asyncio.timeout(None) as timeout,
+            aclosing(peers.poll_pooled(validators, request_flags)) as replies,
+        ):
             async for flags in replies:
                 for count, is_held in zip(counts.values(), flags, strict=True):
                     count.minimum += is_held
@@ -257,7 +263,11 @@ class Listing:
 
         peers, pages = self._peers, {}
         # An incomplete listing denies nothing, so it may come from replaced validators.
-        validators = await (fetch_confirmed_validators(peers) if self._is_complete else peers.fetch_current_validators())
+        validators = await (
+            fetch_confirmed_validators(peers)
+            if self._is_complete
+            else peers.fetch_current_validators()
+        )
         validators = [each for each in validators if each not in self._excluded_validators]
         async with aclosing(peers.poll_pooled(validators, request_pages, lister_count)) as replies:
             async for validator, page in replies:
@@ -294,7 +304,12 @@ class Listing:
 
 
 async def _request_page(
-    connection: Connection, core: int | None, slots: range, after: Position | None, *, needs_sync: bool = True
+    connection: Connection,
+    core: int | None,
+    slots: range,
+    after: Position | None,
+    *,
+    needs_sync: bool = True,
 ) -> tuple[Position, ...]:
     request = encode_int(slots.start, 4) + encode_int(slots.stop, 4)
     request += encode_option(None if core is None else encode_int(core, 2))

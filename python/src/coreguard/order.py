@@ -14,7 +14,9 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
     """Raises `UnavailableError` if the order depends on a package that does not arrive."""
     pending = dict(enumerate(each.report for each in guarantees))
     sources = [
-        await _fetch_sources(peers, each) if any(_may_import(each.report, other) for other in pending.values()) else set()
+        await _fetch_sources(peers, each)
+        if any(_may_import(each.report, other) for other in pending.values())
+        else set()
         for each in guarantees
     ]
 
@@ -46,7 +48,11 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
 def _may_import(report: Report, other: Report) -> bool:
     # An authorizer hash covers the core, so it tells builders apart only within one core.
     may_share_builder = report.core != other.core or report.authorizer_hash == other.authorizer_hash
-    return other is not report and may_share_builder and any(each.import_count for each in report.digests)
+    return (
+        other is not report
+        and may_share_builder
+        and any(each.import_count for each in report.digests)
+    )
 
 
 async def _fetch_sources(peers: Peers, guarantee: Guarantee) -> set[bytes]:
@@ -57,7 +63,9 @@ async def _fetch_sources(peers: Peers, guarantee: Guarantee) -> set[bytes]:
         # A false report has no package, and must not block the follower.
         return set()
     except UnavailableError:
-        if await fetch_confirmed_slot(peers) < peers.network.parameters.get_retention_end_slot(anchor_slot):
+        if await fetch_confirmed_slot(peers) < peers.network.parameters.get_retention_end_slot(
+            anchor_slot
+        ):
             raise
         return set()
     return {each.source for each in header.imports}

@@ -2,10 +2,13 @@
 
 use std::io::{BufRead, BufReader};
 
-use rustix::process::Signal;
+use rustix::{
+    io::ioctl_fionread,
+    process::{Pid, Signal, kill_process},
+};
 use serde_json::{Value, json};
 
-use crate::harness::{Workspace, get_text};
+use crate::harness::{Workspace, get_text, wait_until};
 
 const NETWORK: &str = "--network net/network.json";
 
@@ -74,4 +77,38 @@ fn follow_resumes_from_its_cursor_and_each_key_of_a_package_reads_it() {
         status["rollups"][0],
         json!({ "core": 0, "authorizer_hash": past["authorizer_hash"] })
     );
+}
+
+#[test]
+fn unread_pipe_neither_moves_the_cursor_nor_blocks_signals() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    workspace.generate_file("file", 2_000_000);
+    let arguments = "--key net/builder.key --file file --receipt receipt --core 0";
+    let submitted = workspace.run_json(&format!("submit {NETWORK} {arguments}"));
+    let stop_unread = |line: &str| {
+        let mut process = workspace.spawn_command(line);
+        let stdout = process.0.stdout.take().unwrap();
+        wait_until(|| ioctl_fionread(&stdout).unwrap() > 0);
+        kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+        wait_until(|| process.0.try_wait().unwrap().is_some());
+    };
+
+    let follow = format!("follow {NETWORK} --cursor cursor --json --core 0");
+    workspace.write_file("cursor.lock", "other data");
+    stop_unread(&follow);
+    workspace.generate_file("file", 1);
+    workspace.run_json(&format!(
+        "submit {NETWORK} {arguments} --import {}:0",
+        get_text(&submitted, "segments_root")
+    ));
+    let mut process = workspace.spawn_command(&follow);
+    let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let followed: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!(followed["package_hash"], submitted["package_hash"]);
+    get_text(&followed, "cursor").parse::<coreguard_client::Cursor>().unwrap();
+    assert_eq!(workspace.read_text("cursor.lock"), "other data");
+
+    let package_hash = get_text(&submitted, "package_hash");
+    stop_unread(&format!("fetch file {NETWORK} --package {package_hash} --output -"));
 }

@@ -5,13 +5,13 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig, Cursor, Error, Follower, PackageFilter};
+use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Public, SegmentTreeRoot, Slot, WorkPackageHash, codec, messages::kind,
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, Link, RepeatedKey, Route, TestPackage,
-    get_builder_key,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, RepeatedKey, Route, TestPackage, get_builder_key,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -315,5 +315,62 @@ fn quorum_that_needs_a_slow_validator_confirms_a_package() {
         cluster.network.set_link(1, Link { delay: Duration::from_millis(1_200), ..cluster.link });
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+    });
+}
+
+/// Returns a client whose clock is at the start of `slot`.
+fn create_client_at(cluster: &Cluster, slot: Slot) -> Client {
+    let config = ClientConfig {
+        clock: Arc::new(TokioClock::new(cluster.parameters().get_slot_start(slot))),
+        seed: [1; 32].into(),
+        ..ClientConfig::new(cluster.schedule.clone(), cluster.network.bind(1_000, cluster.link))
+    };
+    Client::new(config).unwrap()
+}
+
+#[test]
+fn new_cursor_of_a_client_with_a_slow_clock_does_not_expire() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        cluster.wait_slots(80).await;
+        let package = certify_small(cluster, 0).await;
+        let client = create_client_at(cluster, 0);
+        let mut follower = client.follow(create_cursor(cluster, None)).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn predecessor_completes_a_quorum_while_its_successor_lacks_the_shard() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        let successor = cluster.replace_validator(5, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.get_host(successor).behavior.lock().rewrite =
+            Some(Box::new(|context, message| match (context.kind, context.is_initiator) {
+                (kind::CHECK_SHARDS, false) => Some(codec::encode(&vec![false])),
+                (kind::GET_ASSURANCE, false) => None,
+                _ => Some(message),
+            }));
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
+        cluster.kill([0]);
+        let client = cluster.create_client();
+        client.collect_receipt(&guarantee).await.unwrap();
+        let mut follower = client.follow(create_cursor(cluster, None)).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn follower_returns_packages_after_the_schedule_has_ended_with_a_validator_down() {
+    run_with(ClusterConfig { epoch_count: 4, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
+        cluster.kill([0]);
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 20).await, [package.hash()]);
     });
 }
