@@ -105,7 +105,7 @@ impl Client {
             biased;
             () = async { _ = counts.subscribe().wait_for(is_all_certified).await } => {}
             () = wait_for_stragglers => {}
-            _ = self.recovery.ask_all(epoch, timeout, started_at + timeout, |index, peer| ask(index, peer)) => {}
+            _ = self.recovery.ask_all(epoch, timeout, started_at + timeout, &ask) => {}
         }
         let HolderCounts { answer_count, holder_counts, .. } = &*counts.borrow();
         let decide = |&count: &usize| match count >= quorum {
