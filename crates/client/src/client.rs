@@ -139,17 +139,14 @@ impl Client {
             bootstrap_peers: bootstrap_peers.clone(),
             rng: ChaCha8Rng::from_seed(seed.derive_random_seed(b"addresses")),
         };
+        let recovery =
+            Recovery::new(endpoint.clone(), schedule.clone(), clock.clone(), None, recovery_config)
+                .with_schedule_fetcher(schedule_fetcher.clone())
+                .with_measured_downlink();
+        recovery.set_proven_slot(0);
         Ok(Self {
             _address_fetcher: Arc::new(AbortOnDropHandle::new(tokio::spawn(address_fetcher.run()))),
-            recovery: Recovery::new(
-                endpoint.clone(),
-                schedule.clone(),
-                clock.clone(),
-                None,
-                recovery_config,
-            )
-            .with_schedule_fetcher(schedule_fetcher.clone())
-            .with_measured_downlink(),
+            recovery,
             schedule_fetcher,
             schedule,
             endpoint,

@@ -5,16 +5,26 @@
 use std::{cmp::Reverse, time::Duration};
 
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Slot, Validator, VerifiedGuarantee,
+    ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Reason, Slot, Validator,
+    VerifiedGuarantee,
 };
-use coreguard_request::methods::GetNetworkTime;
+use coreguard_request::methods::{GetNetworkTime, GetNodeStatus};
 use coreguard_runtime::{Clock, TokioClock};
 
-use crate::{Client, Error, RequestError};
+use crate::{Client, ClockOffset, Error, RequestError};
 
 /// All validators are asked only if one of this many is ahead. If those are all faulty, the next
 /// call asks others.
 const SAMPLE_SIZE: usize = 3;
+
+/// One validator's time and floor, advanced since its reply.
+struct Reading {
+    time: TokioClock,
+    /// The time by which it expires packages.
+    floor: TokioClock,
+    /// An earlier release keeps no floor, and uses its clock, which must not advance the client's.
+    has_floor: bool,
+}
 
 impl Client {
     /// Advances the client's clock to a time that more than a third of the validators have reached,
@@ -24,71 +34,113 @@ impl Client {
     pub async fn sync_clock(&self) -> bool {
         let epoch = self.fetch_latest_epoch().await;
         let epoch = epoch.unwrap_or_else(|_| self.schedule.get_latest_epoch(EpochIndex::MAX));
-        let fetch_floor = |peer| async move {
-            let floor_ms = match self.call::<GetNetworkTime>(peer, &()).await {
-                Ok(time) => time.floor_ms,
-                // An earlier release keeps no floor.
-                Err(RequestError::Refused(_)) => 0,
-                Err(_) => return None,
-            };
-            Some(TokioClock::new(Duration::from_millis(floor_ms)))
+        let is_ahead = |reading: &Reading| {
+            reading.has_floor && reading.floor.now() > self.clock.now() + MAX_CLOCK_SKEW
         };
-        let is_ahead = |floor: &TokioClock| floor.now() > self.clock.now() + MAX_CLOCK_SKEW;
-        let sample = self.recovery.ask_sample(list_peers(&epoch), SAMPLE_SIZE, fetch_floor).await;
-        if !sample.iter().any(is_ahead) {
+        if !self.fetch_readings(&epoch, SAMPLE_SIZE).await.iter().any(is_ahead) {
             return false;
         }
-        let Ok(epoch) = self.fetch_confirmed_epoch().await else { return false };
-        let (parameters, peers) = (self.parameters(), list_peers(&epoch));
-        let mut floors = self.recovery.ask_sample(peers, parameters.quorum(), fetch_floor).await;
-        floors.sort_by_cached_key(|floor| Reverse(floor.now()));
-        let floor = floors.get(parameters.confirmation_threshold() - 1).copied();
-        let Some(floor) = floor.filter(is_ahead) else { return false };
-        self.clock.set_floor(floor.now());
+        let Ok(mut readings) = self.fetch_quorum_readings().await else { return false };
+        readings.retain(is_ahead);
+        let threshold = self.parameters().confirmation_threshold();
+        let Some(floor) = select_reached(&readings, threshold, |each| each.floor) else {
+            return false;
+        };
+        self.clock.set_floor(floor);
         let offset = self.clock.get_offset();
         tracing::warn!(?offset, "following the network's time, which is ahead of the local clock");
         true
     }
 
     /// Returns the first retained anchor slot from `anchor_slot` on. If the local clock calls
-    /// `anchor_slot` expired, the validators' floors decide, provided that a quorum answers.
-    pub async fn skip_expired_anchors(&self, anchor_slot: Slot) -> Slot {
+    /// `anchor_slot` expired, the validators' floors decide. It fails if too few of them answer.
+    pub async fn find_first_retained_anchor(&self, anchor_slot: Slot) -> Result<Slot, Error> {
         let (parameters, slot) = (self.parameters(), self.get_current_slot());
-        if anchor_slot < parameters.get_oldest_retained_anchor(slot) {
-            let confirmed_slot = Box::pin(self.limit_to_floors(slot)).await.unwrap_or(slot);
-            self.recovery.set_clock_lead(slot - confirmed_slot);
+        if anchor_slot >= parameters.get_oldest_retained_anchor(slot) {
+            return Ok(anchor_slot);
         }
-        anchor_slot.max(parameters.get_oldest_retained_anchor(self.recovery.get_retention_slot()))
+        let proven_slot = Box::pin(self.limit_to_floors(slot)).await?;
+        self.recovery.set_clock_lead(slot - proven_slot);
+        self.recovery.set_proven_slot(proven_slot);
+        Ok(anchor_slot.max(parameters.get_oldest_retained_anchor(proven_slot)))
     }
 
-    /// Returns whether `guarantee` has expired, as far as [`Self::skip_expired_anchors`] last found.
+    /// As [`Self::find_first_retained_anchor`], but it skips nothing if too few validators answer.
+    pub async fn skip_expired_anchors(&self, anchor_slot: Slot) -> Slot {
+        self.find_first_retained_anchor(anchor_slot).await.unwrap_or(anchor_slot)
+    }
+
+    /// Returns whether `guarantee` had expired when [`Self::find_first_retained_anchor`] last asked
+    /// the validators. A read asks them whenever the local clock calls its package expired.
     pub fn is_expired(&self, guarantee: &VerifiedGuarantee) -> bool {
-        guarantee.is_expired(self.parameters(), self.recovery.get_retention_slot())
+        self.recovery.check_retention(guarantee).is_err()
     }
 
     /// Lowers `slot` to one that more than a third of the validators' floors have reached. Unlike
     /// a wall clock, a floor needs the agreement of two thirds, so it can decide what has expired.
+    ///
+    /// A result below `slot` needs a quorum's answers, or faulty validators could choose it.
     pub(crate) async fn limit_to_floors(&self, slot: Slot) -> Result<Slot, Error> {
-        let (parameters, epoch) = (self.parameters(), self.fetch_confirmed_epoch().await?);
-        let fetch_slot = |peer| async move {
-            match self.call::<GetNetworkTime>(peer, &()).await {
-                Ok(time) => {
-                    let floor = Duration::from_millis(time.floor_ms);
-                    Some(parameters.get_slot(floor + MAX_CLOCK_SKEW))
-                }
-                // An earlier release keeps no floor.
-                Err(RequestError::Refused(_)) => Some(slot),
-                Err(_) => None,
-            }
-        };
-        let quorum = parameters.quorum();
-        let mut slots = self.recovery.ask_sample(list_peers(&epoch), quorum, fetch_slot).await;
-        if slots.len() < quorum {
-            return Err(Error::TooFewAnswers { quorum, actual: slots.len() });
+        let (parameters, readings) = (self.parameters(), self.fetch_quorum_readings().await?);
+        let floor =
+            select_reached(&readings, parameters.confirmation_threshold(), |each| each.floor);
+        let (quorum, actual) = (parameters.quorum(), readings.len());
+        match floor.map(|floor| parameters.get_slot(floor + MAX_CLOCK_SKEW)) {
+            Some(floor_slot) if floor_slot >= slot || actual >= quorum => Ok(slot.min(floor_slot)),
+            _ => Err(Error::TooFewAnswers { quorum, actual }),
         }
-        slots.sort_unstable_by_key(|&slot| Reverse(slot));
-        Ok(slot.min(slots[parameters.confirmation_threshold() - 1]))
     }
+
+    /// Lowers the client's floor if two thirds of the validators are behind it, and returns the
+    /// offset that two thirds still have. Fewer may share a wrong clock.
+    pub(crate) async fn confirm_clock_offset(&self) -> Option<ClockOffset> {
+        // A clock that is beyond the schedule has no confirmed epoch.
+        let (parameters, epoch) = (self.parameters(), self.fetch_latest_epoch().await.ok()?);
+        let readings = self.fetch_readings(&epoch, parameters.validator_count.into()).await;
+        let select_time = |count| select_reached(&readings, count, |reading| reading.time);
+        let min_time = select_time(parameters.two_thirds())?;
+        let max_time = select_time(readings.len() + 1 - parameters.two_thirds())?;
+        if max_time + MAX_CLOCK_SKEW < self.clock.now() && !self.clock.get_offset().is_zero() {
+            self.clock.set_floor(max_time);
+        }
+        let time = self.clock.now();
+        let nearest = time.max(min_time).min(max_time);
+        let validators_ahead_ms =
+            (nearest.as_millis() as i64).saturating_sub(time.as_millis() as i64);
+        (nearest.abs_diff(time) > MAX_CLOCK_SKEW).then_some(ClockOffset { validators_ahead_ms })
+    }
+
+    /// Returns the readings of a quorum of the current validators, or of as many as answer.
+    async fn fetch_quorum_readings(&self) -> Result<Vec<Reading>, Error> {
+        let epoch = self.fetch_confirmed_epoch().await?;
+        Ok(self.fetch_readings(&epoch, self.parameters().quorum()).await)
+    }
+
+    async fn fetch_readings(&self, epoch: &Epoch, answer_count: usize) -> Vec<Reading> {
+        let fetch_reading = |peer: PeerDetails| async move {
+            let (times_ms, has_floor) = match self.call::<GetNetworkTime>(peer.clone(), &()).await {
+                Ok(reply) => ([reply.time_ms, reply.floor_ms], true),
+                Err(RequestError::Refused(refusal)) if refusal.reason == Reason::Unsupported => {
+                    ([self.call::<GetNodeStatus>(peer, &()).await.ok()?.time_ms; 2], false)
+                }
+                Err(_) => return None,
+            };
+            let [time, floor] = times_ms.map(Duration::from_millis).map(TokioClock::new);
+            Some(Reading { time, floor, has_floor })
+        };
+        self.recovery.ask_sample(list_peers(epoch), answer_count, fetch_reading).await
+    }
+}
+
+/// Returns the latest time that `count` of `readings` have reached.
+fn select_reached(
+    readings: &[Reading],
+    count: usize,
+    get_clock: impl Fn(&Reading) -> TokioClock,
+) -> Option<Duration> {
+    let mut times = Vec::from_iter(readings.iter().map(|reading| get_clock(reading).now()));
+    times.sort_unstable_by_key(|&time| Reverse(time));
+    times.get(count - 1).copied()
 }
 
 fn list_peers(epoch: &Epoch) -> Vec<PeerDetails> {

@@ -4,7 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use coreguard_network::{bind_socket, quinn::AsyncUdpSocket};
 use coreguard_refine::{BuiltinRefiner, Refiner};
-use coreguard_runtime::{Clock, SystemClock};
+use coreguard_runtime::{Clock, RawClock, SystemClock};
 use coreguard_store::{FileSystem, OsFileSystem};
 
 /// A node's socket, clock, disk and programs.
@@ -14,6 +14,8 @@ pub struct Environment {
     pub socket: Arc<dyn AsyncUdpSocket>,
     /// Determines the current slot.
     pub clock: Arc<dyn Clock>,
+    /// Measures the running time, without which no data is deleted.
+    pub raw_clock: Arc<dyn Clock>,
     /// Holds the data directory.
     pub file_system: Arc<dyn FileSystem>,
     /// Runs work items.
@@ -29,6 +31,7 @@ impl Environment {
         Self {
             socket,
             clock: Arc::new(SystemClock),
+            raw_clock: Arc::new(RawClock),
             file_system: Arc::new(OsFileSystem),
             refiner: Arc::new(BuiltinRefiner),
             #[cfg(feature = "fault-injection")]

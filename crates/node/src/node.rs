@@ -17,7 +17,10 @@ use tokio::{sync::broadcast, time::sleep};
 use crate::{
     Environment, Event, Settings, Timeline,
     addresses::Addresses,
-    chain::{Chain, ClockChecker, FloorKeeper, Peers, SavedFloor, ScheduleFollower, ScheduleLog},
+    chain::{
+        Chain, ClockChecker, FloorKeeper, Peers, RetentionClock, SavedFloor, ScheduleFollower,
+        ScheduleLog,
+    },
     custody::{Custody, DataDirectory, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
@@ -102,21 +105,26 @@ impl Node {
         coreguard_coding::start_helper_threads();
         // Otherwise each rotation's first-time guarantors would build them on a package's path.
         coreguard_coding::Code::initialize_tables();
-        let Environment { socket, clock, file_system, refiner, .. } = environment;
+        let Environment { socket, clock, raw_clock, file_system, refiner, .. } = environment;
         let (key, network_id) = (seed.derive_signing_key(), network.id());
         let store_config = StoreConfig {
             directory: data_directory,
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (directory, floor, schedule_log) = run_blocking(Pool::Short, move || {
-            let directory = DataDirectory::open(file_system, store_config)?;
-            let floor =
-                SavedFloor::load(&directory.files, &directory.signing_log, network.parameters());
-            let schedule_log = ScheduleLog::load(directory.files.clone(), network);
-            Ok::<_, StartError>((directory, floor, schedule_log))
-        })
-        .await?;
+        let (directory, floor, retention_clock, schedule_log) =
+            run_blocking(Pool::Short, move || {
+                let directory = DataDirectory::open(file_system, store_config)?;
+                let floor = SavedFloor::load(
+                    &directory.files,
+                    &directory.signing_log,
+                    network.parameters(),
+                );
+                let retention_clock = RetentionClock::load(&directory.files, &floor);
+                let schedule_log = ScheduleLog::load(directory.files.clone(), network);
+                Ok::<_, StartError>((directory, floor, retention_clock, schedule_log))
+            })
+            .await?;
         let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
 
         let (schedule, chain_seed) =
@@ -146,6 +154,8 @@ impl Node {
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
+        let counter = chain.clone().count_running_time(retention_clock, raw_clock, files.clone());
+        supervisor.spawn_service("running time", counter);
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule =
             ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);

@@ -52,7 +52,7 @@ impl Recovery {
         guarantee: &VerifiedGuarantee,
         options: FetchOptions,
     ) -> Result<(Bytes, Exports), Error> {
-        self.check_retention(guarantee)?;
+        self.check_readable(guarantee)?;
         let rebuilt = self.rebuild_package(guarantee, Fetch::start(options)).await?;
         Ok((rebuilt.bundle, rebuilt.exports))
     }

@@ -1,16 +1,16 @@
 //! Decides between reports that claim the same package hash or segments root.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use coreguard_protocol::{
-    Parameters, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+    Parameters, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
 };
 use coreguard_refine::is_report_of;
 use coreguard_request::gather::{BACKOFF, Decision, Fanout};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    Error, FetchOptions, Recovery,
+    Error, FetchOptions, Recovery, race_with_fallback,
     recovery::Fetch,
     survey::{Survey, Tally},
 };
@@ -25,7 +25,7 @@ impl Recovery {
         guarantee: VerifiedGuarantee,
         options: FetchOptions,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        if self.check_retention(&guarantee).is_err() {
+        if self.check_readable(&guarantee).is_err() {
             return Ok(vec![guarantee]);
         }
         self.fetch_holder_records(guarantee.slot()).await;
@@ -68,8 +68,10 @@ impl Recovery {
         fetch: Fetch,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let (retained, expired): (Vec<_>, Vec<_>) =
-            found.into_iter().partition(|guarantee| self.check_retention(guarantee).is_ok());
-        let mut survey = Survey::new(self, GuaranteeKey::Package(package_hash), fetch);
+            found.into_iter().partition(|guarantee| self.check_readable(guarantee).is_ok());
+        let first_anchor = self.get_first_surveyed_anchor(&retained);
+        let mut survey =
+            Survey::new(self, GuaranteeKey::Package(package_hash), first_anchor, fetch);
         let mut candidates = Vec::new();
         while let Some(page) = survey.fetch_next_page().await? {
             candidates.extend(page);
@@ -92,6 +94,7 @@ impl Recovery {
                 candidates.retain(|(guarantee, _)| is_report_of(&package, guarantee.report()))
             }
             Err(Error::InvalidEncoding { .. } | Error::NoGuarantee) => candidates.clear(),
+            Err(Error::Expired { .. }) if survey.is_incomplete => return Err(Error::Unreachable),
             Err(error) => return Err(error),
         }
         match candidates.is_empty() {
@@ -99,6 +102,13 @@ impl Recovery {
             true => Ok(expired.into_iter().take(1).collect()),
             false => select_certified(self.parameters(), candidates),
         }
+    }
+
+    /// Returns the oldest retained anchor, or that of an older one of `found` that may still be read.
+    pub(crate) fn get_first_surveyed_anchor(&self, found: &[VerifiedGuarantee]) -> Slot {
+        let readable = found.iter().filter(|guarantee| self.check_readable(guarantee).is_ok());
+        let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_retention_slot());
+        readable.map(VerifiedGuarantee::anchor_slot).fold(oldest_anchor, Slot::min)
     }
 
     /// Returns a guarantee with segments root `root` whose data can be rebuilt: the first to succeed,
@@ -122,14 +132,51 @@ impl Recovery {
         fetch: Fetch,
         attempt: impl Fn(VerifiedGuarantee) -> F,
     ) -> Result<T, Error> {
-        let mut survey = Survey::new(self, GuaranteeKey::SegmentsRoot(root), fetch);
+        let (parameters, slot) = (self.parameters(), self.get_retention_slot());
+        let race = |anchors| Box::pin(self.race_exporters_in(root, anchors, fetch, &attempt));
+        if self.inner.local.is_some() {
+            return race(parameters.get_oldest_retained_anchor(slot)..Slot::MAX).await;
+        }
+        // A client prefers the packages that outlast its read, and then tries all that are stored.
+        let read_slots = fetch.timeout.div_duration_f64(parameters.slot_duration()).ceil() as Slot;
+        let end_slot = slot.saturating_add(read_slots.min(parameters.retention_slots / 2));
+        let first_lasting = parameters.get_oldest_retained_anchor(end_slot);
+        if first_lasting == 0 {
+            return race(0..Slot::MAX).await;
+        }
+        let mut error = Error::NoGuarantee;
+        let lasting =
+            async { race(first_lasting..Slot::MAX).await.map_err(|first| error = first).ok() };
+        let result =
+            race_with_fallback(lasting, sleep(fetch.timeout / 4), race(0..first_lasting)).await;
+        let lasting_result = Err(error);
+        match result {
+            // A retained package may lack holders, and so be absent from the survey.
+            Err(Error::Expired { .. }) => lasting_result,
+            result => std::cmp::max_by_key(result, lasting_result, rank_result),
+        }
+    }
+
+    async fn race_exporters_in<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        root: SegmentTreeRoot,
+        anchors: Range<Slot>,
+        fetch: Fetch,
+        attempt: &impl Fn(VerifiedGuarantee) -> F,
+    ) -> Result<T, Error> {
+        let mut survey = Survey::new(self, GuaranteeKey::SegmentsRoot(root), anchors.start, fetch);
         let mut result = Err(Error::RootUnavailable(root));
         while result.is_err()
             && let Some(page) = survey.fetch_next_page().await?
         {
-            if !page.is_empty() {
-                let (guarantees, _): (_, Vec<_>) = page.into_iter().unzip();
-                result = race_candidates(guarantees, &attempt).await;
+            let (guarantees, later): (Vec<_>, Vec<_>) =
+                (page.into_iter().map(|(guarantee, _)| guarantee))
+                    .partition(|guarantee| guarantee.anchor_slot() < anchors.end);
+            if !guarantees.is_empty() {
+                result = race_candidates(guarantees, attempt).await;
+            }
+            if !later.is_empty() {
+                break;
             }
         }
         result
@@ -146,15 +193,26 @@ async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
     let attempts = Fanout::new(candidates.into_iter().map(attempt), 1);
     let mut outcome = Err(Error::NoGuarantee);
     let add_result = |result: Result<T, Error>| {
-        if result.is_ok()
-            || matches!(outcome, Err(Error::NoGuarantee | Error::InvalidEncoding { .. }))
-        {
+        if rank_result(&result) > rank_result(&outcome) {
             outcome = result;
         }
         Decision::stop_if(outcome.is_ok())
     };
     attempts.widen_every(ATTEMPT_INTERVAL).run(add_result).await;
     outcome
+}
+
+/// Orders the results of alternative attempts. An error that is final for one candidate must not hide
+/// that another may yet be read.
+fn rank_result<T>(result: &Result<T, Error>) -> u8 {
+    match result {
+        Err(Error::NoGuarantee) => 0,
+        Err(Error::RootUnavailable(_)) => 1,
+        Err(Error::InvalidEncoding { .. }) => 2,
+        Err(Error::Expired { .. }) => 3,
+        Err(_) => 4,
+        Ok(_) => 5,
+    }
 }
 
 /// Keeps the candidates that may be certified, or all if none may. A certified report can be down to

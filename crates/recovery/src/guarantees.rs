@@ -54,7 +54,9 @@ impl Recovery {
                 let is_doubtful = guarantees.len() == 1 && !is_corroborated;
                 match key {
                     GuaranteeKey::SegmentsRoot(_) if is_doubtful => {
-                        let mut survey = Survey::new(self, key, Fetch::start(options));
+                        let first_anchor = self.get_first_surveyed_anchor(&guarantees);
+                        let mut survey =
+                            Survey::new(self, key, first_anchor, Fetch::start(options));
                         let known_hash = guarantees[0].report_hash();
                         let held = Box::pin(survey.fetch_next_page()).await?.into_iter().flatten();
                         guarantees.extend(
@@ -259,7 +261,7 @@ impl Recovery {
     }
 
     pub(crate) fn add_found(&self, search: &mut Search, guarantee: VerifiedGuarantee) {
-        search.has_retained |= self.check_retention(&guarantee).is_ok();
+        search.has_retained |= !self.may_be_expired(&guarantee);
         if !search.contains(guarantee.report()) {
             search.guarantees.push(guarantee);
         }

@@ -13,7 +13,7 @@ impl Recovery {
         guarantee: &VerifiedGuarantee,
         options: FetchOptions,
     ) -> Result<Package, Error> {
-        self.check_retention(guarantee)?;
+        self.check_readable(guarantee)?;
         self.fetch_work_package(guarantee, Fetch::start(options)).await
     }
 

@@ -66,6 +66,8 @@ pub(crate) struct State {
     slow_downlink: Option<(u32, Instant)>,
     /// How far the clock was last found to be ahead of the validators' time.
     clock_lead_slots: Slot,
+    /// The latest slot by which a package may be reported as expired.
+    proven_slot: Slot,
 }
 
 /// A running fetch's options.
@@ -105,6 +107,7 @@ impl Recovery {
             last_package: None,
             slow_downlink: None,
             clock_lead_slots: 0,
+            proven_slot: Slot::MAX,
         };
         let small_limit = config.memory_limit_bytes / 4;
         let inner = Inner {
@@ -147,7 +150,12 @@ impl Recovery {
         self.inner.state.lock().clock_lead_slots = clock_lead_slots;
     }
 
-    /// Returns the slot that decides what has expired.
+    /// Limits [`Error::Expired`] to the packages whose retention has ended by `proven_slot`.
+    pub fn set_proven_slot(&self, proven_slot: Slot) {
+        self.inner.state.lock().proven_slot = proven_slot;
+    }
+
+    /// Returns the best estimate of the slot that decides what has expired.
     pub fn get_retention_slot(&self) -> Slot {
         self.get_slot().saturating_sub(self.inner.state.lock().clock_lead_slots)
     }
@@ -160,8 +168,21 @@ impl Recovery {
         self.inner.local.as_ref()?.get_refined_package(hash)
     }
 
-    pub(crate) fn check_retention(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
-        if guarantee.is_expired(self.parameters(), self.get_retention_slot()) {
+    /// Returns whether `guarantee` has expired by [`Self::get_retention_slot`], which may be wrong.
+    pub fn may_be_expired(&self, guarantee: &VerifiedGuarantee) -> bool {
+        guarantee.is_expired(self.parameters(), self.get_retention_slot())
+    }
+
+    /// Fails if a validator must not import `guarantee`. A client tries every read, since validators
+    /// keep the data that a jump of the network's time has overtaken.
+    pub(crate) fn check_readable(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
+        if self.inner.local.is_some() { self.check_retention(guarantee) } else { Ok(()) }
+    }
+
+    /// Fails with [`Error::Expired`] if the retention of `guarantee` is known to have ended.
+    pub fn check_retention(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
+        let proven_slot = self.inner.state.lock().proven_slot;
+        if guarantee.is_expired(self.parameters(), self.get_retention_slot().min(proven_slot)) {
             let expiry_slot = self.parameters().get_expiry_slot(guarantee.anchor_slot());
             return Err(Error::Expired { package: guarantee.package_hash(), expiry_slot });
         }

@@ -74,10 +74,15 @@ impl Recovery {
     pub(crate) fn describe_shortage(&self, guarantee: &VerifiedGuarantee, actual: usize) -> Error {
         let (package, required) =
             (guarantee.package_hash(), self.parameters().recovery_threshold());
-        match self.inner.state.lock().history.count_busy(Instant::now()) {
-            busy_count if actual + busy_count >= required => Error::Busy { package, busy_count },
-            _ => Error::Unavailable { package, actual, required },
+        let busy_count = self.inner.state.lock().history.count_busy(Instant::now());
+        if actual + busy_count >= required {
+            return Error::Busy { package, busy_count };
         }
+        self.check_retention(guarantee).err().unwrap_or(Error::Unavailable {
+            package,
+            actual,
+            required,
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Parameters, ValIndex, VerifiedGuarantee,
+    Parameters, Slot, ValIndex, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, SurveyRequest},
 };
 use coreguard_request::{gather::Failure, methods::SurveyKey};
@@ -46,9 +46,8 @@ pub(crate) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(recovery: &'a Recovery, key: GuaranteeKey, fetch: Fetch) -> Self {
-        let anchor_slot =
-            recovery.parameters().get_oldest_retained_anchor(recovery.get_retention_slot());
+    /// Starts a survey of the reports from `anchor_slot` on.
+    pub fn new(recovery: &'a Recovery, key: GuaranteeKey, anchor_slot: Slot, fetch: Fetch) -> Self {
         let after = ListPosition { anchor_slot, report_hash: Default::default() };
         Self {
             recovery,

@@ -25,6 +25,17 @@ impl Clock for SystemClock {
     }
 }
 
+/// The time since boot by the hardware's counter, which no time source steps or slews. Only the
+/// differences between its readings have a meaning.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RawClock;
+
+impl Clock for RawClock {
+    fn now(&self) -> Duration {
+        clock_gettime(ClockId::MonotonicRaw).try_into().expect("the uptime is not negative")
+    }
+}
+
 /// A clock that follows `tokio::time`, so that it advances with a paused or simulated runtime.
 #[derive(Clone, Copy, Debug)]
 pub struct TokioClock {

@@ -13,7 +13,7 @@ mod workers;
 
 pub use backoff::Backoff;
 pub use budget::{ByteBudget, BytePermit};
-pub use clock::{Clock, FlooredClock, SystemClock, TokioClock, get_thread_cpu_time};
+pub use clock::{Clock, FlooredClock, RawClock, SystemClock, TokioClock, get_thread_cpu_time};
 pub use executor::{EXECUTOR_THREAD_NAME, build_client_executor, build_executor};
 pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};

@@ -245,6 +245,7 @@ impl Cluster {
         let environment = Environment {
             socket: self.network.bind(index, self.link),
             clock: host.clock.clone(),
+            raw_clock: Arc::new(TokioClock::new(Duration::ZERO)),
             file_system: Arc::new(host.disk.clone()),
             refiner: probe.clone(),
             interceptor: Some(probe),

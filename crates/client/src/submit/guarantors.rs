@@ -78,21 +78,24 @@ impl Client {
         self.check_core(core)?;
         let parameters = self.parameters();
         let window_ms = u64::from(parameters.slot_ms) * u64::from(parameters.window_slots());
+        let exceeds_window =
+            |offset: &ClockOffset| offset.validators_ahead_ms.unsigned_abs() > window_ms;
         loop {
             let signers = self.probe_signers(core).await;
-            let offset = match signers {
+            let pair_offset = match signers {
                 Some(statuses) => find_clock_offset(statuses),
-                None => self.measure_clock_offset(core).await,
+                None => self.measure_pair_offset(core).await,
             };
-            if self.catch_up_clock(offset).await {
+            let floor_offset = self.clock.get_offset();
+            let offset = self.correct_clock(pair_offset).await;
+            if self.clock.get_offset().abs_diff(floor_offset) > MAX_CLOCK_SKEW {
                 continue;
             }
-            if let Some(offset) =
-                offset.filter(|offset| offset.validators_ahead_ms.unsigned_abs() > window_ms)
-            {
+            if let Some(offset) = offset.filter(exceeds_window) {
                 return Err(Error::Clock(offset));
             }
-            if signers.is_some() {
+            // A pair that disagrees with the other validators counts as down.
+            if signers.is_some() && pair_offset.filter(exceeds_window).is_none() {
                 return Ok(self.get_current_slot());
             }
             let past_slot = self.get_current_slot().saturating_sub(parameters.window_slots());
@@ -122,16 +125,23 @@ impl Client {
         Ok(self.get_current_slot())
     }
 
+    /// Returns the clock's offset from two thirds of the validators, if the guarantors of `core`
+    /// suggest one.
     pub(super) async fn measure_clock_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
-        let statuses = self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?;
-        let offset = find_clock_offset(statuses);
-        if self.catch_up_clock(offset).await { None } else { offset }
+        self.correct_clock(self.measure_pair_offset(core).await).await
     }
 
-    /// Returns whether the clock was advanced because the guarantors are ahead by `offset`.
-    async fn catch_up_clock(&self, offset: Option<ClockOffset>) -> bool {
-        offset.is_some_and(|offset| offset.validators_ahead_ms > 0)
-            && Box::pin(self.sync_clock()).await
+    async fn measure_pair_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
+        find_clock_offset(self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?)
+    }
+
+    /// Follows the network's time after two guarantors showed `pair_offset`, and returns the offset
+    /// that remains from two thirds of the validators.
+    async fn correct_clock(&self, pair_offset: Option<ClockOffset>) -> Option<ClockOffset> {
+        if pair_offset?.validators_ahead_ms > 0 && Box::pin(self.sync_clock()).await {
+            return None;
+        }
+        Box::pin(self.confirm_clock_offset()).await
     }
 
     /// Returns the guarantors of `core` in `slot`: the reachable ones first, among those the recently

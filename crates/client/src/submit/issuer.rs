@@ -88,7 +88,7 @@ impl Issuer<'_> {
                     if refusal.reason == Reason::AnchoredBeforeStart => {}
                 // The package was anchored before the client knew the network's time.
                 Err(SubmitError::Expired(_))
-                    if self.client.clock.get_offset() > clock_offset + MAX_CLOCK_SKEW => {}
+                    if self.client.clock.get_offset().abs_diff(clock_offset) > MAX_CLOCK_SKEW => {}
                 Err(error) => return Err(error),
             }
         }

@@ -65,7 +65,7 @@ impl Client {
             let time_ms = (self.clock.now().as_millis() as u64).saturating_add_signed(offset_ms);
             let slot = parameters.get_slot(Duration::from_millis(time_ms));
             let mut guarantee = self.look_up_package(package).await;
-            if slot >= parameters.get_expiry_slot(package.anchor_slot) {
+            if self.skip_expired_anchors(package.anchor_slot).await > package.anchor_slot {
                 let cause = observer.record_cause(Cause::RetentionEnded);
                 return Err(SubmitError::Unknown { cause, guarantee });
             }

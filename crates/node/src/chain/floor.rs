@@ -43,7 +43,7 @@ const RETRIES_PER_POLL: u32 = 7;
 
 /// Where an earlier run ended.
 pub struct SavedFloor {
-    floor: Duration,
+    pub(super) floor: Duration,
     /// How far the network's time was ahead of the wall clock.
     offset: Duration,
     /// The time up to which the signing log is pruned. Release 0.1.0 pruned it by a clock that may
@@ -131,6 +131,9 @@ pub struct FloorKeeper {
     /// What peers are told. After a start, the clock's own floor also assumes that the wall clock
     /// was not set meanwhile, which only two thirds together can confirm.
     proven_floor: Mutex<TokioClock>,
+    /// At least the floor from which a restart would resume. Waiting there equals a later restart,
+    /// and so repeats no slot.
+    resume_floor: Mutex<Duration>,
 }
 
 impl FloorKeeper {
@@ -146,7 +149,8 @@ impl FloorKeeper {
         chain
             .clock
             .set_floor(saved.floor.max(saved.pruned_time).max(assumed_floor.unwrap_or_default()));
-        let this = Arc::new(Self { chain, peers, files, proven_floor });
+        let resume_floor = Mutex::new(saved.floor);
+        let this = Arc::new(Self { chain, peers, files, proven_floor, resume_floor });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
         supervisor.spawn_service("time floor storage", this.clone().save_periodically());
         this
@@ -171,6 +175,7 @@ impl FloorKeeper {
                 sleep(BACKOFF.get_delay(retry_index, self.chain.own_key)).await;
             }
             sleep(CLOCK_CHECK_INTERVAL).await;
+            *self.resume_floor.lock() = self.get_proven_floor();
         }
     }
 
@@ -229,7 +234,9 @@ impl FloorKeeper {
             self.set_floor(time.min(self.get_proven_floor()));
             clock.set_floor(time);
         } else if let Some(time) = get_time_behind(parameters.confirmation_threshold()) {
-            // Only the assumed part of the floor is given up.
+            // Neither side may reach two thirds, so the floor stands still until the others arrive.
+            let resume_floor = *self.resume_floor.lock();
+            self.set_floor(time.max(resume_floor).min(self.get_proven_floor()));
             clock.set_floor(time.max(self.get_proven_floor()));
         }
     }
@@ -359,6 +366,7 @@ impl FloorKeeper {
     }
 
     async fn save_floor(&self, floor: Duration) {
+        *self.resume_floor.lock() = floor;
         let value = codec::encode(&[floor, self.chain.clock.get_offset()].map(to_milliseconds));
         let files = self.files.clone();
         // The store reports a failing disk, and peers supply the floor after a restart.
@@ -367,6 +375,6 @@ impl FloorKeeper {
 }
 
 /// The limit lets any two times be added, or subtracted as `i64`, whatever floor the disk held.
-fn to_milliseconds(duration: Duration) -> u64 {
+pub(super) fn to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().min(i64::MAX as u128) as u64
 }

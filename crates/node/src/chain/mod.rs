@@ -5,6 +5,7 @@
 //! | `agreement` | Records which readings of the clock peers have confirmed |
 //! | `clock` | Compares the clock with those of peers |
 //! | `floor` | Keeps the time from going back |
+//! | `retention` | Counts the running time, without which no data is deleted |
 //! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
 //! | `schedule_log` | Keeps the records on disk |
 //! | `peers` | Samples and queries connected validators |
@@ -13,6 +14,7 @@ mod agreement;
 mod clock;
 mod floor;
 mod peers;
+mod retention;
 mod schedule;
 mod schedule_log;
 
@@ -23,6 +25,7 @@ use coreguard_protocol::{
     Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
 };
 use coreguard_runtime::{Clock, FlooredClock};
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
@@ -32,6 +35,7 @@ pub use self::{
     clock::ClockChecker,
     floor::{FloorKeeper, SavedFloor},
     peers::Peers,
+    retention::RetentionClock,
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
@@ -44,6 +48,7 @@ pub struct Chain {
     pub own_key: Public,
     pub timing: Timing,
     clock: Arc<FlooredClock>,
+    retention_clock: Mutex<RetentionClock>,
     random_seed: Hash,
 }
 
@@ -60,6 +65,7 @@ impl Chain {
             agreement: ClockAgreement::new(clock.clone()),
             own_key,
             clock,
+            retention_clock: Mutex::default(),
             random_seed,
         }
     }
@@ -88,6 +94,23 @@ impl Chain {
     pub fn get_expired_anchor_end(&self) -> Slot {
         let slot = self.agreement.get_expiry_time().map(|time| self.get_earliest_slot(time));
         slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
+    }
+
+    /// Returns the anchor slot before which retention has ended both by a time that two thirds
+    /// confirm and by the running time.
+    pub fn get_deletable_anchor_end(&self) -> Slot {
+        // Nobody can confirm a time after the schedule's retention, so the local clock stands in.
+        let time = (self.agreement.get_expiry_time())
+            .or_else(|| self.is_schedule_expired().then(|| self.now()));
+        let times = time.zip(self.retention_clock.lock().get_time());
+        let slot = times.map(|(time, limit)| self.get_earliest_slot(time.min(limit)));
+        slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
+    }
+
+    /// Returns whether the local clock is past the retention of the last known record's packages.
+    fn is_schedule_expired(&self) -> bool {
+        let end_epoch = self.schedule.get_last_record().epochs().end;
+        !self.parameters().has_retained_epoch(end_epoch, self.get_current_slot())
     }
 
     /// Returns the time until `slot` starts, or zero if it has.

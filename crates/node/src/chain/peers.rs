@@ -55,7 +55,7 @@ impl Peers {
         }
         let record = chain.schedule.get_last_record();
         let end_epoch = record.epochs().end;
-        if !chain.parameters().has_retained_epoch(end_epoch, chain.get_current_slot()) {
+        if chain.is_schedule_expired() {
             return false;
         }
         let mut peers = Vec::from_iter(record.roster.validators.iter().map(Validator::to_peer));

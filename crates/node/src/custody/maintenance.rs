@@ -28,7 +28,7 @@ impl Synchronizer {
             if round % MEMORY_RELEASE_INTERVAL_SLOTS == 0 {
                 release_free_memory().await;
             }
-            let anchor_end = self.chain.get_expired_anchor_end();
+            let anchor_end = self.chain.get_deletable_anchor_end();
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
             let job = move || maintain(&store, chain.parameters(), anchor_end, is_save_due);

@@ -128,12 +128,13 @@ impl Verifier {
 
     fn admit(&self, origin: Origin, guarantee: &VerifiedGuarantee) -> Result<(), RequestError> {
         let (parameters, time) = (self.chain.parameters(), self.chain.now());
+        if origin == Origin::Admitted {
+            // The slot closes without a refused report, so the local clock must not decide this.
+            let is_deletable = guarantee.anchor_slot() < self.chain.get_deletable_anchor_end();
+            return if is_deletable { Err(Reason::Expired.into()) } else { Ok(()) };
+        }
         if guarantee.is_expired(parameters, parameters.get_slot(time)) {
             return Err(Reason::Expired.into());
-        }
-
-        if origin == Origin::Admitted {
-            return Ok(());
         }
 
         // Retention counts from the anchor, so a future anchor would be stored for too long.

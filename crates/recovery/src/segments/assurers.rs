@@ -65,7 +65,12 @@ impl Recovery {
                 fetch,
             )
         };
-        self.race_exporters(selection.root(), fetch, decode).await
+        let result = self.race_exporters(selection.root(), fetch, decode).await;
+        let newest = selection.guarantees.iter().max_by_key(|guarantee| guarantee.anchor_slot());
+        if let (Err(Error::RootUnavailable(_)), Some(newest)) = (&result, newest) {
+            self.check_retention(newest)?;
+        }
+        result
     }
 
     async fn decode_by_first_guarantees(

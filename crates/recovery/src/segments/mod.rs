@@ -218,14 +218,14 @@ impl Recovery {
         self.race_sources(data_len, from_guarantors, late, from_assurers).await
     }
 
-    /// Checks that `guarantee` is retained and has the exports at `indices`.
+    /// Checks that `guarantee` may be read and has the exports at `indices`.
     fn check_exporter(&self, guarantee: &VerifiedGuarantee, indices: &[u16]) -> Result<(), Error> {
         let export_count = guarantee.export_count();
         match indices.iter().max() {
             Some(&index) if index >= export_count => {
                 Err(Error::SegmentIndexOutOfRange { index, export_count })
             }
-            _ => self.check_retention(guarantee),
+            _ => self.check_readable(guarantee),
         }
     }
 

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
 use coreguard_network::{Endpoint, Incoming};
@@ -11,7 +11,7 @@ use coreguard_protocol::{
     messages::{ListRequest, ListResponse, NetworkTime, NodeStatus, ReportSignature, kind},
 };
 use coreguard_simulation::{Cluster, Host, HostIndex, TestPackage, get_builder_key};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::support::*;
 
@@ -432,5 +432,82 @@ fn validator_resumes_after_its_clock_was_beyond_the_last_slot() {
         cluster.wait_slots(2).await;
         certify_after_step(cluster).await;
         assert_network_slot(cluster, [0]);
+    });
+}
+
+/// Stops all but `running_count` hosts `stop_interval_slots` apart, corrects the clocks, and starts
+/// them 2 s apart. Host 8 stays down, so the floors that are ahead cannot be outvoted.
+fn check_staggered_restart(running_count: HostIndex, stop_interval_slots: Slot) {
+    run(async |cluster| {
+        step_clocks(cluster, ERROR_SLOTS).await;
+        certify_after_step(cluster).await;
+        for host in (running_count..9).rev() {
+            cluster.kill([host]);
+            cluster.wait_slots(stop_interval_slots).await;
+        }
+        cluster.set_clocks_ahead(0);
+        cluster.wait_slots(3).await;
+        for host in running_count..8 {
+            cluster.restart([host]).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        let is_signing = |cluster: &Cluster| {
+            (cluster.hosts.iter().filter_map(Host::get_status))
+                .all(|status| status.sync.first_signable_anchor.is_some())
+        };
+        assert!(cluster.wait_until(30, is_signing).await);
+        cluster.follow_host_time(0);
+        cluster.wait_slots(2).await;
+        certify_small(cluster, 0).await;
+        assert_network_slot(cluster, 0..8);
+    });
+}
+
+#[test]
+fn signing_resumes_after_staggered_starts_with_a_validator_down() {
+    check_staggered_restart(0, 0);
+    check_staggered_restart(0, 1);
+}
+
+#[test]
+fn signing_resumes_after_a_third_kept_running_through_an_outage() {
+    check_staggered_restart(3, 0);
+}
+
+#[test]
+fn client_gives_up_its_floor_after_an_outage_has_removed_the_offset() {
+    run(async |cluster| {
+        step_clocks(cluster, CLOCK_ERROR_SLOTS).await;
+        step_clocks(cluster, 0).await;
+        let client = cluster.create_client();
+        assert!(client.sync_clock().await);
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(CLOCK_ERROR_SLOTS + 2).await;
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.follow_host_time(0);
+        certify_after_step(cluster).await;
+        assert_eq!(client.wait_for_signable_slot(0).await.unwrap(), cluster.get_slot());
+    });
+}
+
+#[test]
+fn two_guarantors_with_fast_clocks_neither_blame_the_client_nor_end_retention() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(CLOCK_ERROR_SLOTS).await;
+        cluster.wait_for_rotation().await;
+        for &host in &cluster.get_guarantors(0)[..] {
+            cluster.get_host(host).set_clock_offset(YEAR_MS as i64);
+        }
+        cluster.kill([cluster.get_guarantors(0)[2]]);
+        let client = cluster.create_client();
+        let result = timeout(Duration::from_secs(3), client.wait_for_signable_slot(0)).await;
+        assert!(result.is_err(), "{result:?}");
+        let correct_clocks = async {
+            cluster.wait_slots(1).await;
+            cluster.hosts.iter().for_each(|host| host.set_clock_offset(0));
+        };
+        let submission = client.submit(&package.signed, SubmitOptions::default());
+        tokio::join!(submission, correct_clocks).0.unwrap();
     });
 }

@@ -1,8 +1,11 @@
-//! Nothing is served after retention ends.
+//! Data is kept for its whole retention whatever the clocks do, and is deleted afterwards.
 
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use coreguard_client::{Error, Source};
 use coreguard_protocol::{
-    codec,
-    messages::{SegmentsRequest, ShardRequest, kind},
+    Slot, codec,
+    messages::{GuaranteeKey, SegmentsRequest, ShardRequest, kind},
 };
 use coreguard_simulation::{ClusterConfig, FaultyPeer};
 
@@ -34,5 +37,70 @@ fn signers_serve_nothing_from_their_caches_after_retention() {
                 assert_eq!(is_served, slot < expiry_slot, "CE {kind} in slot {slot}");
             }
         }
+    });
+}
+
+const RETENTION_SLOTS: Slot = 40;
+/// A whole number of epochs.
+const JUMP_SLOTS: Slot = 2_400;
+
+fn build_config() -> ClusterConfig {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = RETENTION_SLOTS;
+    config
+}
+
+#[test]
+fn shared_clock_jump_neither_shortens_retention_nor_prevents_expiry() {
+    for is_restarted in [false, true] {
+        run_with(build_config(), async |cluster| {
+            let packages = [prepare_small(cluster, 0)];
+            let guarantee = certify(cluster, &packages[0]).await.guarantee().clone();
+            cluster.wait_slots(1).await;
+            cluster.set_clocks_ahead(JUMP_SLOTS);
+            cluster.wait_slots(3).await;
+            cluster.set_clocks_ahead(0);
+            if is_restarted {
+                cluster.wait_slots(2).await;
+                cluster.restart(cluster.list_hosts()).await;
+            }
+            cluster.wait_slots(RETENTION_SLOTS).await;
+            assert!((0..9).all(|host| cluster.has_shards(host, &packages)));
+            let client = cluster.create_client();
+            assert!(client.sync_clock().await);
+            client.fetch_bundle(&guarantee, Source::Shards).await.unwrap();
+            let root = GuaranteeKey::SegmentsRoot(guarantee.segments_root());
+            for key in [GuaranteeKey::Package(guarantee.package_hash()), root] {
+                client.fetch_segments_by_key(key, &[0]).await.unwrap();
+            }
+
+            let later = [certify_small(cluster, 0).await];
+            cluster.wait_slots(20).await;
+            assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
+            assert!((0..9).all(|host| cluster.has_shards(host, &later)));
+            let error = client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err();
+            assert!(
+                matches!(error, Error::Recovery(coreguard_recovery::Error::Expired { .. })),
+                "{error}"
+            );
+            cluster.wait_slots(RETENTION_SLOTS).await;
+            assert!((0..9).all(|host| !cluster.has_shards(host, &later)));
+        });
+    }
+}
+
+#[test]
+fn read_by_root_prefers_a_package_that_outlasts_it() {
+    run_with(build_config(), async |cluster| {
+        let (work, client) = (build_work(cluster, 100), cluster.create_client());
+        let mut guarantees = Vec::new();
+        for _ in 0..2 {
+            let package = cluster.prepare(0, work.clone());
+            guarantees.push(certify(cluster, &package).await.guarantee().clone());
+            cluster.wait_slots(25).await;
+        }
+        let key = GuaranteeKey::SegmentsRoot(guarantees[0].segments_root());
+        let found = client.find_guarantee(key).await.unwrap();
+        assert_eq!(found.package_hash(), guarantees[1].package_hash());
     });
 }

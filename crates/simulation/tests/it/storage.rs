@@ -141,12 +141,15 @@ fn data_expires_at_the_end_of_retention_and_not_before() {
         check_readable(cluster, &packages).await;
         cluster.wait_for_slot(expiry_slot).await;
         assert_eq!(count_records(cluster), [1; 6]);
-        let error = client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err();
-        assert!(
-            matches!(error, Error::Recovery(coreguard_recovery::Error::Expired { .. })),
-            "{error}"
-        );
+        let assert_expired = |error: Error| {
+            assert!(
+                matches!(error, Error::Recovery(coreguard_recovery::Error::Expired { .. })),
+                "{error}"
+            )
+        };
+        assert_expired(client.collect_receipt(&guarantee).await.unwrap_err());
         assert!(cluster.wait_until(3, |cluster| count_records(cluster) == [0; 6]).await);
+        assert_expired(client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err());
         cluster.wait_slots(20).await;
         assert_eq!(count_records(cluster), [0; 6]);
     });

@@ -186,6 +186,7 @@ fn build_environment(
     let environment = Environment {
         socket: link.map_or(socket, |link| link),
         clock: Arc::new(FaultyClock(faults.clone())),
+        raw_clock: Arc::new(coreguard_runtime::RawClock),
         file_system: Arc::new(FaultyDisk {
             inner: file_system,
             faults: faults.clone(),
