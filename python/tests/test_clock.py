@@ -9,8 +9,9 @@ from types import SimpleNamespace
 import pytest
 from harness import Deployment, assert_idle_until, start_devnet
 
-from coreguard import Client, Cursor, Journal, Receipt, UnavailableError
+from coreguard import Client, Cursor, Journal, OutcomeUnknownError, Receipt, UnavailableError
 from coreguard.codec import encode_int
+from coreguard.network import get_monotonic_ms, get_time_ms
 
 
 def set_clock_behind(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -84,3 +85,38 @@ async def test_listing_beyond_the_known_schedule_needs_every_validator(
             devnet.kill_validators([0])
             with pytest.raises(UnavailableError, match="no known schedule record"):
                 await client.list_packages(0)
+
+
+async def test_fast_clock_journals_no_future_anchor(
+    devnet: Deployment, client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 60 * 10**9)
+    with Journal(tmp_path / "journal") as journal:
+        with monkeypatch.context() as patch:
+            patch.setattr("coreguard.network.time", clock)
+            with pytest.raises(UnavailableError, match="local clock"):
+                await client.submit_resumable(devnet.key, 0, b"fast", journal, timeout_secs=10)
+        assert not journal.entries
+        await client.submit_resumable(devnet.key, 0, b"fast", journal)
+
+
+async def test_floor_that_the_network_has_lost_is_given_up(
+    devnet: Deployment, client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    parameters = devnet.network.parameters
+    monkeypatch.setattr("coreguard.network._floor_offsets_ms", {})
+    parameters.set_floor_offset(get_time_ms() + 60_000 - get_monotonic_ms())
+    with Journal(tmp_path / "journal") as journal:
+        receipt = await client.submit_resumable(devnet.key, 0, b"floor", journal, timeout_secs=20)
+    assert receipt.report.anchor_slot <= parameters.get_slot(get_time_ms())
+
+
+async def test_resubmission_after_retention_names_its_end() -> None:
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6, retention_slots=24) as devnet:
+        async with Client(devnet.network) as client:
+            parameters, package = devnet.network.parameters, devnet.build_package(0, b"old")
+            anchor_slot = (await client.submit_package(package)).report.anchor_slot
+            slot_count = parameters.get_retention_end_slot(anchor_slot) + 1 - anchor_slot
+            await asyncio.sleep(slot_count * parameters.slot_ms / 1000)
+            with pytest.raises(OutcomeUnknownError, match="its retention ended"):
+                await client.submit_package(package, timeout_secs=20)

@@ -9,7 +9,10 @@ use coreguard_protocol::{
     Package, Refusal, SEGMENT_LEN, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
     messages::GuaranteeKey,
 };
-use coreguard_recovery::{FetchOptions, SegmentSelection, Source};
+use coreguard_recovery::{
+    Error::{RootUnavailable, Unavailable},
+    FetchOptions, SegmentSelection, Source,
+};
 use coreguard_refine::Program;
 use coreguard_runtime::{Pool, run_blocking};
 
@@ -31,9 +34,13 @@ impl Client {
         let newest = guarantees.into_iter().max_by_key(VerifiedGuarantee::anchor_slot);
         let newest = newest.expect("there is at least one");
         match key {
-            GuaranteeKey::SegmentsRoot(root) if is_repeated && !self.is_expired(&newest) => {
+            GuaranteeKey::SegmentsRoot(root) if is_repeated => {
                 let options = self.prepare_read([&newest], Source::Any).await?;
-                Ok(self.recovery.find_exporter(root, options).await?)
+                let exporter = self.recovery.find_exporter(root, options).await;
+                if let Err(RootUnavailable(_)) = exporter {
+                    self.recovery.check_retention(&newest)?;
+                }
+                Ok(exporter?)
             }
             _ => Ok(newest),
         }
@@ -58,12 +65,21 @@ impl Client {
         loop {
             let epoch = self.fetch_latest_epoch().await?;
             let is_current = epoch.index() == self.get_current_epoch_index();
-            let found = self.recovery.find_guarantees(keys, TrafficClass::Reads).await?;
-            let is_retained = |guarantee: &VerifiedGuarantee| !self.is_expired(guarantee);
+            let found = self.recovery.find_guarantees(keys, TrafficClass::Reads).await;
+            // Some validators keep a guarantee after the others have deleted their shards.
+            if matches!(found, Err(Unavailable { .. }))
+                && !std::mem::replace(&mut has_checked_clock, true)
+                && self.skip_expired_anchors(0).await > 0
+            {
+                continue;
+            }
+            let found = found?;
+            let is_retained =
+                |guarantee: &VerifiedGuarantee| !self.recovery.may_be_expired(guarantee);
             let newest = found.iter().filter_map(|guarantees| {
                 guarantees.iter().max_by_key(|guarantee| guarantee.anchor_slot())
             });
-            // A lookup does not authenticate a guarantee that seems to have expired.
+            // By a clock that is ahead, a lookup skips former holders of retained packages.
             if let Some(oldest) = newest.min_by_key(|guarantee| guarantee.anchor_slot())
                 && !is_retained(oldest)
                 && !std::mem::replace(&mut has_checked_clock, true)

@@ -15,7 +15,8 @@ impl Recovery {
         options: FetchOptions,
         mut visit: impl FnMut(VerifiedGuarantee) -> ControlFlow<B>,
     ) -> Result<ControlFlow<B>, Error> {
-        let mut survey = Survey::new(self, GuaranteeKey::SegmentsRoot(root), Fetch::start(options));
+        let mut survey =
+            Survey::new(self, GuaranteeKey::SegmentsRoot(root), 0, Fetch::start(options));
         while let Some(page) = survey.fetch_next_page().await? {
             let flow = page.into_iter().try_for_each(|(guarantee, _)| visit(guarantee));
             if flow.is_break() {

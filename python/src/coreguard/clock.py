@@ -4,12 +4,12 @@ Slots never repeat, so the network stays ahead of a time source that was once ah
 """
 
 from collections.abc import Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from .codec import decode_exact
-from .errors import Reason, RefusedError, UnavailableError
-from .lookup import fetch_confirmed_validators, request_node_status
-from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms
+from .errors import ClockError, Reason, RefusedError, UnavailableError
+from .lookup import NodeStatus, fetch_confirmed_validators, request_node_status
+from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms, get_time_ms
 from .peers import Peers
 from .transport import Connection
 
@@ -59,6 +59,47 @@ async def fetch_confirmed_slot(peers: Peers) -> int:
                     await sync_clock(peers)
                 return min(slot, parameters.get_current_slot())
     raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
+
+
+async def check_retention(peers: Peers, anchor_slot: int) -> None:
+    """Raises `UnavailableError` if the floors prove that `anchor_slot`'s retention has ended."""
+    parameters, confirmed_slot = peers.network.parameters, 0
+    end_slot = parameters.get_retention_end_slot(anchor_slot)
+    if parameters.get_current_slot() >= end_slot:
+        with suppress(UnavailableError):
+            confirmed_slot = await fetch_confirmed_slot(peers)
+    if confirmed_slot >= end_slot:
+        raise UnavailableError(f"its retention ended at slot {end_slot}")
+
+
+def get_lead_ms(peers: Peers, status: NodeStatus) -> int:
+    """Returns how far the client's time, with its floor, is ahead of the time of `status`."""
+    floor_lead_ms = peers.network.parameters.get_network_time_ms() - get_time_ms()
+    return status.clock_offset_ms + max(floor_lead_ms, 0)
+
+
+async def confirm_clock_error(peers: Peers) -> ClockError | None:
+    """Lowers the client's floor if two thirds of the validators are behind it, and returns the
+    error that two thirds still show. Fewer may share a wrong clock."""
+    parameters, validators = peers.network.parameters, await peers.fetch_current_validators()
+    required_count = len(validators) - parameters.max_faulty_count
+    statuses_by_sign: dict[int, list[NodeStatus]] = {-1: [], 0: [], 1: []}
+    async with aclosing(peers.poll_pooled(validators, request_node_status)) as statuses:
+        async for status in statuses:
+            lead_ms = get_lead_ms(peers, status)
+            sign = (lead_ms > MAX_CLOCK_SKEW_MS) - (lead_ms < -MAX_CLOCK_SKEW_MS)
+            statuses_by_sign[sign].append(status)
+            if len(statuses_by_sign[0]) > parameters.max_faulty_count:
+                return None
+            if len(statuses_by_sign[sign]) == required_count:
+                break
+        else:
+            return None
+    nearest = min(statuses_by_sign[sign], key=lambda each: sign * each.clock_offset_ms)
+    if sign > 0:
+        parameters.set_floor_offset(get_time_ms() - nearest.clock_offset_ms - get_monotonic_ms())
+    lead_ms = get_lead_ms(peers, nearest)
+    return ClockError(lead_ms) if abs(lead_ms) > MAX_CLOCK_SKEW_MS else None
 
 
 async def _is_roster_confirmed(peers: Peers, validators: Sequence[Validator]) -> bool:

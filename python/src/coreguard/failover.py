@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
 
-from .clock import sync_clock
+from .clock import confirm_clock_error, get_lead_ms, sync_clock
 from .codec import Reader, decode_exact
 from .errors import (
     ClockError,
@@ -160,39 +160,47 @@ class Failover:
         if not self._is_clock_checked:
             statuses = await _poll_statuses(self._peers, validators[:3], lambda _: True)
             self._is_clock_checked = len(statuses) >= 2
-            error = _find_clock_error(statuses)
-            if error and not await _catch_up_clock(self._peers, statuses):
+            if error := await _correct_clock(self._peers, statuses):
                 self.record_error(error)
 
 
 async def wait_for_signable_slot(peers: Peers, core: int, deadline: float) -> int:
     """Returns the current slot once two guarantors of `core` accept it as an anchor slot."""
-    get_current_slot = peers.network.parameters.get_current_slot
+    parameters = peers.network.parameters
+    get_current_slot = parameters.get_current_slot
+    window_ms = len(parameters.get_signing_window(0)) * parameters.slot_ms
 
     def is_signing(status: NodeStatus) -> bool:
         anchor_slot = status.first_signable_anchor
-        return anchor_slot is not None and anchor_slot <= get_current_slot()
+        is_time_near = abs(get_lead_ms(peers, status)) <= window_ms
+        return is_time_near and anchor_slot is not None and anchor_slot <= get_current_slot()
 
-    statuses: list[NodeStatus] = []
+    error: ClockError | None = None
     with suppress(TimeoutError):
         async with asyncio.timeout_at(deadline):
             while True:
                 statuses = await _poll_statuses(
                     peers, await peers.fetch_guarantors(core), is_signing
                 )
-                if await _catch_up_clock(peers, statuses):
-                    continue
+                error = await _correct_clock(peers, statuses)
+                if error and abs(error.offset_ms) > window_ms:
+                    break
                 if sum(map(is_signing, statuses)) >= 2:
                     return get_current_slot()
                 await asyncio.sleep(_MIN_RETRY_SECS)
-    cause = _find_clock_error(statuses) or f"fewer than two guarantors of core {core} are signing"
+    cause = error or f"fewer than two guarantors of core {core} are signing"
     raise UnavailableError(f"no new package was sent: {cause}")
 
 
-async def _catch_up_clock(peers: Peers, statuses: Sequence[NodeStatus]) -> bool:
-    """Returns whether the network's time was advanced because one of `statuses` is ahead of it."""
-    latest_ms = peers.network.parameters.get_network_time_ms() + MAX_CLOCK_SKEW_MS
-    return any(status.time_ms > latest_ms for status in statuses) and await sync_clock(peers)
+async def _correct_clock(peers: Peers, statuses: Sequence[NodeStatus]) -> ClockError | None:
+    """Follows the network's time if `statuses` differ from the client's, and returns the error
+    that two thirds of the validators then show."""
+    leads_ms = [get_lead_ms(peers, status) for status in statuses]
+    if min(leads_ms, default=0) < -MAX_CLOCK_SKEW_MS and await sync_clock(peers):
+        return None
+    if sum(abs(lead_ms) > MAX_CLOCK_SKEW_MS for lead_ms in leads_ms) < 2:
+        return None
+    return await confirm_clock_error(peers)
 
 
 async def _poll_statuses(
@@ -206,11 +214,6 @@ async def _poll_statuses(
             if sum(map(is_sufficient, statuses)) == 2:
                 break
     return statuses
-
-
-def _find_clock_error(statuses: Sequence[NodeStatus]) -> ClockError | None:
-    offsets_ms = [s.clock_offset_ms for s in statuses if abs(s.clock_offset_ms) > MAX_CLOCK_SKEW_MS]
-    return ClockError(min(offsets_ms, key=abs)) if len(offsets_ms) >= 2 else None
 
 
 def _get_specificity(error: CoreguardError) -> int:

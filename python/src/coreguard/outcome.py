@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import aclosing, suppress
 
+from .clock import check_retention
 from .codec import encode_int
 from .errors import ExpiredError, OutcomeUnknownError, Reason, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback
@@ -72,6 +73,7 @@ class _Resolver:
                 failover.record_guarantee(guarantee)
                 break
             await self._check_exclusion()
+            await self._check_retention()
             self._check_absence()
             await self._sleep_one_slot()
         guarantee = failover.guarantee
@@ -81,6 +83,7 @@ class _Resolver:
                 return await collect_receipt(self._peers, guarantee)
             except UnavailableError as error:
                 failover.record_error(error)
+            await self._check_retention()
             await self._check_exclusion()
             # `guarantee` came from one validator, and another report may be the certified one.
             guarantee = await self._search_guarantee() or guarantee
@@ -147,15 +150,18 @@ class _Resolver:
             if closed.end_slot > slot:
                 raise ExpiredError(self._package_hash, self._failover.cause)
 
+    async def _check_retention(self) -> None:
+        """Raises `OutcomeUnknownError` once validators need not know the package any more."""
+        try:
+            await check_retention(self._peers, self._header.anchor_slot)
+        except UnavailableError as cause:
+            raise OutcomeUnknownError(self._package_hash, cause) from cause
+
     def _check_absence(self) -> None:
         """Raises the outcome of a package without a guarantee, unless waiting can change it."""
         failover, slot = self._failover, self._parameters.get_current_slot()
-        retention_end_slot = self._parameters.get_retention_end_slot(self._header.anchor_slot)
         if slot < self._window.stop and failover.count_refusals(Reason.STALE_ANCHOR) < 2:
             raise failover.build_unknown_error()
-        if slot >= retention_end_slot:
-            cause = UnavailableError(f"its retention ended at slot {retention_end_slot}")
-            raise OutcomeUnknownError(self._package_hash, cause)
         failover.cause = failover.cause or UnavailableError(
             f"its signing window ended at slot {self._window.stop}, and a quorum must exclude it "
             f"from slot {self._settled_slot} on"

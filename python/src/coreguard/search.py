@@ -48,7 +48,12 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
                     raise UnavailableError(f"package 0x{package_hash.hex()} is unknown")
                 if len(guarantees) > 1 or is_confirmed():
                     break
-    if is_confirmed():
+    # By a wrong clock, or after a jump of the network's time, an older package is still stored.
+    anchor_slot = min((each.report.anchor_slot for each in guarantees.values()), default=first_slot)
+    is_sole_report = is_confirmed()
+    if anchor_slot < first_slot:
+        holders = await peers.fetch_holders(anchor_slot)
+    if is_sole_report:
         [guarantee] = guarantees.values()
         with suppress(InvalidDataError):
             if guarantee.report.matches_package(await fetch_header(peers, holders, guarantee)):

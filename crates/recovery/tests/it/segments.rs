@@ -184,9 +184,18 @@ async fn invalid_and_expired_selections_are_refused_without_a_request() {
         package: first.guarantee.package_hash(),
         expiry_slot: RETENTION_SLOTS + 12,
     };
+    let validator = cluster.create_validator_recovery(0);
+    assert_eq!(
+        validator.fetch_segments(&[first.select([0])], FROM_ANY).await.unwrap_err(),
+        expired
+    );
+    assert_eq!(validator.fetch_bundle(&first.guarantee, FROM_ANY).await, Err(expired.clone()));
+    assert_eq!(client.get_stats().request_count + validator.get_stats().request_count, 0);
+    // A client reports the expiry only after its read has failed.
+    client.fetch_bundle(&first.guarantee, FROM_ANY).await.unwrap();
+    cluster.disconnect(&[0, 1, 2, 3, 4, 5]);
     assert_eq!(get_error(&[first.select([0])]).await, expired);
     assert_eq!(client.fetch_bundle(&first.guarantee, FROM_ANY).await, Err(expired));
-    assert_eq!(client.get_stats().request_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -104,3 +104,19 @@ fn read_by_root_prefers_a_package_that_outlasts_it() {
         assert_eq!(found.package_hash(), guarantees[1].package_hash());
     });
 }
+
+#[test]
+fn fast_client_clock_hides_nothing_while_a_third_is_down() {
+    run_with(build_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        cluster.kill(0..3);
+        cluster.set_clocks_ahead(2 * RETENTION_SLOTS);
+        cluster.hosts.iter().for_each(|host| host.set_clock_offset(0));
+        cluster.follow_host_time(3);
+        let client = cluster.create_client();
+        client.fetch_segments_by_key(GuaranteeKey::Package(package.hash()), &[0]).await.unwrap();
+        let result = client.find_first_retained_anchor(0).await;
+        assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
+    });
+}
