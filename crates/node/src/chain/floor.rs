@@ -110,6 +110,16 @@ impl Poll {
         let index = parameters.confirmation_threshold() - 1;
         *values.select_nth_unstable_by_key(index, |&value| Reverse(value)).1
     }
+
+    /// Returns the latest time whose anchor an earlier run can have signed. Its clock was at most one
+    /// skew ahead of the peers' floors, which a slow reply bounds only by `max_lead_ms`.
+    fn get_max_signed_time(&self, parameters: &Parameters) -> Duration {
+        let select_lead =
+            |get_ms| Duration::from_millis(self.select_reached(parameters, get_ms).max(0) as u64);
+        let min_lead = select_lead(|reading| reading.min_lead_ms);
+        let max_lead = select_lead(|reading| reading.max_lead_ms);
+        self.start_time + max_lead.max(min_lead + MAX_CLOCK_SKEW) + MAX_CLOCK_SKEW
+    }
 }
 
 /// What a [`Poll`] can justify.
@@ -281,10 +291,7 @@ impl FloorKeeper {
                 chain.agreement.confirm_expiry_time(poll.clock);
             }
             Step::ConfirmFloor => {
-                // No earlier run can have signed a later anchor. Its clock was at most one skew ahead
-                // of the peers' floors, and the second skew covers the time that their replies took.
-                let time = poll.start_time + Duration::from_millis(get_lead_ms().max(0) as u64);
-                let last_signed_slot = parameters.get_slot(time + 2 * MAX_CLOCK_SKEW);
+                let last_signed_slot = parameters.get_slot(poll.get_max_signed_time(parameters));
                 chain.agreement.confirm_floor(last_signed_slot.saturating_add(1));
             }
         }
@@ -377,4 +384,35 @@ impl FloorKeeper {
 /// The limit lets any two times be added, or subtracted as `i64`, whatever floor the disk held.
 pub(super) fn to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().min(i64::MAX as u128) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use coreguard_protocol::development::get_seed;
+
+    use super::*;
+
+    #[test]
+    fn slow_replies_do_not_hide_that_the_floors_are_ahead() {
+        let (parameters, start_time) =
+            (Parameters::new(6, Duration::ZERO), Duration::from_secs(100));
+        // The floors are 2 s ahead, and each reply took 2 s to arrive.
+        let reading = Reading {
+            time_order: Ordering::Equal,
+            time_lag: Duration::ZERO,
+            is_floor_equal: true,
+            min_lead_ms: 0,
+            max_lead_ms: 2_000,
+        };
+        let keys = (0..4).map(|index| get_seed(index).derive_signing_key().public());
+        let readings = keys.map(|key| (key, reading)).collect();
+        let poll = Poll {
+            start_time,
+            clock: TokioClock::new(start_time),
+            readings,
+            is_roster_current: true,
+        };
+        let network_time = start_time + Duration::from_secs(2);
+        assert_eq!(poll.get_max_signed_time(&parameters), network_time + MAX_CLOCK_SKEW);
+    }
 }
