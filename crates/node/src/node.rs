@@ -154,7 +154,7 @@ impl Node {
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
-        let counter = chain.clone().count_running_time(retention_clock, raw_clock, files.clone());
+        let counter = chain.clone().count_running_time(retention_clock, raw_clock);
         supervisor.spawn_service("running time", counter);
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule =

@@ -6,11 +6,9 @@
 use std::time::Duration;
 
 use coreguard_protocol::{
-    Package, Reason, Refusal, Slot, VerifiedGuarantee, VerifiedReceipt, Votes,
-    messages::{GuaranteeKey, ListPosition, SealScope},
+    Package, Reason, Refusal, Slot, VerifiedGuarantee, VerifiedReceipt, messages::GuaranteeKey,
 };
 use coreguard_refine::BuilderAuthorizer;
-use coreguard_request::seals::{SealTally, SlotVotes};
 use coreguard_runtime::Clock;
 use tokio::time::sleep;
 
@@ -125,30 +123,13 @@ impl Client {
     }
 
     async fn search_seals(&self, package: &SignedPackage) -> Result<Finding, Error> {
-        let (parameters, anchor_slot) = (self.parameters(), package.anchor_slot);
         // `package.core` is only where this upload went. Every receipt has the authorizer's.
         let authorizer = Package::decode(&package.encoded)
             .ok()
             .and_then(|package| BuilderAuthorizer::parse(package.contents()).ok());
-        let cores = authorizer.map(|authorizer| authorizer.core).into_iter().collect();
-        let scope = SealScope { anchor_slots: anchor_slot..anchor_slot.saturating_add(1), cores };
-        // Validators close a slot at different times, so most tries can end after a few answers.
-        let is_conclusive = |tally: &SealTally| {
-            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
-            let is_known = |votes: &Votes| votes.is_exclusion_known(parameters);
-            is_known(&unlisted)
-                && (!unlisted.is_excluded_by_quorum(parameters) || listed.values().all(is_known))
-        };
-        let min_count = parameters.confirmation_threshold();
-        let SlotVotes { unlisted, mut listed, .. } =
-            self.fetch_seals(scope, min_count, is_conclusive).await?.count_votes(anchor_slot);
-        // A list has only report hashes, so each one that remains must prove to be another package's.
-        listed.retain(|_, votes| !votes.is_excluded_by_quorum(parameters));
-        let positions = listed.keys().map(|&report_hash| ListPosition { anchor_slot, report_hash });
-        let guarantees = self.find_listed(positions.collect()).await?;
-        let is_excluded = unlisted.is_excluded_by_quorum(parameters)
-            && guarantees.len() == listed.len()
-            && guarantees.iter().all(|guarantee| guarantee.package_hash() != package.hash());
+        let core = authorizer.map(|authorizer| authorizer.core);
+        let (is_excluded, guarantees) =
+            self.read_exclusion(package.hash(), package.anchor_slot, core).await?;
         Ok(match guarantees.into_iter().find(|found| package.matches_report(found.report())) {
             Some(guarantee) => Finding::Listed(guarantee),
             None if is_excluded => Finding::Excluded,

@@ -4,17 +4,15 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{Parameters, codec};
-use coreguard_runtime::{Clock, Pool, run_blocking};
+use coreguard_runtime::Clock;
 use coreguard_store::StateFiles;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Chain, SavedFloor, floor::to_milliseconds};
 use crate::timing::CLOCK_CHECK_INTERVAL;
 
 /// The running time, and the running time and confirmed time of each mark, in milliseconds.
 const RETENTION_STATE: &str = "running-time";
-/// Running time that a crash loses only delays deletion.
-const SAVE_INTERVAL_SLOTS: u32 = 4;
 /// A longer tick may be a jump of the clocksource, which moves the raw clock too.
 const MAX_TICK_SLOTS: u32 = 2;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
@@ -92,8 +90,8 @@ impl RetentionClock {
         }
     }
 
-    /// Notes the present `confirmed_time`, and returns whether that added a mark.
-    fn record_time(&mut self, parameters: &Parameters, confirmed_time: Duration) -> bool {
+    /// Notes the present `confirmed_time`.
+    fn record_time(&mut self, parameters: &Parameters, confirmed_time: Duration) {
         let running_time = self.running_time;
         let get_time = |mark: &Mark| mark.extrapolate_time(running_time);
         let (slot_duration, last_time) =
@@ -102,7 +100,7 @@ impl RetentionClock {
             time < confirmed_time + slot_duration
                 && confirmed_time < time + slot_duration * MIN_MARK_GAIN_SLOTS
         }) {
-            return false;
+            return;
         }
         self.marks.retain(|mark| get_time(mark) < confirmed_time);
         if self.marks.len() >= MAX_MARK_COUNT {
@@ -114,42 +112,39 @@ impl RetentionClock {
             self.marks.remove(index.expect("MAX_MARK_COUNT exceeds 1"));
         }
         self.marks.push(Mark { running_time, confirmed_time });
-        true
     }
 }
 
 impl Chain {
-    /// Advances the retention clock from `saved` by `raw_clock`, and saves it in `files`.
+    /// Advances the retention clock from `saved` by `raw_clock`.
     pub async fn count_running_time(
         self: Arc<Self>,
         saved: RetentionClock,
         raw_clock: Arc<dyn Clock>,
-        files: Arc<StateFiles>,
     ) {
         *self.retention_clock.lock() = saved;
         let (parameters, slot_duration) = (self.parameters(), self.parameters().slot_duration());
-        let (mut last_reading, mut save_time) = (raw_clock.now(), Instant::now());
+        let mut last_reading = raw_clock.now();
         loop {
             sleep(CLOCK_CHECK_INTERVAL.min(slot_duration)).await;
             let reading = raw_clock.now();
             let elapsed = reading.saturating_sub(std::mem::replace(&mut last_reading, reading));
             let confirmed_time = self.agreement.get_expiry_time();
-            let value = {
-                let mut clock = self.retention_clock.lock();
-                clock.add_tick(parameters, elapsed);
-                let is_marked =
-                    confirmed_time.is_some_and(|time| clock.record_time(parameters, time));
-                if clock.marks.is_empty() || !is_marked && Instant::now() < save_time {
-                    continue;
-                }
-                clock.encode()
-            };
-            save_time = Instant::now() + slot_duration * SAVE_INTERVAL_SLOTS;
-            let files = files.clone();
-            // The store reports a failing disk. Counting continues, or a full disk would never empty.
-            let _ = run_blocking(Pool::Short, move || files.append_state(RETENTION_STATE, &value))
-                .await;
+            let mut clock = self.retention_clock.lock();
+            clock.add_tick(parameters, elapsed);
+            if let Some(time) = confirmed_time {
+                clock.record_time(parameters, time);
+            }
         }
+    }
+
+    /// It blocks on the disk. Counting does not depend on it, or a full disk would never empty.
+    pub fn save_running_time(&self, files: &StateFiles) -> Result<(), coreguard_store::Error> {
+        let value = {
+            let clock = self.retention_clock.lock();
+            clock.get_time().map(|_| clock.encode())
+        };
+        value.map_or(Ok(()), |value| files.append_state(RETENTION_STATE, &value))
     }
 }
 
@@ -174,10 +169,9 @@ mod tests {
             let (raw_slots, confirmed_slots) = get_steps(tick);
             time += parameters.slot_duration().mul_f64(confirmed_slots);
             clock.add_tick(&parameters, parameters.slot_duration().mul_f64(raw_slots));
-            if clock.record_time(&parameters, time) {
-                assert!(clock.marks.len() <= MAX_MARK_COUNT);
-                clock = RetentionClock::decode(&clock.encode()).unwrap();
-            }
+            clock.record_time(&parameters, time);
+            assert!(clock.marks.len() <= MAX_MARK_COUNT);
+            clock = RetentionClock::decode(&clock.encode()).unwrap();
             packages.push_back((tick, parameters.get_slot(time)));
             let slot = parameters.get_slot(clock.get_time().unwrap().min(time));
             while packages[0].1 < parameters.get_oldest_retained_anchor(slot) {

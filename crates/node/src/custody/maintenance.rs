@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{Parameters, Slot};
+use coreguard_protocol::Slot;
 use coreguard_runtime::{Pool, release_free_memory, run_blocking};
 use coreguard_store::Store;
 use rand::Rng;
 use tokio::time::sleep;
 
 use super::Synchronizer;
+use crate::chain::Chain;
 
 /// Reads 10.7 TB, a full retention window at full load, in about 15 days.
 const MAX_SCRUB_BYTES_PER_SECOND: f64 = 8e6;
@@ -31,7 +32,7 @@ impl Synchronizer {
             let anchor_end = self.chain.get_deletable_anchor_end();
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
-            let job = move || maintain(&store, chain.parameters(), anchor_end, is_save_due);
+            let job = move || maintain(&store, &chain, anchor_end, is_save_due);
             run_blocking(Pool::Background, job).await;
             // This starts the repair of any damage. An error is logged, and the next round retries.
             let _ = self.refresh_inventory().await;
@@ -39,12 +40,14 @@ impl Synchronizer {
     }
 }
 
-fn maintain(store: &Store, parameters: &Parameters, expired_anchor_end: Slot, is_save_due: bool) {
-    let max_scrub_bytes = parameters.slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
+fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due: bool) {
+    let max_scrub_bytes =
+        chain.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
     let scrub_bytes =
         (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
     let mut results = vec![
         store.expire(expired_anchor_end),
+        chain.save_running_time(store.files()),
         store.maintain(),
         store.scrub(scrub_bytes as usize).map(drop),
     ];

@@ -102,6 +102,18 @@ fn read_by_root_prefers_a_package_that_outlasts_it() {
         let key = GuaranteeKey::SegmentsRoot(guarantees[0].segments_root());
         let found = client.find_guarantee(key).await.unwrap();
         assert_eq!(found.package_hash(), guarantees[1].package_hash());
+
+        // Both of these are still stored when the second expires.
+        let (work, mut expiry_slot, mut key) = (build_work(cluster, 100), 0, key);
+        for core in 0..2 {
+            let package = cluster.prepare(core, work.clone());
+            key = GuaranteeKey::SegmentsRoot(
+                certify(cluster, &package).await.guarantee().segments_root(),
+            );
+            expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+        }
+        cluster.wait_for_slot(expiry_slot).await;
+        client.fetch_segments_by_key(key, &[0]).await.unwrap();
     });
 }
 
@@ -118,5 +130,19 @@ fn fast_client_clock_hides_nothing_while_a_third_is_down() {
         client.fetch_segments_by_key(GuaranteeKey::Package(package.hash()), &[0]).await.unwrap();
         let result = client.find_first_retained_anchor(0).await;
         assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn validator_that_starts_after_the_retention_of_the_schedule_deletes_by_its_running_time() {
+    run_with(ClusterConfig { epoch_count: 2, ..build_config() }, async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(2).await;
+        cluster.kill([0]);
+        cluster.wait_slots(3 * RETENTION_SLOTS).await;
+        cluster.restart([0]).await;
+        cluster.wait_slots(RETENTION_SLOTS).await;
+        assert!(cluster.has_shards(0, &packages));
+        assert!(cluster.wait_until(20, |cluster| !cluster.has_shards(0, &packages)).await);
     });
 }

@@ -1,0 +1,13 @@
+Status: open
+
+# A rollback of all machines allows a second report
+
+An independent tester of the known issues found it, with `known/snapshot_rollback_signs_twice`. All disks and clocks went back 20 s, and honest guarantors signed another report for a package that imports by hash.
+
+**Cause.** The signing log and the floor go back together, and the mapping of an import by hash comes from the history.
+
+**Argument.** The restored machines equal the earlier ones bit for bit, so any rule that refuses to sign after the rollback also refuses before it. Only a report that depends on the package alone avoids this, and the package format has no field for the expected mapping. Importing by segments root has that property.
+
+A related lead, which was not reproduced: pauses with stopped clocks that add up to two thirds of the validators make the others give up their floors. That is a rollback of two thirds of the clocks. The signing logs survive it, so a second report also needs a lost disk.
+
+**Test.** The script.
