@@ -90,7 +90,7 @@ async def test_listing_beyond_the_known_schedule_needs_every_validator(
 async def test_fast_clock_journals_no_future_anchor(
     devnet: Deployment, client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 60 * 10**9)
+    clock = SimpleNamespace(time_ns=lambda: time.time_ns() + 3600 * 10**9)
     with Journal(tmp_path / "journal") as journal:
         with monkeypatch.context() as patch:
             patch.setattr("coreguard.network.time", clock)
@@ -105,7 +105,7 @@ async def test_floor_that_the_network_has_lost_is_given_up(
 ) -> None:
     parameters = devnet.network.parameters
     monkeypatch.setattr("coreguard.network._floor_offsets_ms", {})
-    parameters.set_floor_offset(get_time_ms() + 60_000 - get_monotonic_ms())
+    parameters.set_floor_offset(get_time_ms() + 3_600_000 - get_monotonic_ms())
     with Journal(tmp_path / "journal") as journal:
         receipt = await client.submit_resumable(devnet.key, 0, b"floor", journal, timeout_secs=20)
     assert receipt.report.anchor_slot <= parameters.get_slot(get_time_ms())
