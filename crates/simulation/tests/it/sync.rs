@@ -12,7 +12,7 @@ use std::{
 use coreguard_client::{Error, PackageBuilder};
 
 use coreguard_protocol::{
-    ChainView, Reason, Receipt, Slot, VerifiedReceipt, codec,
+    Reason, Receipt, Slot, VerifiedReceipt, codec,
     messages::{GuaranteeKey, GuaranteeLookup, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
@@ -22,7 +22,7 @@ use crate::support::*;
 
 fn verify_offline(cluster: &Cluster, receipt: &VerifiedReceipt) {
     let parsed = Receipt::from_bytes(&receipt.to_receipt().to_bytes()).expect("it parses");
-    parsed.verify(cluster.schedule.network()).expect("it verifies with network.json alone");
+    parsed.verify_with_schedule(&cluster.schedule).expect("it verifies with the records");
 }
 
 #[test]
