@@ -1,0 +1,33 @@
+"""After an outage, one of six honest validators runs for 7 s without its data volume.
+
+Once all six are up with their disks, a resumed `submit` must end in a receipt or `Expired`.
+With --control, the outage is the same and the volume stays attached.
+"""
+
+from harness import IS_CONTROL, create_split_report, run_script
+
+
+def run_scenario(cluster):
+    cluster.start(slot_ms=500)
+    path, _ = create_split_report(cluster, is_disk_detached=not IS_CONTROL)
+    first_slot = cluster.get_slot()
+    for _ in range(3):
+        result = cluster.submit_file(path, "--timeout-secs", 30)
+        print(f"submit: exit {result.status} {result.last_error}")
+        if result.status == 0:
+            return False, "the resumed submit returned a receipt"
+    cluster.submit_file(cluster.create_file(1000)).fields
+    status = cluster.get_status()
+    print(
+        {
+            name: status[name]
+            for name in ("live_count", "syncing_validators", "incomplete_validators")
+        }
+    )
+    return (
+        True,
+        f"no final answer after {cluster.get_slot() - first_slot:.0f} slots on a healthy network",
+    )
+
+
+run_script(run_scenario)
