@@ -17,6 +17,16 @@ use crate::{Cluster, HostIndex, TestPackage, Violation};
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 const BLOCK_LEN: u64 = 4_096;
 
+/// Returns whether a file other than `path` has a readable copy of the directory's header. The store
+/// refuses a directory without one.
+fn has_other_header(disk: &MemoryFileSystem, path: &Path) -> bool {
+    disk.list_files().iter().filter(|(other, _)| other != path).any(|(other, _)| {
+        let mut magic = [0; 16];
+        let read = disk.open(other, false).and_then(|file| file.read_at(&mut magic, 0));
+        read.is_ok() && magic == *b"coreguard-store\n"
+    })
+}
+
 impl Cluster {
     /// Kills host `index`, drops or tears its unsynced writes, and checks its assurances.
     pub fn cut_power(&mut self, index: HostIndex) {
@@ -75,6 +85,9 @@ impl Cluster {
                 (path, self.rng.random_range(0..len))
             }
         };
+        if offset < BLOCK_LEN && !has_other_header(&disk, &path) {
+            return PathBuf::new();
+        }
         tracing::info!(index, ?path, offset, "making a block unreadable");
         disk.make_block_unreadable(&path, offset);
         self.hosts[usize::from(index)].has_unreadable_block = true;

@@ -27,6 +27,9 @@ pub enum Error {
     /// The directory was created for another validator key.
     #[error("data directory belongs to validator 0x{}, not 0x{}", encode(found), encode(expected))]
     WrongValidator { found: [u8; 32], expected: [u8; 32] },
+    /// A section has another network, validator key or format version than its directory.
+    #[error("section {path} comes from another data directory; move it back. That {cause}")]
+    ForeignSection { path: PathBuf, cause: Box<Error> },
     /// A state or identity file failed its checksum.
     #[error("file {path} is damaged")]
     DamagedFile { path: PathBuf },

@@ -80,13 +80,16 @@ impl Header {
         Ok(None)
     }
 
-    /// Checks that `directory` belongs to `expected`, or claims it if it is new.
-    pub fn load_or_create(directory: &Directory, expected: Identity) -> Result<Self, Error> {
-        let header = Self::load(directory)?.unwrap_or_else(|| Self {
-            identity: expected,
-            salt: Salt(directory.file_system.generate_salt()),
-        });
-        let found = header.identity;
+    /// Returns the salt of the section `file`, which must have this header's owner, or `None` if its
+    /// own header is damaged or unreadable.
+    pub fn read_section_salt(&self, file: &NamedFile) -> Result<Option<Salt>, Error> {
+        let Some(header) = Self::read(file)? else { return Ok(None) };
+        header.check_owner(self.identity)?;
+        Ok(Some(header.salt))
+    }
+
+    fn check_owner(&self, expected: Identity) -> Result<(), Error> {
+        let found = self.identity;
         if found.network_id != expected.network_id {
             let (found, expected) = (found.network_id, expected.network_id);
             return Err(Error::WrongNetwork { found, expected });
@@ -95,6 +98,16 @@ impl Header {
             let (found, expected) = (found.validator_key, expected.validator_key);
             return Err(Error::WrongValidator { found, expected });
         }
+        Ok(())
+    }
+
+    /// Checks that `directory` belongs to `expected`, or claims it if it is new.
+    pub fn load_or_create(directory: &Directory, expected: Identity) -> Result<Self, Error> {
+        let header = Self::load(directory)?.unwrap_or_else(|| Self {
+            identity: expected,
+            salt: Salt(directory.file_system.generate_salt()),
+        });
+        header.check_owner(expected)?;
         let encoded = header.encode();
         if !directory.read_file(IDENTITY_FILE).is_ok_and(|data| data.as_deref() == Some(&encoded)) {
             directory.replace_file(IDENTITY_FILE, &encoded)?;

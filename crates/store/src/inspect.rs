@@ -11,7 +11,7 @@ use crate::frame::Salt;
 use crate::identity::Header;
 use crate::record::BlockReader;
 use crate::sections::{Location, Sections, get_section_name};
-use crate::{Entry, Error, FileSystem, MemoryFileSystem};
+use crate::{Entry, Error, FileSystem, Identity, MemoryFileSystem};
 
 /// Where one stored shard is.
 #[derive(Clone, Debug)]
@@ -32,7 +32,7 @@ pub fn locate_shards(
 ) -> Result<Vec<ShardLocation>, Error> {
     let directory = Directory::new(file_system, directory.to_owned());
     let Some(header) = Header::load(&directory)? else { return Ok(Vec::new()) };
-    let sections = Sections::open(directory, header.salt)?;
+    let sections = Sections::open(directory, header)?;
     let mut locations = Vec::new();
     for section in sections.list_range(&(Location(0)..Location::MAX)) {
         let path = sections.directory.get_path(&get_section_name(section));
@@ -65,14 +65,18 @@ pub fn parse_untrusted_record(data: &[u8]) -> Result<usize, Error> {
     let directory = Directory::new(Arc::new(MemoryFileSystem::new(0)), "/".into());
     let file = directory.replace_file(&get_section_name(0), &content)?;
     let mut record_count = 0;
-    Sections::open(directory, salt)?.scan(Location(0)..Location::MAX, |record| {
-        let reader = BlockReader::new(&file, salt, &record);
-        reader.read_shard();
-        if let Some(last) = record.get_segment_count().checked_sub(1) {
-            reader.read_segment_shards(&[last as u16, 0]);
-        }
-        record_count += 1;
-        Ok(())
-    })?;
+    let identity = Identity { network_id: [0; 32], validator_key: [0; 32] };
+    Sections::open(directory, Header { identity, salt })?.scan(
+        Location(0)..Location::MAX,
+        |record| {
+            let reader = BlockReader::new(&file, salt, &record);
+            reader.read_shard();
+            if let Some(last) = record.get_segment_count().checked_sub(1) {
+                reader.read_segment_shards(&[last as u16, 0]);
+            }
+            record_count += 1;
+            Ok(())
+        },
+    )?;
     Ok(record_count)
 }

@@ -19,6 +19,7 @@ mod index;
 mod inspect;
 mod log;
 mod record;
+mod section_files;
 mod sections;
 mod signing;
 mod state_files;
@@ -29,7 +30,7 @@ pub use directory::LockWatcher;
 pub use error::{Error, SigningError};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{Fault, FaultKind, MemoryFileSystem};
-pub use file_system::{File, FileLock, FileSystem, OsFileSystem};
+pub use file_system::{File, FileId, FileLock, FileSystem, OsFileSystem};
 pub use identity::Identity;
 #[cfg(feature = "fault-injection")]
 pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};

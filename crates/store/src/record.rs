@@ -20,7 +20,7 @@ pub const NO_SHARD: u16 = u16::MAX;
 const SEGMENT_BLOCK_LEN: usize = 1024;
 /// Prefetching this many unused blocks costs less than another request to the disk.
 const MAX_PREFETCHED_GAP: usize = 64;
-const CHECKSUM_LEN: usize = 4;
+pub const CHECKSUM_LEN: usize = 4;
 const FIXED_FIELDS_LEN: usize = 4 * 32 + 4 + 2 + 2 + 1 + 4 * 4;
 const MAX_RECORD_LEN: usize = frame::MAX_BODY_LEN;
 /// Enough for most heads, so that one read returns them.
@@ -186,13 +186,23 @@ impl StoredRecord {
 
     /// Reads the head at `location`, or returns `None` if there is no intact one.
     pub(crate) fn read_head(
-        Sections { directory, salt, .. }: &Sections,
+        sections: &Sections,
         file: &NamedFile,
         location: Location,
     ) -> Result<Option<Self>, Error> {
-        let mut data = directory.salvage_range(file, location.get_offset(), HEAD_READ_LEN)?;
+        let read = |offset, len| sections.directory.salvage_range(file, offset, len);
+        Self::read_head_with(read, sections.get_salt(location), location)
+    }
+
+    /// As [`Self::read_head`]. `read` takes an offset and a length.
+    pub(crate) fn read_head_with(
+        read: impl Fn(u64, usize) -> Result<Bytes, Error>,
+        salt: Salt,
+        location: Location,
+    ) -> Result<Option<Self>, Error> {
+        let mut data = read(location.get_offset(), HEAD_READ_LEN)?;
         if let Some(len) = salt.peek_frame_len(&data).filter(|&len| len > data.len()) {
-            data = directory.salvage_range(file, location.get_offset(), len)?;
+            data = read(location.get_offset(), len)?;
         }
         Ok(salt.decode_frame(&data, location.0).and_then(|body| Self::decode_head(body, location)))
     }

@@ -1,14 +1,18 @@
 //! The section files: which exist, what they hold, and how to scan them without an index.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 use crate::directory::{Directory, NamedFile, SECTIONS};
 use crate::frame::Salt;
-use crate::{Error, StoredRecord};
+use crate::identity::{HEADER_LEN, Header};
+use crate::section_files::{SectionFiles, examine_sections};
+use crate::{Error, Position, StoredRecord};
 
 const MAX_OPEN_FILES: usize = 32;
 const MARKER_SEARCH_LEN: usize = 64 << 10;
@@ -63,6 +67,12 @@ pub struct Sections {
     pub salt: Salt,
     /// An index entry whose section is absent from this table has expired.
     pub table: RwLock<SectionTable>,
+    /// The sections that existed at start-up.
+    pub initial_files: SectionFiles,
+    /// The records that were indexed although their file ends before they do.
+    pub truncated_records: Mutex<Vec<(Location, Position)>>,
+    /// The sections in which a read error may have hidden a record from a scan.
+    partly_scanned: Mutex<BTreeSet<u32>>,
     /// Least recently used first.
     open_files: Mutex<VecDeque<(u32, Arc<NamedFile>)>>,
 }
@@ -73,11 +83,43 @@ pub fn get_section_name(section: u32) -> String {
 
 impl Sections {
     /// Lists the sections. Their totals start at zero.
-    pub fn open(directory: Directory, salt: Salt) -> Result<Self, Error> {
-        let names = directory.list(SECTIONS)?;
-        let numbers = names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok());
-        let table = RwLock::new(numbers.map(|number| (number, SectionTotals::default())).collect());
-        Ok(Self { directory, salt, table, open_files: Mutex::default() })
+    pub fn open(directory: Directory, header: Header) -> Result<Self, Error> {
+        let initial_files = examine_sections(&directory, header)?;
+        let table = initial_files.keys().map(|&number| (number, SectionTotals::default()));
+        Ok(Self {
+            directory,
+            salt: header.salt,
+            table: RwLock::new(table.collect()),
+            initial_files,
+            truncated_records: Mutex::default(),
+            partly_scanned: Mutex::default(),
+            open_files: Mutex::default(),
+        })
+    }
+
+    /// Returns the salt of the record at `location`.
+    pub fn get_salt(&self, location: Location) -> Salt {
+        self.initial_files.get(&location.get_section()).map_or(self.salt, |file| file.salt)
+    }
+
+    /// Returns false if `section` was too short at start-up for a record that ends at `offset`.
+    pub fn reaches_offset(&self, section: u32, offset: u64) -> bool {
+        self.initial_files.get(&section).is_none_or(|file| file.reaches_offset(offset))
+    }
+
+    /// Returns whether `section` had anything but readable zeros from `offset` on at start-up.
+    pub fn has_content_from(&self, section: u32, offset: u64) -> bool {
+        self.initial_files.get(&section).is_some_and(|file| file.content_len > offset)
+    }
+
+    pub fn is_partly_scanned(&self, section: u32) -> bool {
+        self.partly_scanned.lock().contains(&section)
+    }
+
+    /// Returns whether `section` may hold intact records that `totals` omits.
+    pub fn has_unknown_content(&self, section: u32, totals: &SectionTotals) -> bool {
+        self.is_partly_scanned(section)
+            || totals.record_count == 0 && self.has_content_from(section, HEADER_LEN as u64)
     }
 
     pub fn is_retained(&self, location: Location) -> bool {
@@ -131,31 +173,49 @@ impl Sections {
             let file = self.get_file(section)?;
             let end = range.end.min(Location::new(section, file.get_len()?));
             let mut location = range.start.max(Location::new(section, 0));
+            let (salt, has_read_failed) = (self.get_salt(location), Cell::new(false));
+            let read = |offset, len| {
+                file.read(offset, len).or_else(|_| {
+                    has_read_failed.set(true);
+                    self.directory.salvage_range(&file, offset, len)
+                })
+            };
             while location < end {
-                let next_offset = match StoredRecord::read_head(self, &file, location)? {
+                has_read_failed.set(false);
+                let next_offset = match StoredRecord::read_head_with(read, salt, location)? {
                     Some(record) => {
                         let record_end = record.get_blocks_range().end;
                         visit(record)?;
                         record_end
                     }
-                    None => self.find_next_marker(&file, location.get_offset() + 1)?,
+                    None => {
+                        let offset = find_next_marker(read, salt, location.get_offset() + 1)?;
+                        if has_read_failed.get() && offset > HEADER_LEN as u64 {
+                            self.partly_scanned.lock().insert(section);
+                        }
+                        offset
+                    }
                 };
                 location = Location::new(section, next_offset);
             }
         }
         Ok(())
     }
+}
 
-    /// Returns the offset of the first frame marker from `offset` on, or `u64::MAX`.
-    fn find_next_marker(&self, file: &NamedFile, mut offset: u64) -> Result<u64, Error> {
-        loop {
-            let data = self.directory.salvage_range(file, offset, MARKER_SEARCH_LEN)?;
-            match self.salt.find_marker(&data) {
-                Some(index) => return Ok(offset + index as u64),
-                None if data.len() < MARKER_SEARCH_LEN => return Ok(u64::MAX),
-                // The reads overlap, because a marker may straddle them.
-                None => offset += (MARKER_SEARCH_LEN - size_of::<Salt>()) as u64,
-            }
+/// Returns the offset of the first frame marker from `offset` on, or `u64::MAX`.
+fn find_next_marker(
+    read: impl Fn(u64, usize) -> Result<Bytes, Error>,
+    salt: Salt,
+    mut offset: u64,
+) -> Result<u64, Error> {
+    loop {
+        let data = read(offset, MARKER_SEARCH_LEN)?;
+        match salt.find_marker(&data) {
+            Some(index) => return Ok(offset + index as u64),
+            None if data.len() < MARKER_SEARCH_LEN => return Ok(u64::MAX),
+            // The reads overlap, because a marker may straddle them.
+            None => offset += (MARKER_SEARCH_LEN - size_of::<Salt>()) as u64,
         }
     }
 }

@@ -44,8 +44,9 @@ impl Synchronizer {
                 let _ = timeout_at(due_time, progress.wait_for_demand()).await;
             }
             while !self.retry(|| self.close_slots(unsure_cursor, copy_cursor)).await {}
-            // After an error, these two continue at the next interval.
+            // After an error, these continue at the next interval.
             let _ = self.revisit_unsure(unsure_cursor).await;
+            let _ = self.sweep_unchecked(interval).await;
             sweep_cursor = self.sweep(sweep_cursor).await.unwrap_or(sweep_cursor);
             due_time = Instant::now() + interval.mul_f64(rng.random_range(0.5..1.5));
             sleep(self.get_min_round_interval()).await;
@@ -107,7 +108,8 @@ impl Synchronizer {
 
     /// Reports the closed slots as settled, once their missing shards are counted.
     pub(super) async fn publish_progress(&self) {
-        let closed_end = self.get_first_open_anchor();
+        let unswept_start = self.custody.seals.get_closure().unswept_start;
+        let closed_end = unswept_start.unwrap_or_else(|| self.get_first_open_anchor());
         self.wait_for_inventory().await;
         self.custody.progress.set_settled_end(closed_end);
     }
@@ -125,6 +127,20 @@ impl Synchronizer {
     /// Sweeps closed slots from `cursor` on, and returns the next cursor, which survives a restart.
     async fn sweep(&self, cursor: Slot) -> Result<Slot, RequestError> {
         let closed_end = self.custody.seals.get_closure().closed_end;
+        let end = self.sweep_step(cursor).await?;
+        let next_cursor = if end < closed_end { end } else { 0 };
+        if next_cursor != cursor {
+            let files = self.custody.catalog.store.files().clone();
+            let save = move || files.write_state(SWEEP_STATE, &codec::encode(&next_cursor));
+            // A failure only makes the next start repeat some slots.
+            let _ = run_blocking(Pool::Background, save).await;
+        }
+        Ok(next_cursor)
+    }
+
+    /// Compares one step of closed slots from `cursor` on with peers, and returns its end.
+    pub(super) async fn sweep_step(&self, cursor: Slot) -> Result<Slot, RequestError> {
+        let closed_end = self.custody.seals.get_closure().closed_end;
         let start = cursor.max(self.chain.get_expired_anchor_end());
         let step_slots =
             CORE_SLOTS_PER_SWEEP_STEP / Slot::from(self.chain.parameters().core_count());
@@ -134,14 +150,7 @@ impl Synchronizer {
         if !anchors.is_empty() && self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
             self.run_round(anchors).await?;
         }
-        let next_cursor = if end < closed_end { end } else { 0 };
-        if next_cursor != cursor {
-            let files = self.custody.catalog.store.files().clone();
-            let save = move || files.write_state(SWEEP_STATE, &codec::encode(&next_cursor));
-            // A failure only makes the next start repeat some slots.
-            let _ = run_blocking(Pool::Background, save).await;
-        }
-        Ok(next_cursor)
+        Ok(end.max(start))
     }
 
     /// Repeats `attempt` with backoff until it succeeds.

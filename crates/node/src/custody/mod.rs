@@ -6,6 +6,7 @@
 //! | `verifier` | Checks what ingest stores, and applies the `quota` |
 //! | `catalog` | Looks records up, and `record` defines what they hold |
 //! | `seals` | States what is held of each anchor slot, and how far that is final, with a cache of `digests` |
+//! | `checkpoint` | Reopens those slots if the store has lost entries |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
@@ -15,6 +16,7 @@ mod admission;
 mod adoption;
 mod cache;
 mod catalog;
+mod checkpoint;
 mod digests;
 mod handover;
 mod history;
@@ -75,8 +77,9 @@ impl DataDirectory {
     ) -> Result<Self, coreguard_store::Error> {
         let store = Arc::new(Store::open(file_system, config)?);
         let (files, signing_log) = (store.files().clone(), store.signing_log().clone());
-        let closure = Closure::load(&files);
-        let progress = SyncProgress::load(&files, closure.closed_end);
+        let closure = Closure::recover(&store)?;
+        let progress =
+            SyncProgress::load(&files, closure.unswept_start.unwrap_or(closure.closed_end));
         Ok(Self { progress, closure, files, signing_log, store })
     }
 }
@@ -119,6 +122,7 @@ impl Custody {
             load,
         });
         supervisor.spawn_service("cache expiry", this.clone().expire_cache());
+        supervisor.spawn_service("data directory", this.clone().watch_directory());
         this
     }
 

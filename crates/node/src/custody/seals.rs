@@ -15,7 +15,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Reason, Slot, VerifiedGuarantee, codec,
+    Reason, Slot, VerifiedGuarantee,
     messages::{
         GuaranteeKey, ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
         compute_slot_digests,
@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{chain::Chain, request::RequestError};
 
-const CLOSURE_STATE: &str = "closed-slots";
+pub(super) const CLOSURE_STATE: &str = "closed-slots";
 /// Earlier releases saved how far they had compared their history. Those slots count as closed.
 const SETTLED_END_STATE: &str = "settled-end";
 /// Further reports stay held.
@@ -46,13 +46,17 @@ pub struct Closure {
     pub unsure: BTreeSet<ListPosition>,
     /// The reports that are stored but not listed. Ingest refuses their shards.
     pub withdrawn: BTreeSet<ListPosition>,
+    /// The first closed slot that may have lost reports unnoticed, and has not been swept since.
+    pub unswept_start: Option<Slot>,
 }
 
 impl Closure {
     /// Without a saved closure, no slot is closed, as on an empty disk.
     pub fn load(files: &StateFiles) -> Self {
         match load_state(files, CLOSURE_STATE) {
-            Some((closed_end, unsure, withdrawn)) => Self { closed_end, unsure, withdrawn },
+            Some((closed_end, unsure, withdrawn)) => {
+                Self { closed_end, unsure, withdrawn, unswept_start: None }
+            }
             None => {
                 let closed_end = load_state(files, SETTLED_END_STATE).unwrap_or(0);
                 Self { closed_end, ..Self::default() }
@@ -369,8 +373,7 @@ impl Seals {
     pub(super) fn publish(&self, closure: Closure) -> Result<(), RequestError> {
         let old_closure = self.get_closure();
         if closure != *old_closure {
-            let value = codec::encode(&(closure.closed_end, &closure.unsure, &closure.withdrawn));
-            self.catalog.store.files().write_state(CLOSURE_STATE, &value)?;
+            closure.save(&self.catalog.store)?;
             let changes = (closure.unsure.symmetric_difference(&old_closure.unsure))
                 .chain(closure.withdrawn.symmetric_difference(&old_closure.withdrawn));
             let mut state = self.state.lock();

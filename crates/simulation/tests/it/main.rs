@@ -31,6 +31,7 @@ mod random;
 mod rebinding;
 mod repeated_keys;
 mod replaced_validators;
+mod restores;
 mod retention;
 mod retired_rosters;
 mod schedule;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{File, FileLock, FileSystem};
+use super::{File, FileId, FileLock, FileSystem};
 
 /// The unit that a power loss keeps or drops atomically.
 const SECTOR_LEN: usize = 512;
@@ -289,6 +289,11 @@ impl FileSystem for MemoryFileSystem {
         disk.begin_operation(FaultKind::SyncError)?;
         disk.unsynced.remove(directory);
         Ok(())
+    }
+
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        // Every path that is not a file is an implicit directory.
+        Ok((0, self.0.lock().files.get(path).map_or(0, |inode| Arc::as_ptr(inode).addr() as u64)))
     }
 
     fn lock(&self, path: &Path) -> io::Result<FileLock> {

@@ -4,6 +4,7 @@
 mod memory;
 mod monitored;
 mod os;
+mod pinned;
 
 use std::any::Any;
 use std::io;
@@ -15,6 +16,10 @@ use std::sync::Arc;
 pub use memory::{Fault, FaultKind, MemoryFileSystem};
 pub(crate) use monitored::{Monitored, WriteFailures};
 pub use os::OsFileSystem;
+pub(crate) use pinned::PinnedPaths;
+
+/// A device number and an inode number.
+pub type FileId = (u64, u64);
 
 /// Holds a lock until it is dropped.
 pub type FileLock = Box<dyn Any + Send + Sync>;
@@ -39,6 +44,9 @@ pub trait FileSystem: Send + Sync {
 
     /// Makes the entries of `directory` durable.
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+
+    /// Identifies the file or directory that `path` resolves to.
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId>;
 
     /// Takes an exclusive lock on `path`, or fails with [`io::ErrorKind::WouldBlock`].
     fn lock(&self, path: &Path) -> io::Result<FileLock>;

@@ -1,12 +1,13 @@
-//! Counts the writes that the disk refuses, whichever part of the store made them.
+//! Counts the writes that the disk refuses, whichever part of the store made them, and
+//! applies [`PinnedPaths`] to them.
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::{File, FileLock, FileSystem};
+use super::{File, FileId, FileLock, FileSystem, PinnedPaths};
 
 /// The failed writes to one data directory.
 #[derive(Default)]
@@ -48,41 +49,65 @@ impl WriteFailures {
     }
 }
 
-/// A [`FileSystem`] or a [`File`] that adds to `failures`.
-pub struct Monitored<T: ?Sized> {
-    pub inner: Arc<T>,
+/// A [`FileSystem`] that adds to `failures`, and checks `paths`.
+pub struct Monitored {
+    pub inner: Arc<dyn FileSystem>,
     pub failures: Arc<WriteFailures>,
+    pub paths: Arc<PinnedPaths>,
 }
 
-impl FileSystem for Monitored<dyn FileSystem> {
+struct MonitoredFile {
+    inner: Arc<dyn File>,
+    failures: Arc<WriteFailures>,
+    paths: Arc<PinnedPaths>,
+    path: PathBuf,
+    id: FileId,
+}
+
+impl FileSystem for Monitored {
     fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
-        let result = self.inner.open(path, create);
+        let result = self.paths.check_layout().and_then(|()| self.inner.open(path, create));
         let inner = if create { self.failures.record(result) } else { result }?;
-        Ok(Arc::new(Monitored { inner, failures: self.failures.clone() }))
+        let (failures, paths) = (self.failures.clone(), self.paths.clone());
+        let id = paths.pin_file(path)?;
+        Ok(Arc::new(MonitoredFile { inner, failures, paths, path: path.to_owned(), id }))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.failures.record(self.paths.check_layout())?;
+        self.paths.unpin_file(from);
+        self.paths.unpin_file(to);
         self.failures.record(self.inner.rename(from, to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        self.paths.check_layout()?;
+        self.paths.unpin_file(path);
         self.inner.remove(path)
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        self.paths.check_layout()?;
         self.inner.list(directory)
     }
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
-        self.failures.record(self.inner.create_directory(directory))
+        self.failures.record(self.inner.create_directory(directory))?;
+        self.paths.pin_layout(directory)
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         self.failures.record(self.inner.sync_directory(directory))
     }
 
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        self.inner.get_file_id(path)
+    }
+
     fn lock(&self, path: &Path) -> io::Result<FileLock> {
-        self.inner.lock(path)
+        let lock = self.inner.lock(path)?;
+        self.paths.pin_layout(path)?;
+        Ok(lock)
     }
 
     fn generate_salt(&self) -> u64 {
@@ -90,7 +115,7 @@ impl FileSystem for Monitored<dyn FileSystem> {
     }
 }
 
-impl File for Monitored<dyn File> {
+impl File for MonitoredFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.inner.read_at(buffer, offset)
     }
@@ -116,7 +141,8 @@ impl File for Monitored<dyn File> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.failures.record(self.inner.sync())
+        self.failures
+            .record(self.inner.sync().and_then(|()| self.paths.check_file(&self.path, self.id)))
     }
 
     fn prefetch_range(&self, range: Range<u64>) {

@@ -1,11 +1,11 @@
 //! The operating system's file system.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
-use super::{File, FileLock, FileSystem};
+use super::{File, FileId, FileLock, FileSystem};
 
 /// The [`FileSystem`] of a real node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,6 +86,10 @@ impl FileSystem for OsFileSystem {
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         fs::File::open(directory)?.sync_all()
+    }
+
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
     }
 
     fn lock(&self, path: &Path) -> io::Result<FileLock> {

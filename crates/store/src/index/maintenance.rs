@@ -15,6 +15,7 @@ use super::memtable::Memtable;
 use super::run::{Run, get_run_name, parse_run_name};
 use super::{Index, State};
 use crate::directory::INDEX;
+use crate::section_files::save_salts;
 use crate::sections::{Location, Sections};
 use crate::{Error, Tuning};
 
@@ -23,14 +24,16 @@ const MERGE_RATIO: u64 = 3;
 /// At this multiple of the flush threshold, an append flushes instead of waiting for `maintain`.
 const BACKLOG_FACTOR: usize = 4;
 
-/// Returns the indices of the oldest runs that are due for a merge.
+/// Returns the indices of the oldest runs that are due for a merge. A provisional run stays small,
+/// because each start rebuilds it.
 fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Range<usize>> {
     let get_size = |run: &Run| run.footer.record_count.max(1);
     (0..runs.len()).find_map(|start| {
-        let totals = runs[start..].iter().scan(0, |total, run| {
-            *total += get_size(run);
-            (*total <= max_run_records).then_some(*total)
-        });
+        let totals =
+            runs[start..].iter().take_while(|run| !run.is_provisional).scan(0, |total, run| {
+                *total += get_size(run);
+                (*total <= max_run_records).then_some(*total)
+            });
         let (last, total) = totals.enumerate().last()?;
         (total >= (MERGE_RATIO + 1) * get_size(&runs[start])).then_some(start..start + last + 1)
     })
@@ -57,10 +60,12 @@ impl Index {
         Ok(index)
     }
 
-    /// Opens the usable runs in order, and removes every other file of the index directory.
+    /// Opens the usable runs in order, and removes the other runs and their temporary files.
     fn load_runs(&self) -> Result<Vec<Run>, Error> {
         let directory = &self.sections.directory;
-        let files = directory.list(INDEX)?.into_iter().map(|name| (parse_run_name(&name), name));
+        let mut names = directory.list(INDEX)?;
+        names.retain(|name| parse_run_name(name.trim_end_matches('~')).is_some());
+        let files = names.into_iter().map(|name| (parse_run_name(&name), name));
         let widest_first = files.sorted_by_key(|(range, _)| {
             range.as_ref().map(|range| (range.start, Reverse(range.end)))
         });
@@ -72,15 +77,14 @@ impl Index {
                 Some(range) => Run::open(directory.open(&name)?, self.sections.salt, range).ok(),
                 None => None,
             };
-            // A section that was absent when the run was written has no rows in it.
-            let is_complete = |run: &Run| {
-                let sections = self.sections.list_range(&run.range);
-                sections.iter().all(|section| run.footer.sections.contains_key(section))
-            };
-            match run.filter(is_complete) {
+            match run.filter(|run| run.matches_sections(&self.sections)) {
                 Some(run) => runs.push(run),
                 None => directory.remove(&name)?,
             }
+        }
+        if self.sections.initial_files.values().any(|file| file.is_replaced) {
+            directory.sync(INDEX)?;
+            save_salts(directory, self.sections.salt, &self.sections.initial_files)?;
         }
         Ok(runs)
     }
@@ -112,6 +116,11 @@ impl Index {
                 }
             }
             memtable.insert(self.sections.salt, &record);
+            let (section, end) = (record.location.get_section(), record.get_blocks_range().end);
+            if record.shard_index().is_some() && !self.sections.reaches_offset(section, end) {
+                let position = (record.entry.anchor_slot, record.entry.report_hash);
+                self.sections.truncated_records.lock().push((record.location, position));
+            }
             Ok(())
         })?;
         Ok((runs, memtable))

@@ -14,12 +14,16 @@ use super::table::{PageFile, PageWriter, Table, merge_rows};
 use crate::Error;
 use crate::directory::{INDEX, NamedFile};
 use crate::frame::{self, Salt, compute_checksum};
+use crate::identity::HEADER_LEN;
 use crate::sections::{Location, SectionTable, SectionTotals, Sections};
 
 pub struct Run {
     pub range: Range<Location>,
     pub footer: Footer,
     pub file_len: u64,
+    /// Whether it covers a partly scanned section. The footer on disk omits such a section, so the
+    /// next start scans the range again.
+    pub is_provisional: bool,
     pub keys: Table<KEY_ROW_LEN>,
     pub slots: Table<SLOT_ROW_LEN>,
     pages: Arc<PageFile>,
@@ -88,7 +92,19 @@ impl Run {
         let pages = Arc::new(PageFile::new(file, seed));
         let keys = Table::open(pages.clone(), 0, footer.key_count)?;
         let slots = Table::open(pages.clone(), keys.end_page, footer.record_count)?;
-        Ok(Self { range, footer, file_len, keys, slots, pages })
+        Ok(Self { range, footer, file_len, is_provisional: false, keys, slots, pages })
+    }
+
+    /// Returns whether the run describes the section files that exist. One may have been absent when
+    /// the run was written, or have been replaced by an older copy since.
+    pub fn matches_sections(&self, sections: &Sections) -> bool {
+        sections.list_range(&self.range).into_iter().all(|section| {
+            let Some(totals) = self.footer.sections.get(&section) else { return false };
+            let start = self.range.start.max(Location::new(section, HEADER_LEN as u64));
+            let end_offset = start.get_offset() + u64::from(totals.byte_count);
+            !sections.initial_files.get(&section).is_some_and(|file| file.is_replaced)
+                && (totals.record_count == 0 || sections.reaches_offset(section, end_offset))
+        })
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -125,6 +141,8 @@ impl Run {
             retained.entry(section).and_modify(|existing| existing.add(totals));
         }
         let seed = compute_seed(sections.salt, &range);
+        let mut scanned = retained.clone();
+        scanned.retain(|&section, _| !sections.is_partly_scanned(section));
         let (file, ()) = sections.directory.replace_file_with(&get_run_name(&range), |file| {
             let is_retained = |location: Location| retained.contains_key(&location.get_section());
             let (mut min_slot, mut max_slot) = (u32::MAX, 0);
@@ -139,12 +157,15 @@ impl Run {
                 }
             }))?;
             let anchor_slots = min_slot..=max_slot;
-            let footer = Footer { key_count, record_count, anchor_slots, sections: retained };
+            let footer = Footer { key_count, record_count, anchor_slots, sections: scanned };
             let mut encoded = Vec::new();
             sections.salt.encode_frame(&mut encoded, seed, |body| footer.encode(body));
             encoded.put_u64(encoded.len() as u64);
             writer.finish(&encoded)
         })?;
-        Self::open(file, sections.salt, range)
+        let mut run = Self::open(file, sections.salt, range)?;
+        run.is_provisional = run.footer.sections.len() < retained.len();
+        run.footer.sections = retained;
+        Ok(run)
     }
 }

@@ -2,6 +2,7 @@
 
 mod damage;
 mod listing;
+mod loss;
 mod read;
 mod recent_heads;
 mod recovery;
@@ -9,20 +10,20 @@ mod scrub;
 mod write;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 
-use self::damage::DamageSet;
+use self::damage::{Damage, DamageSet};
 use self::recent_heads::RecentHeads;
 use self::scrub::ScrubState;
 use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};
-use crate::file_system::{Monitored, WriteFailures};
+use crate::file_system::{Monitored, PinnedPaths, WriteFailures};
 use crate::identity::Header;
 use crate::index::Index;
-use crate::sections::Sections;
+use crate::sections::{SectionTotals, Sections};
 use crate::{Error, FileSystem, SigningLog, StateFiles, Stats, StoreConfig, Tuning};
 
 /// A section spans this fraction of the retention window, and outlives its oldest record by as much.
@@ -44,6 +45,9 @@ pub struct Store {
     damage: Mutex<DamageSet>,
     scrub_state: Mutex<ScrubState>,
     write_failures: Arc<WriteFailures>,
+    pinned_paths: Arc<PinnedPaths>,
+    /// Exceeds the anchor of every record that an earlier process wrote.
+    initial_anchor_limit: OnceLock<u32>,
     /// Expired sections whose files still exist.
     pending_removals: Mutex<BTreeSet<u32>>,
     files: Arc<StateFiles>,
@@ -63,11 +67,15 @@ impl Store {
         tuning: Tuning,
     ) -> Result<Self, Error> {
         let write_failures = Arc::<WriteFailures>::default();
-        let file_system =
-            Arc::new(Monitored { inner: file_system, failures: write_failures.clone() });
+        let pinned_paths = Arc::new(PinnedPaths::new(file_system.clone()));
+        let file_system = Arc::new(Monitored {
+            inner: file_system,
+            failures: write_failures.clone(),
+            paths: pinned_paths.clone(),
+        });
         let directory = Directory::new(file_system, config.directory).create_and_lock()?;
         let header = Header::load_or_create(&directory, config.identity)?;
-        let sections = Arc::new(Sections::open(directory.clone(), header.salt)?);
+        let sections = Arc::new(Sections::open(directory.clone(), header)?);
         let mut index = Index::open(sections.clone(), tuning)?;
         let last_batch = recovery::find_last_batch(&sections, index.get_end())?;
         index.replay(last_batch)?;
@@ -85,6 +93,8 @@ impl Store {
             damage: Mutex::default(),
             scrub_state: Mutex::default(),
             write_failures,
+            pinned_paths,
+            initial_anchor_limit: OnceLock::new(),
             pending_removals: Mutex::default(),
             files: Arc::new(StateFiles::new(directory.clone(), header.salt)),
             signing_log: Arc::new(SigningLog::open(directory, header.salt)?),
@@ -94,12 +104,19 @@ impl Store {
         let _ = store.finish_recovery(&mut store.writer.lock());
         // After an error, the scrub starts a new cycle and finds the damage again.
         let _ = store.load_scrub_state();
+        for (location, position) in store.sections.truncated_records.lock().drain(..) {
+            let rows = store.index.get_rows(position).unwrap_or_default();
+            if read::select_current(&rows).any(|row| row.location == location) {
+                store.damage.lock().insert(location, position, Damage::Shard);
+            }
+        }
         Ok(store)
     }
 
     /// Does the index work that is due, and probes a failing disk. Call it about once per slot,
     /// off the critical path: it usually returns at once, but a large merge takes seconds.
     pub fn maintain(&self) -> Result<(), Error> {
+        let paths = self.check_paths();
         let recovery = match self.writer.try_lock() {
             Some(mut writer) => self.finish_recovery(&mut writer),
             None => Ok(()),
@@ -108,7 +125,7 @@ impl Store {
         if self.is_unreadable.load(Ordering::Relaxed) {
             self.check_device()?;
         }
-        self.index.maintain().and(recovery).and(probe)
+        self.index.maintain().and(paths).and(recovery).and(probe)
     }
 
     /// Returns whether every acknowledged record is visible. The last batch before a restart is not
@@ -131,9 +148,12 @@ impl Store {
         pending_removals.extend(self.detach_expired_sections(anchor_slot_end));
         if !pending_removals.is_empty() {
             self.damage.lock().retain_locations(|location| self.sections.is_retained(location));
+            let saved = self.save_expired_end(anchor_slot_end);
             pending_removals.iter().try_for_each(|&section| self.sections.remove_file(section))?;
             self.sections.directory.sync(SECTIONS)?;
             pending_removals.clear();
+            // A full disk has room only after the removals. A failure counts as a failed write.
+            let _ = saved.or_else(|_| self.save_expired_end(anchor_slot_end));
         }
         self.index.remove_expired_runs()
     }
@@ -141,14 +161,26 @@ impl Store {
     /// Removes expired sections from the table, which hides their records, and returns them.
     fn detach_expired_sections(&self, anchor_slot_end: u32) -> Vec<u32> {
         let table = &self.sections.table;
-        if table.read().values().all(|totals| totals.max_anchor_slot >= anchor_slot_end) {
+        if anchor_slot_end == 0 {
+            return Vec::new();
+        }
+        // Content of unknown age is kept for a whole retention window, and one section's span more.
+        let hold_slots = self.section_slots.saturating_mul(SECTIONS_PER_RETENTION + 1);
+        let anchor_limit =
+            *self.initial_anchor_limit.get_or_init(|| anchor_slot_end.saturating_add(hold_slots));
+        let is_expired = |section, totals: &SectionTotals| {
+            totals.max_anchor_slot < anchor_slot_end
+                && (anchor_limit < anchor_slot_end
+                    || !self.sections.has_unknown_content(section, totals))
+        };
+        if !table.read().iter().any(|(&section, totals)| is_expired(section, totals)) {
             return Vec::new();
         }
         // An append in progress may be adding a newer anchor to the active section.
         let mut writer = self.writer.lock();
         let mut table = table.write();
         let expired = table.extract_if(.., |&section, totals| {
-            totals.max_anchor_slot < anchor_slot_end && writer.release_section(section)
+            is_expired(section, totals) && writer.release_section(section)
         });
         expired.map(|(section, _)| section).collect()
     }

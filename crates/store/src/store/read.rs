@@ -113,7 +113,8 @@ impl Store {
         if record.get_encoded_len() > HEAD_PREFETCH_LEN
             && let Ok(Some(file)) = self.open_section(record.location)
         {
-            BlockReader::new(&file, self.header.salt, record).prefetch_segment_shards(indices);
+            BlockReader::new(&file, self.sections.get_salt(record.location), record)
+                .prefetch_segment_shards(indices);
         }
     }
 
@@ -175,7 +176,9 @@ impl Store {
         let report_hash = record.entry.report_hash;
         record.shard_index().ok_or(Error::NoShard { report_hash })?;
         let file = self.open_section(record.location)?;
-        match file.and_then(|file| read(BlockReader::new(&file, self.header.salt, record))) {
+        match file.and_then(|file| {
+            read(BlockReader::new(&file, self.sections.get_salt(record.location), record))
+        }) {
             Some(value) => Ok(value),
             None if self.sections.is_retained(record.location) => {
                 self.check_device()?;

@@ -54,7 +54,7 @@ impl Store {
                     return Ok(());
                 };
                 if record.shard_index().is_some()
-                    && !record.verify_blocks(self.header.salt, &blocks)
+                    && !record.verify_blocks(self.sections.get_salt(record.location), &blocks)
                 {
                     // Recording the loss in the head keeps the guarantee, and survives restarts.
                     record.layout.shard_index = None;
@@ -62,13 +62,17 @@ impl Store {
                 }
                 // After a failed sync Linux marks the pages clean, and a second sync skips them.
                 let mut data = Vec::new();
-                record.encode_head(&mut data, self.header.salt);
+                record.encode_head(&mut data, self.sections.get_salt(record.location));
                 data.extend_from_slice(&blocks);
                 file.write(&data, record.location.get_offset())?;
                 records.push(record);
                 Ok(())
             })?;
-            AppendFile::new(NamedFile::clone(&file), end).trim()?;
+            // Bytes that the scan could not decode may be acknowledged records.
+            match self.sections.has_content_from(start.get_section(), end) {
+                true => file.sync()?,
+                false => AppendFile::new(NamedFile::clone(&file), end).trim()?,
+            }
             for (location, position) in unreadable {
                 self.damage.lock().insert(location, position, Damage::Shard);
             }

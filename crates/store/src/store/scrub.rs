@@ -113,7 +113,9 @@ impl Store {
         if blocks.is_err() {
             self.check_device()?;
         }
-        Ok(blocks.is_ok_and(|blocks| record.verify_blocks(self.header.salt, &blocks)))
+        Ok(blocks.is_ok_and(|blocks| {
+            record.verify_blocks(self.sections.get_salt(record.location), &blocks)
+        }))
     }
 }
 

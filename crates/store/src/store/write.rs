@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Store;
 use super::read::select_current;
 use crate::append_file::AppendFile;
-use crate::directory::SECTIONS;
+use crate::directory::{SECTIONS, allow_absent};
 use crate::error::check_max_len;
 use crate::sections::{Location, SectionTotals, get_section_name};
 use crate::{Error, Record, identity};
@@ -41,6 +41,11 @@ impl Writer {
     pub fn new(last_batch: Location) -> Self {
         let next_section = last_batch.get_section().saturating_add(1);
         Self { unconfirmed_batch: Some(last_batch), active: None, next_section }
+    }
+
+    /// Keeps new sections from taking the number of `section`, whose file may be absent for a time.
+    pub fn reserve_section(&mut self, section: u32) {
+        self.next_section = self.next_section.max(section.saturating_add(1));
     }
 
     /// Stops writing to `section`. Returns false if it may hold records that are not yet indexed.
@@ -165,7 +170,14 @@ impl Store {
             Some(active) => active,
             None => {
                 let number = writer.next_section;
-                let file = self.sections.directory.create(&get_section_name(number))?;
+                let (directory, name) = (&self.sections.directory, get_section_name(number));
+                // A failed attempt leaves an empty file. Any other was put there from outside.
+                if let Some(file) = allow_absent(directory.open(&name))?
+                    && file.get_len()? > 0
+                {
+                    self.pinned_paths.mark_displaced(&file.path);
+                }
+                let file = directory.create(&name)?;
                 self.sections.directory.sync(SECTIONS)?;
                 self.sections.table.write().insert(number, SectionTotals::default());
                 writer.next_section += 1;

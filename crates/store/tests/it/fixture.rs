@@ -180,6 +180,10 @@ impl FileSystem for ObservedFileSystem {
         self.1.call_hook();
         self.0.sync_directory(directory)
     }
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        self.0.get_file_id(path)
+    }
+
     fn lock(&self, path: &Path) -> io::Result<FileLock> {
         self.0.lock(path)
     }

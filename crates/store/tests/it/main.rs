@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod checkpoint;
 mod crash;
 mod damage;
 mod direct;
@@ -9,5 +10,6 @@ mod expiry;
 mod fixture;
 mod missing;
 mod records;
+mod restore;
 mod small_files;
 mod unreadable;

@@ -51,6 +51,10 @@ impl FileSystem for SectorFault<MemoryFileSystem> {
         self.inner.sync_directory(directory)
     }
 
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        self.inner.get_file_id(path)
+    }
+
     fn lock(&self, path: &Path) -> io::Result<FileLock> {
         self.inner.lock(path)
     }

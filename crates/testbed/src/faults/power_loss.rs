@@ -16,7 +16,7 @@ use std::{
 };
 
 use coreguard_protocol::codec::{Decode, Encode};
-use coreguard_store::{File, FileLock, FileSystem, OsFileSystem};
+use coreguard_store::{File, FileId, FileLock, FileSystem, OsFileSystem};
 use parking_lot::Mutex;
 
 use super::disk::{allow_absent, remove_tree, transfer_tree};
@@ -181,6 +181,10 @@ impl FileSystem for JournalingFileSystem {
         let _files = self.files.lock();
         OsFileSystem.sync_directory(directory)?;
         self.journal.commit_entries(directory)
+    }
+
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        OsFileSystem.get_file_id(path)
     }
 
     fn lock(&self, path: &Path) -> io::Result<FileLock> {

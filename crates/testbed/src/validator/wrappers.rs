@@ -7,7 +7,7 @@ use coreguard_refine::{
     BuilderAuthorizer, BuiltinRefiner, ItemInput, ItemOutput, Program, RefineFailure, Refiner,
 };
 use coreguard_runtime::{Clock, SystemClock, get_thread_cpu_time};
-use coreguard_store::{File, FileLock, FileSystem};
+use coreguard_store::{File, FileId, FileLock, FileSystem};
 use rustix::io::Errno;
 
 use super::{Sabotage, fault_state::FaultState, meter::Meter, recorder::Recorder};
@@ -135,6 +135,10 @@ impl FileSystem for FaultyDisk<Arc<dyn FileSystem>> {
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         self.begin_flush();
         self.inner.sync_directory(directory)
+    }
+
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        self.inner.get_file_id(path)
     }
 
     fn lock(&self, path: &Path) -> io::Result<FileLock> {

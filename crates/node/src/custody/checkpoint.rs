@@ -1,0 +1,106 @@
+//! Ties the closure to the entries on which it rests.
+//!
+//! A report that is absent from a closed slot counts as excluded. So the closure is saved with a
+//! checkpoint of the store, and a start that finds entries missing reopens all slots. Slots that were
+//! closed without a checkpoint are swept before they count as synced.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_protocol::{Slot, codec, messages::ListPosition};
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_store::{Error, Store};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Custody, Synchronizer,
+    progress::load_state,
+    seals::{CLOSURE_STATE, Closure},
+};
+use crate::request::RequestError;
+
+const CHECKPOINT_STATE: &str = "checkpoint";
+
+type Positions = BTreeSet<ListPosition>;
+/// The content of [`CLOSURE_STATE`], `unswept_start`, and the store's checkpoint.
+type Checkpoint = ((Slot, Positions, Positions), Option<Slot>, Bytes);
+
+impl Closure {
+    /// Returns the saved closure, as far as the entries of `store` support it.
+    pub fn recover(store: &Store) -> Result<Self, Error> {
+        let (files, closure) = (store.files(), Self::load(store.files()));
+        let Some(((closed_end, unsure, withdrawn), unswept_start, checkpoint)) =
+            load_state::<Checkpoint>(files, CHECKPOINT_STATE)
+        else {
+            return Ok(closure.require_sweep(0));
+        };
+        let checked = Self { closed_end, unsure, withdrawn, unswept_start };
+        let closure = match files.read_state(CLOSURE_STATE) {
+            // It differs after a rollback, and in a copy that took the two files at different times.
+            Ok(Some(_)) => {
+                let decided = checked.unsure.difference(&closure.unsure);
+                let slots = decided.map(|position| position.anchor_slot).chain(unswept_start);
+                let start = slots.fold(closed_end, Slot::min);
+                closure.require_sweep(start)
+            }
+            Ok(None) => checked.reopen_slots(),
+            Err(_) => checked,
+        };
+        if !store.has_lost_records(&checkpoint)? {
+            return Ok(closure);
+        }
+        tracing::warn!("retained entries are missing from the sections; fetching them from peers");
+        // Until the next save, the old checkpoint shows the loss to every start.
+        Ok(closure.reopen_slots())
+    }
+
+    /// Makes the closure durable. It blocks on the disk.
+    pub fn save(&self, store: &Store) -> Result<(), Error> {
+        let fields = (self.closed_end, &self.unsure, &self.withdrawn);
+        let checkpoint = (fields, self.unswept_start, Bytes::from(store.encode_checkpoint()?));
+        store.files().write_state(CHECKPOINT_STATE, &codec::encode(&checkpoint))?;
+        store.files().write_state(CLOSURE_STATE, &codec::encode(&fields))
+    }
+
+    fn reopen_slots(self) -> Self {
+        Self { withdrawn: self.withdrawn, ..Self::default() }
+    }
+
+    fn require_sweep(self, start: Slot) -> Self {
+        Self { unswept_start: (start < self.closed_end).then_some(start), ..self }
+    }
+}
+
+impl Synchronizer {
+    /// Sweeps the slots that no checkpoint covers, without pauses. It starts no step after
+    /// `max_duration`, so that new slots keep closing.
+    pub(super) async fn sweep_unchecked(&self, max_duration: Duration) -> Result<(), RequestError> {
+        let deadline = Instant::now() + max_duration;
+        while let Some(start) = self.custody.seals.get_closure().unswept_start
+            && Instant::now() < deadline
+        {
+            let end = self.sweep_step(start).await?;
+            let (seals, _round) =
+                (self.custody.seals.clone(), self.transfers.round_lock.lock().await);
+            let closure = Closure::clone(&seals.get_closure()).require_sweep(end);
+            run_blocking(Pool::Short, move || seals.publish(closure)).await?;
+            self.publish_progress().await;
+        }
+        Ok(())
+    }
+}
+
+impl Custody {
+    /// Returns, which stops the node, once the data directory is not the one that was opened. The
+    /// next start examines what is there instead.
+    pub(super) async fn watch_directory(self: Arc<Self>) {
+        loop {
+            if let Some(path) = self.catalog.store.get_displaced_path() {
+                let path = path.display();
+                tracing::error!(%path, "this path was deleted, replaced or mounted over while in use");
+                return;
+            }
+            sleep(self.chain.parameters().slot_duration()).await;
+        }
+    }
+}

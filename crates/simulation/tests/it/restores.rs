@@ -1,0 +1,115 @@
+//! A validator that starts without a certified shard is not called whole before it has it again.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use coreguard_protocol::{Slot, messages::SealScope};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_store::{FileSystem, MemoryFileSystem};
+use rand::{Rng, seq::IndexedRandom};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// The sweep needs this many steps to reach a new package.
+const SWEEP_STEP_COUNT: Slot = 4;
+
+/// Returns certified packages of closed slots, and copies of host 0's disk before and after each.
+async fn create_history(cluster: &mut Cluster) -> (Vec<Arc<TestPackage>>, Vec<MemoryFileSystem>) {
+    let step_slots = SealScope::new(cluster.parameters(), 0..Slot::MAX, [].into()).anchor_slots.end;
+    cluster.kill(0..6);
+    cluster.wait_slots(SWEEP_STEP_COUNT * step_slots).await;
+    cluster.restart(0..6).await;
+    cluster.wait_slots(10).await;
+    let (mut packages, mut snapshots) = (Vec::new(), vec![cluster.get_host(0).disk.snapshot()]);
+    for _ in 0..4 {
+        packages.push(certify_small(cluster, 0).await);
+        cluster.wait_slots(30).await;
+        snapshots.push(cluster.get_host(0).disk.snapshot());
+    }
+    (packages, snapshots)
+}
+
+fn create_config() -> ClusterConfig {
+    ClusterConfig { epoch_count: 100_000, ..ClusterConfig::new(1, 6) }
+}
+
+fn copy_file(source: &MemoryFileSystem, target: &MemoryFileSystem, path: &Path) {
+    let Ok(file) = source.open(path, false) else { return };
+    let mut data = vec![0; file.get_len().unwrap() as usize];
+    file.read_at(&mut data, 0).unwrap();
+    target.open(path, true).unwrap().write_at(&data, 0).unwrap();
+}
+
+/// Starts `host`, and requires its shards of `packages` as soon as it says that it is whole.
+async fn check_start(cluster: &mut Cluster, host: HostIndex, packages: &[Arc<TestPackage>]) {
+    cluster.kill([host]);
+    let _ = cluster.get_host(host).disk.remove(Path::new("/data/state/sweep-slot"));
+    cluster.restart([host]).await;
+    let end_slot = cluster.get_slot() + 12;
+    loop {
+        let custody = cluster.get_host(host).get_status().unwrap().custody;
+        if (custody.unsynced_slot_count, custody.missing_shard_count) == (0, 0) {
+            return assert!(cluster.has_shards(host, packages), "whole without its shards");
+        }
+        assert!(cluster.get_slot() < end_slot, "{custody:?}");
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[test]
+fn directory_of_files_from_different_moments_is_whole_only_with_every_shard() {
+    run_with(create_config(), async |cluster| {
+        let (packages, snapshots) = create_history(cluster).await;
+        for _ in 0..30 {
+            let disk = MemoryFileSystem::new(cluster.rng.random());
+            for (path, _) in snapshots.last().unwrap().list_files() {
+                if cluster.rng.random_bool(0.9) {
+                    copy_file(snapshots.choose(&mut cluster.rng).unwrap(), &disk, &path);
+                }
+            }
+            cluster.replace_disk(0, disk);
+            check_start(cluster, 0, &packages).await;
+        }
+    });
+}
+
+#[test]
+fn successive_losses_of_sections_lose_no_package_with_or_without_a_checkpoint() {
+    run_with(create_config(), async |cluster| {
+        let (packages, _) = create_history(cluster).await;
+        for (host, has_checkpoint) in (0..6).flat_map(|host| [(host, true), (host, false)]) {
+            let disk = cluster.get_host(host).disk.snapshot();
+            for (path, _) in disk.list_files() {
+                if path.starts_with("/data/sections")
+                    || !has_checkpoint && path.ends_with("checkpoint")
+                {
+                    disk.remove(&path).unwrap();
+                }
+            }
+            cluster.replace_disk(host, disk);
+            check_start(cluster, host, &packages).await;
+        }
+        check_readable(cluster, &packages).await;
+    });
+}
+
+/// Three exclusions of six could never be reversed.
+#[test]
+fn half_of_the_validators_lose_their_sections_together_and_exclude_nothing() {
+    run_with(create_config(), async |cluster| {
+        let (packages, _) = create_history(cluster).await;
+        for host in 0..3 {
+            let disk = cluster.get_host(host).disk.snapshot();
+            for (path, _) in disk.list_files() {
+                if path.starts_with("/data/sections") {
+                    disk.remove(&path).unwrap();
+                }
+            }
+            cluster.replace_disk(host, disk);
+        }
+        cluster.restart(0..3).await;
+        for host in 0..3 {
+            wait_for_shards(cluster, host, &packages, 12).await;
+        }
+    });
+}

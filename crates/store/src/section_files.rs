@@ -1,0 +1,82 @@
+//! What the section files were at start-up. They may be copies from different moments, or come from
+//! an earlier data directory of the same validator, which had another salt.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut};
+
+use crate::aligned::DIRECT_ALIGNMENT;
+use crate::directory::{Directory, NamedFile, SECTIONS, allow_absent};
+use crate::frame::Salt;
+use crate::identity::Header;
+use crate::record::CHECKSUM_LEN;
+use crate::sections::get_section_name;
+use crate::{Error, Log};
+
+/// A log of the sections that were indexed with another salt than the directory's.
+const SALTS_FILE: &str = "state/section-salts";
+
+#[derive(Clone, Copy)]
+pub struct SectionFile {
+    pub salt: Salt,
+    /// Whether existing runs describe another file of this number.
+    pub is_replaced: bool,
+    /// Only readable zeros follow this offset.
+    pub content_len: u64,
+}
+
+impl SectionFile {
+    /// Returns whether a record can end at `offset`. Its last checksum may end with zeros.
+    pub fn reaches_offset(&self, offset: u64) -> bool {
+        offset < self.content_len + CHECKSUM_LEN as u64
+    }
+}
+
+pub type SectionFiles = BTreeMap<u32, SectionFile>;
+
+/// Examines every section, and fails if one has another owner or format than `header`.
+pub fn examine_sections(directory: &Directory, header: Header) -> Result<SectionFiles, Error> {
+    let items = Log::read(directory, header.salt, SALTS_FILE)?.into_iter();
+    let indexed_salts: BTreeMap<_, _> = items
+        .filter_map(|mut item| Some((item.try_get_u32().ok()?, Salt(item.try_get_u64().ok()?))))
+        .collect();
+    let mut files = SectionFiles::new();
+    for name in directory.list(SECTIONS)? {
+        let Ok(number) = u32::from_str_radix(&name, 16) else { continue };
+        let Some(file) = allow_absent(directory.open(&get_section_name(number)))? else { continue };
+        let salt = header.read_section_salt(&file).map_err(|cause| Error::ForeignSection {
+            path: file.path.clone(),
+            cause: Box::new(cause),
+        })?;
+        let indexed_salt = *indexed_salts.get(&number).unwrap_or(&header.salt);
+        let (salt, content_len) = (salt.unwrap_or(indexed_salt), measure_content(&file)?);
+        files.insert(
+            number,
+            SectionFile { salt, is_replaced: salt.0 != indexed_salt.0, content_len },
+        );
+    }
+    Ok(files)
+}
+
+/// Records the salts of `files`. No run of a replaced file may remain.
+pub fn save_salts(directory: &Directory, salt: Salt, files: &SectionFiles) -> Result<(), Error> {
+    let items = files.iter().filter(|(_, file)| file.salt.0 != salt.0).map(|(number, file)| {
+        let mut item = number.to_be_bytes().to_vec();
+        item.put_u64(file.salt.0);
+        item
+    });
+    Log::create(directory, salt, SALTS_FILE, &Vec::from_iter(items)).map(drop)
+}
+
+fn measure_content(file: &NamedFile) -> Result<u64, Error> {
+    let mut end = file.get_len()?;
+    while end > 0 {
+        let start = (end - 1) / DIRECT_ALIGNMENT as u64 * DIRECT_ALIGNMENT as u64;
+        let Ok(block) = file.read(start, (end - start) as usize) else { break };
+        if let Some(index) = block.iter().rposition(|&byte| byte != 0) {
+            return Ok(start + index as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(end)
+}

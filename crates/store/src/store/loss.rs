@@ -1,0 +1,105 @@
+//! Detects records that have left the directory otherwise than by expiry.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use bytes::{Buf, BufMut};
+
+use super::Store;
+use crate::Error;
+use crate::directory::SECTIONS;
+use crate::error::WithPath;
+use crate::sections::{Location, get_section_name};
+
+/// The state file with the `anchor_slot_end` of the last expiry that removed a section.
+const EXPIRED_END_STATE: &str = "expired-end";
+const CHECKPOINT_ROW_LEN: usize = 4 + 8 + 4 + 4;
+
+impl Store {
+    /// Describes the acknowledged records, for [`Self::has_lost_records`] after a restart.
+    pub fn encode_checkpoint(&self) -> Result<Vec<u8>, Error> {
+        let mut writer = self.writer.lock();
+        self.finish_recovery(&mut writer)?;
+        let mut checkpoint = self.index.get_end().0.to_be_bytes().to_vec();
+        for (&section, totals) in self.sections.table.read().iter() {
+            checkpoint.put_u32(section);
+            checkpoint.put_u64(self.sections.get_salt(Location::new(section, 0)).0);
+            checkpoint.put_u32(totals.max_anchor_slot);
+            checkpoint.put_u32(totals.record_count);
+        }
+        Ok(checkpoint)
+    }
+
+    /// Returns whether the index lacks an unexpired record that it had at `checkpoint`. Call it
+    /// before the first append.
+    pub fn has_lost_records(&self, mut checkpoint: &[u8]) -> Result<bool, Error> {
+        let Ok(end) = checkpoint.try_get_u64().map(Location) else { return Ok(true) };
+        let mut writer = self.writer.lock();
+        let record_counts = self.count_records_before(end, writer.unconfirmed_batch)?;
+        let saved_end = self.files.read_state(EXPIRED_END_STATE).ok().flatten();
+        let expired_end = saved_end.and_then(|mut value| value.try_get_u32().ok()).unwrap_or(0);
+        let mut has_lost = false;
+        for mut row in checkpoint.chunks_exact(CHECKPOINT_ROW_LEN) {
+            let (section, salt) = (row.get_u32(), row.get_u64());
+            let (max_anchor_slot, expected_count) = (row.get_u32(), row.get_u32());
+            let is_same_file = self.sections.get_salt(Location::new(section, 0)).0 == salt;
+            let record_count = *record_counts.get(&section).filter(|_| is_same_file).unwrap_or(&0);
+            has_lost |= record_count < expected_count && max_anchor_slot >= expired_end;
+            writer.reserve_section(section);
+        }
+        Ok(has_lost)
+    }
+
+    /// Returns the counts of the sections up to that of `end`. Later records must not offset a loss.
+    fn count_records_before(
+        &self,
+        end: Location,
+        unconfirmed_batch: Option<Location>,
+    ) -> Result<BTreeMap<u32, u32>, Error> {
+        let mut counts: BTreeMap<_, _> = (self.sections.table.read().iter())
+            .map(|(&section, totals)| (section, totals.record_count))
+            .collect();
+        // A disk that refuses writes still has its last batch.
+        self.sections.scan(
+            unconfirmed_batch.unwrap_or(Location::MAX)..Location::MAX,
+            |record| {
+                *counts.entry(record.location.get_section()).or_default() += 1;
+                Ok(())
+            },
+        )?;
+        let count = counts.entry(end.get_section()).or_default();
+        self.sections.scan(end..Location::new(end.get_section(), u64::MAX), |_| {
+            *count = count.saturating_sub(1);
+            Ok(())
+        })?;
+        Ok(counts)
+    }
+
+    /// Tells the next start that sections before `anchor_slot_end` are absent by expiry.
+    pub(super) fn save_expired_end(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        self.files.write_state(EXPIRED_END_STATE, &anchor_slot_end.to_be_bytes())
+    }
+
+    /// Returns a path of the directory that was deleted or replaced from outside. From then on every
+    /// write fails, and the store must be opened again. It does no I/O.
+    pub fn get_displaced_path(&self) -> Option<&Path> {
+        self.pinned_paths.get_displaced_path()
+    }
+
+    /// Finds a displaced directory or section that no write has touched.
+    pub(super) fn check_paths(&self) -> Result<(), Error> {
+        let directory = &self.sections.directory;
+        let sections = self.sections.list_range(&(Location(0)..Location::MAX));
+        let names = directory.list(SECTIONS)?;
+        let names = Vec::from_iter(names.iter().map(|name| format!("{SECTIONS}/{name}")));
+        for section in sections {
+            let name = get_section_name(section);
+            if names.binary_search(&name).is_err()
+                && self.sections.is_retained(Location::new(section, 0))
+            {
+                self.pinned_paths.mark_displaced(&directory.get_path(&name));
+            }
+        }
+        self.pinned_paths.check_layout().with_path(&directory.root)
+    }
+}

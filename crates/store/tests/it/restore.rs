@@ -1,0 +1,179 @@
+//! Directories whose files are old, missing, foreign or unreadable, or change under a running store.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use coreguard_store::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::*;
+
+/// The network is older than its retention, so a section without a known anchor looks expired.
+const FIRST_ANCHOR: u32 = 1_000;
+
+fn create_retained_records(count: u32) -> Vec<Record> {
+    (0..count).map(|index| create_record(index.into(), FIRST_ANCHOR + index)).collect()
+}
+
+fn read_file(disk: &MemoryFileSystem, path: &Path) -> Vec<u8> {
+    let file = disk.open(path, false).unwrap();
+    let mut data = vec![0; file.get_len().unwrap() as usize];
+    file.read_at(&mut data, 0).unwrap();
+    data
+}
+
+fn copy_file(source: &MemoryFileSystem, target: &MemoryFileSystem, path: &Path) {
+    let file = target.open(path, true).unwrap();
+    file.set_len(0).and_then(|()| file.write_at(&read_file(source, path), 0)).unwrap();
+}
+
+#[test]
+fn a_mixture_of_old_missing_and_unreadable_files_holds_exactly_its_intact_records() {
+    let (source, records) = (MemoryFileSystem::new(1), create_retained_records(48));
+    let store = open_store(&source);
+    let snapshots = Vec::from_iter(records.chunks(4).map(|batch| {
+        append_and_maintain(&store, batch);
+        source.snapshot()
+    }));
+    let other_directory = MemoryFileSystem::new(2);
+    drop(open_store(&other_directory));
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let (disk, rng) = (MemoryFileSystem::new(seed), &mut ChaCha8Rng::seed_from_u64(seed));
+        for snapshot in &snapshots {
+            for (path, _) in snapshot.list_files().into_iter().filter(|_| rng.random_bool(0.2)) {
+                copy_file(snapshot, &disk, &path);
+            }
+        }
+        let shards = locate_shards(Arc::new(disk.clone()), Path::new(DIRECTORY)).unwrap();
+        let identity_source = if rng.random() { &source } else { &other_directory };
+        copy_file(identity_source, &disk, Path::new("/data/identity"));
+        for (path, len) in disk.list_files() {
+            let probability = [0.0, 0.0, 0.3, 1.0][rng.random_range(0..4)];
+            for offset in (0..len).step_by(4096).filter(|_| !path.ends_with("identity")) {
+                if rng.random_bool(probability) {
+                    disk.make_block_unreadable(&path, offset);
+                }
+            }
+        }
+        let store = open_store(&disk);
+        store.expire(FIRST_ANCHOR).unwrap();
+        // An unreadable index page fails a merge.
+        let _ = store.maintain();
+        drop(store);
+        disk.restore_unreadable_blocks();
+
+        let store = open_store(&disk);
+        let is_intact = |record: &&Record| shards.iter().any(|shard| shard.entry == record.entry);
+        assert_stored(&store, records.iter().filter(is_intact));
+        assert_eq!(list_all(&store).len(), shards.len());
+    }
+}
+
+#[test]
+fn sections_of_an_earlier_directory_replace_indexed_ones_of_the_same_numbers() {
+    let ([old_disk, disk], records) = ([1, 2].map(MemoryFileSystem::new), create_records(60, 60));
+    append_and_maintain(&open_store(&old_disk), &records[..45]);
+    append_and_maintain(&open_store(&disk), &records[45..]);
+    list_files(&old_disk, "sections").iter().for_each(|path| copy_file(&old_disk, &disk, path));
+    for _start in 0..2 {
+        let store = open_store(&disk);
+        assert_stored(&store, &records[..45]);
+        assert_eq!(
+            (list_all(&store).len(), store.scrub(usize::MAX).unwrap().damaged_count),
+            (45, 0)
+        );
+    }
+}
+
+#[test]
+fn a_section_of_another_validator_is_refused_unchanged() {
+    let [foreign_disk, disk] = [1, 2].map(MemoryFileSystem::new);
+    let mut config = create_config();
+    config.identity.validator_key = [9; 32];
+    let foreign_store = Store::open(Arc::new(foreign_disk.clone()), config).unwrap();
+    foreign_store.append(&create_records(2, 2)).unwrap();
+    drop(open_store(&disk));
+    let path = &list_files(&foreign_disk, "sections")[0];
+    copy_file(&foreign_disk, &disk, path);
+    let error = Store::open(Arc::new(disk.clone()), create_config()).err().unwrap().to_string();
+    assert!(
+        error.contains(path.to_str().unwrap()) && error.contains("validator 0x0909"),
+        "{error}"
+    );
+    assert_eq!(read_file(&disk, path), read_file(&foreign_disk, path));
+}
+
+#[test]
+fn a_section_that_stays_unreadable_expires_after_a_whole_retention_window() {
+    let disk = MemoryFileSystem::new(1);
+    open_store(&disk).append(&create_retained_records(1)).unwrap();
+    disk.make_block_unreadable(&list_files(&disk, "sections")[0], 0);
+    let store = open_store(&disk);
+    for (elapsed_slots, section_count) in [(0, 1), (80, 1), (91, 0)] {
+        store.expire(FIRST_ANCHOR + elapsed_slots).unwrap();
+        assert_eq!(list_files(&disk, "sections").len(), section_count);
+    }
+}
+
+#[test]
+fn a_shard_that_a_copy_cut_short_is_missing_at_once() {
+    let (disk, records) = (MemoryFileSystem::new(1), create_records(2, 2));
+    records.chunks(1).for_each(|batch| open_store(&disk).append(batch).unwrap());
+    let ShardLocation { path, range, .. } = locate_shard(&disk, &records[0]);
+    disk.open(&path, false).unwrap().set_len(range.end - 10).unwrap();
+    let missing = open_store(&disk).list_missing(0..1, |_, _| true).unwrap();
+    assert_eq!(missing, [(0, records[0].entry.report_hash)]);
+}
+
+fn open_os_store(directory: &Path) -> Store {
+    let config = StoreConfig { directory: directory.to_owned(), ..create_config() };
+    Store::open(Arc::new(OsFileSystem), config).unwrap()
+}
+
+#[test]
+fn a_volume_that_appears_under_a_running_store_is_left_unchanged() {
+    for mount_point in ["", "sections"] {
+        let (root, records) = (tempfile::tempdir().unwrap(), create_records(4, 4));
+        let [volume, directory] = ["volume", "data"].map(|name| root.path().join(name));
+        open_os_store(&volume).append(&records[..2]).unwrap();
+        let store = open_os_store(&directory);
+        fs::rename(directory.join(mount_point), root.path().join("hidden")).unwrap();
+        fs::rename(volume.join(mount_point), directory.join(mount_point)).unwrap();
+        store.append(&records[2..]).unwrap_err();
+        store.files().write_state("value", b"new").unwrap_err();
+        drop(store);
+        assert_stored(&open_os_store(&directory), &records[..2]);
+    }
+}
+
+#[test]
+fn no_write_to_a_deleted_file_is_acknowledged() {
+    for name in ["sections/00000001", "signing", "logs/items", "state/value"] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_os_store(directory.path());
+        let (log, _) = store.files().open_log("items").unwrap();
+        let write_all = |seed: u8| {
+            store.append(&[create_record(seed.into(), 0)]).is_ok()
+                && store.signing_log().record([seed; 32], [seed; 32], 0, 0).is_ok()
+                && log.append(&[[seed]]).is_ok()
+                && store.files().append_state("value", &[seed]).is_ok()
+        };
+        assert!(write_all(1));
+        fs::remove_file(directory.path().join(name)).unwrap();
+        assert!(!write_all(2), "{name}");
+        store.maintain().unwrap_err();
+        assert!(store.get_stats().is_failing);
+    }
+}
+
+#[test]
+fn unknown_names_in_the_index_directory_are_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index/lost+found");
+    fs::create_dir_all(&path).unwrap();
+    open_os_store(directory.path());
+    assert!(path.exists());
+}
