@@ -26,6 +26,7 @@ mod tls;
 
 pub use config::{EndpointConfig, OutsiderLimits, Role, get_transfer_time};
 pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
+pub use engine::SHORT_QUEUE_BYTES;
 pub use error::{CANCELLED, Error, Result};
 #[cfg(feature = "fault-injection")]
 pub use interceptor::{Interceptor, MessageContext};

@@ -51,6 +51,7 @@ pub struct ReceiveHalf {
     remaining_len: usize,
     /// The start of a read that is not complete yet.
     partial: BytesMut,
+    is_charging: bool,
 }
 
 impl SendHalf {
@@ -69,6 +70,18 @@ impl SendHalf {
     /// not notice that its peer has died. The setting covers both directions.
     pub fn set_dormant(&mut self, is_dormant: bool) {
         self.engine.lock().set_dormant(self.key, is_dormant);
+    }
+
+    /// Returns a future that ends once the peer has stopped this direction or the connection has
+    /// failed, so that no reply can arrive.
+    pub fn watch_cancellation(&self) -> impl Future<Output = ()> + use<> {
+        self.engine.lock().get_cancellation(self.key).cancelled_owned()
+    }
+
+    /// Counts `len` bytes against the connection's buffer limit, in place of the previous call's,
+    /// until this half is dropped.
+    pub fn charge_reply(&mut self, len: usize) {
+        self.engine.lock().charge_reply(self.key, len);
     }
 
     /// Sends one message. Returns when little of it is left to transmit, not when it has arrived.
@@ -172,6 +185,12 @@ impl Drop for SendHalf {
 }
 
 impl ReceiveHalf {
+    /// Sets whether the bytes of later reads count against the connection's buffer limit until this
+    /// half is dropped. Otherwise the caller must account for them.
+    pub fn set_charging(&mut self, is_charging: bool) {
+        self.is_charging = is_charging;
+    }
+
     /// Receives one message of at most `max_len` bytes.
     pub async fn receive(&mut self, max_len: usize) -> Result<Bytes> {
         self.receive_optional(max_len).await?.ok_or(Error::UnexpectedEnd)
@@ -281,15 +300,20 @@ impl ReceiveHalf {
         while self.partial.len() < len {
             let (mut chunks, missing_len) = (Chunks::new(), len - self.partial.len());
             let poll = self.engine.lock().poll_read(context, self.key, missing_len, &mut chunks);
-            if ready!(poll)? == 0 {
+            let read_len = ready!(poll)?;
+            if read_len == 0 {
                 return Poll::Ready(
                     self.partial.is_empty().then_some(None).ok_or(Error::UnexpectedEnd),
                 );
             }
+            if self.is_charging {
+                self.engine.lock().charge_request(self.key, read_len);
+            }
             if chunks[0].len() == len {
                 return Poll::Ready(Ok(chunks.pop()));
             }
-            self.partial.reserve(missing_len);
+            // An announced length is not charged, so it must not cause an allocation.
+            self.partial.reserve(if self.is_charging { read_len } else { missing_len });
             // Dropping a chunk is an atomic operation, which would wait for each copy's stores.
             chunks.iter().for_each(|chunk| self.partial.extend_from_slice(chunk));
         }
@@ -323,8 +347,15 @@ impl Stream {
             is_stalled: false,
         };
         let partial = BytesMut::new();
-        let receive =
-            ReceiveHalf { engine, key, interception, pending_len: None, remaining_len: 0, partial };
+        let receive = ReceiveHalf {
+            engine,
+            key,
+            interception,
+            pending_len: None,
+            remaining_len: 0,
+            partial,
+            is_charging: false,
+        };
         Self { send, receive }
     }
 

@@ -3,7 +3,7 @@
 use std::{fmt::Display, marker::PhantomData};
 
 use bytes::Bytes;
-use coreguard_network::{Incoming, PeerId, ReceiveHalf, SendHalf, TrafficClass};
+use coreguard_network::{Incoming, PeerId, ReceiveHalf, SHORT_QUEUE_BYTES, SendHalf, TrafficClass};
 use coreguard_protocol::{
     GuaranteeError, PackageError, Reason, Refusal,
     codec::{self, Decode, DecodeError, Encode},
@@ -25,18 +25,25 @@ pub struct Request {
     pub kind: u8,
     pub sender: SendHalf,
     pub receiver: ReceiveHalf,
+    /// Whether a budget covers the reply. Otherwise it counts against the connection's buffer limit.
+    pub is_reply_reserved: bool,
+    /// The bytes of the messages that were sent so far.
+    sent_len: usize,
 }
 
 impl Request {
     pub fn new(Incoming { peer, is_validator, kind, stream }: Incoming) -> Self {
         let (mut sender, receiver) = stream.split();
         sender.set_class(if is_validator { TrafficClass::Critical } else { TrafficClass::Reads });
-        Self { peer, is_validator, kind, sender, receiver }
+        Self { peer, is_validator, kind, sender, receiver, is_reply_reserved: false, sent_len: 0 }
     }
 
-    /// Receives the next message.
+    /// Receives the next message, which stays charged to the connection until the request ends.
     pub async fn receive_bytes(&mut self, max_len: usize) -> Result<Bytes, RequestError> {
-        Ok(timeout(MESSAGE_TIMEOUT, self.receiver.receive(max_len)).await??)
+        self.receiver.set_charging(true);
+        let message = timeout(MESSAGE_TIMEOUT, self.receiver.receive(max_len)).await;
+        self.receiver.set_charging(false);
+        Ok(message??)
     }
 
     /// Charges `len` bytes of `budget` to the peer.
@@ -86,7 +93,12 @@ impl Request {
         messages: impl IntoIterator<Item = Bytes>,
     ) -> Result<(), RequestError> {
         let messages = Vec::from_iter(messages);
-        if self.is_validator || messages.iter().map(Bytes::len).sum::<usize>() <= PART_LEN {
+        let len = messages.iter().map(Bytes::len).sum::<usize>();
+        if !self.is_validator && !self.is_reply_reserved {
+            self.sender.charge_reply(self.sent_len.min(SHORT_QUEUE_BYTES) + len);
+        }
+        self.sent_len += len;
+        if self.is_validator || len <= PART_LEN {
             return Ok(timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??);
         }
         for message in messages {
@@ -139,13 +151,14 @@ impl<'a, M: Method> Call<'a, M> {
         Self { request, method: PhantomData }
     }
 
-    /// Receives the whole request.
+    /// Receives the whole request, which stays charged to the connection until it ends.
     pub async fn receive(&mut self) -> Result<RequestOf<M>, RequestError> {
         self.receive_limited(usize::MAX).await
     }
 
     /// As [`Self::receive`], with a `max_len` below the method's limit.
     pub async fn receive_limited(&mut self, max_len: usize) -> Result<RequestOf<M>, RequestError> {
+        self.request.receiver.set_charging(true);
         let receive = M::Request::receive(&mut self.request.receiver, max_len);
         let value = timeout(MESSAGE_TIMEOUT, receive).await??;
         self.request.receive_end().await?;

@@ -26,10 +26,20 @@ use crate::{
 };
 
 /// Who may open a stream of some kind.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Access {
     Anyone,
     Validators,
+}
+
+/// Returns whether a handler ends as soon as its reply can no longer arrive.
+fn is_cancellable(stream_kind: u8, access: Access) -> bool {
+    match stream_kind {
+        // A builder may leave once its package has arrived.
+        kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => false,
+        kind::GET_SHARD | kind::COPY_SHARDS => true,
+        _ => access == Access::Anyone,
+    }
 }
 
 /// Boxed, so that a stream's task is only as large as its own handler.
@@ -97,11 +107,19 @@ impl Server {
     }
 
     async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
-        let is_validator = request.is_validator;
+        let Request { is_validator, kind, .. } = *request;
+        let cancellation = request.sender.watch_cancellation();
         let (access, handler) = self.route(request).ok_or(Reason::Unsupported)?;
         if access == Access::Validators && !is_validator {
             return Err(Reason::Forbidden.into());
         }
+        let handler = async {
+            tokio::select! {
+                biased;
+                result = handler => result,
+                () = cancellation, if is_cancellable(kind, access) => Ok(()),
+            }
+        };
         if is_validator {
             return handler.await;
         }

@@ -20,6 +20,9 @@ use super::{
 const BURST: Duration = Duration::from_millis(6);
 /// Sending time that is saved up before a wake-up, so that each one sends several batches.
 const RESUME_BURST: Duration = Duration::from_millis(3);
+/// Acknowledgements and resets are charged but never delayed. This limits how long a flood of them
+/// delays data after it has ended.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 /// Packets sent this soon after a pause or a rate change have not met the resulting queue yet.
 const WARM_UP: Duration = Duration::from_millis(10);
 /// Relative increase per round. It starts small, since the rate is usually right already, and
@@ -51,7 +54,9 @@ impl TokenBucket {
     }
 
     pub fn consume_time(&mut self, duration: Duration, now: Instant) {
-        self.0.reserve(now.into(), duration);
+        if self.0.get_delay(now.into()) < MAX_DEBT {
+            self.0.reserve(now.into(), duration);
+        }
     }
 
     pub fn is_empty(&self, now: Instant) -> bool {

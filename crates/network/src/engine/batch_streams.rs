@@ -220,10 +220,7 @@ impl Engine {
     fn handle_abort(&mut self, key: ConnectionKey, abort: Abort, now: Instant) -> Option<()> {
         let code = abort.code.into();
         match self.find_batch_stream(key, abort.stream_id, now)? {
-            Some(stream_key) if abort.is_stop => {
-                self.abort_sending(stream_key, code, Error::Stopped(code));
-                self.remove_if_unused(stream_key);
-            }
+            Some(stream_key) if abort.is_stop => self.handle_stop(stream_key, code),
             Some(stream_key) => {
                 self.end_receiving(stream_key, Err(Error::Reset(code)));
                 self.notify_reader(stream_key);

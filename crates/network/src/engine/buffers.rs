@@ -10,8 +10,10 @@ use super::{ConnectionKey, Engine, StreamKey, connection::CloseReason, get_now};
 
 /// Datagrams are charged whole, so reads are credited with an allowance for packet overhead.
 const OVERHEAD_DIVISOR: usize = 16;
-/// The lifetime of a stream that no caller holds, and that no caller's timeout therefore covers.
+/// How long a stream that no caller holds, and no caller's timeout covers, may make no progress.
 const UNOWNED_STREAM_TIMEOUT: Duration = Duration::from_secs(30);
+/// A busy client always has some request in progress, which must not make it rank as stalled.
+const MAX_HANDLER_AGE: Duration = Duration::from_secs(15);
 
 /// The bytes that one connection buffers.
 #[derive(Default)]
@@ -25,6 +27,10 @@ pub(super) struct Account {
     block_bytes: usize,
     /// Since when the sum of these is above zero.
     buffering_since: Option<Instant>,
+    /// Requests and replies that the callers of the connection's streams hold.
+    handler_bytes: usize,
+    /// Since when `handler_bytes` is above zero.
+    handling_since: Option<Instant>,
     stream_frame_count: u64,
 }
 
@@ -33,10 +39,17 @@ impl Account {
         self.unread_bytes + self.undelivered_bytes + self.block_bytes
     }
 
+    fn get_total_bytes(&self) -> usize {
+        self.get_buffered_bytes() + self.handler_bytes
+    }
+
     /// A large transfer in progress ranks below many small ones that are stalled.
     fn get_eviction_rank(&self, now: Instant) -> (u128, usize) {
         let age = self.buffering_since.map_or(0, |since| (now - since).as_millis());
-        (age * self.get_buffered_bytes() as u128, self.get_buffered_bytes())
+        let handler_age =
+            self.handling_since.map_or(0, |since| (now - since).min(MAX_HANDLER_AGE).as_millis());
+        let handler_rank = handler_age * self.handler_bytes as u128;
+        (age * self.get_buffered_bytes() as u128 + handler_rank, self.get_total_bytes())
     }
 }
 
@@ -86,6 +99,37 @@ impl Engine {
         self.update_account(key, |account| account.block_bytes -= len.min(account.block_bytes));
     }
 
+    /// Charges `len` bytes that the caller has read, until it drops the receiving half.
+    pub fn charge_request(&mut self, key: StreamKey, len: usize) {
+        self.streams[key].request_bytes += len;
+        self.replace_handler_bytes(key, 0, len);
+    }
+
+    /// Credits all that [`Self::charge_request`] charged.
+    pub(super) fn credit_request(&mut self, key: StreamKey) {
+        let old_len = std::mem::take(&mut self.streams[key].request_bytes);
+        self.replace_handler_bytes(key, old_len, 0);
+    }
+
+    /// Charges `len` bytes in place of the previous call's, until the sending half is dropped.
+    pub fn charge_reply(&mut self, key: StreamKey, len: usize) {
+        let old_len = std::mem::replace(&mut self.streams[key].reply_bytes, len);
+        self.replace_handler_bytes(key, old_len, len);
+    }
+
+    fn replace_handler_bytes(&mut self, key: StreamKey, old_len: usize, new_len: usize) {
+        let key = self.streams[key].connection;
+        if old_len == new_len || self.connections[key].error.is_some() {
+            return;
+        }
+        self.update_account(key, |account| {
+            account.handler_bytes = account.handler_bytes.saturating_sub(old_len) + new_len;
+        });
+        if new_len > old_len {
+            self.enforce_buffer_limit(key, get_now());
+        }
+    }
+
     /// Selects the limit that the connection's bytes count against.
     pub(super) fn set_account_kind(&mut self, key: ConnectionKey, is_outsider: bool) {
         self.update_account(key, |account| account.is_outsider = is_outsider);
@@ -95,14 +139,17 @@ impl Engine {
     pub(super) fn clear_account(&mut self, key: ConnectionKey) {
         self.update_account(key, |account| {
             (account.unread_bytes, account.undelivered_bytes, account.block_bytes) = (0, 0, 0);
+            account.handler_bytes = 0;
         });
     }
 
     fn update_account(&mut self, key: ConnectionKey, update: impl FnOnce(&mut Account)) {
         let account = &mut self.connections[key].account;
-        self.buffered_bytes[usize::from(account.is_outsider)] -= account.get_buffered_bytes();
+        self.buffered_bytes[usize::from(account.is_outsider)] -= account.get_total_bytes();
         update(account);
-        self.buffered_bytes[usize::from(account.is_outsider)] += account.get_buffered_bytes();
+        self.buffered_bytes[usize::from(account.is_outsider)] += account.get_total_bytes();
+        account.handling_since =
+            (account.handler_bytes > 0).then(|| account.handling_since.unwrap_or_else(get_now));
         account.buffering_since = (account.get_buffered_bytes() > 0)
             .then(|| account.buffering_since.unwrap_or_else(get_now));
     }
@@ -135,21 +182,29 @@ impl Engine {
     pub(super) fn start_unowned_timeout(&mut self, key: StreamKey) {
         let deadline = get_now() + UNOWNED_STREAM_TIMEOUT;
         self.streams[key].unowned_deadline = Some(deadline);
-        self.unowned_streams.push_back((deadline, key));
+        self.unowned_streams.insert((deadline, key));
+    }
+
+    /// Restarts the timeout of an unowned stream whose connection has taken more of its data.
+    pub(super) fn extend_unowned_timeout(&mut self, key: StreamKey, now: Instant) {
+        if let Some(deadline) = &mut self.streams[key].unowned_deadline {
+            *deadline = now + UNOWNED_STREAM_TIMEOUT;
+        }
     }
 
     /// Resets the unowned streams that have timed out. They need no timer, because a connection
     /// with streams is pinged.
     pub(super) fn expire_unowned_streams(&mut self, now: Instant) {
-        while let Some(&(deadline, key)) = self.unowned_streams.front() {
-            let stream = self.streams.get(key);
-            if stream.is_some_and(|stream| stream.unowned_deadline == Some(deadline)) {
-                if now < deadline {
-                    return;
+        while let Some(&(deadline, key)) = self.unowned_streams.first() {
+            match self.streams.get(key).and_then(|stream| stream.unowned_deadline) {
+                Some(current) if current != deadline => {
+                    self.unowned_streams.insert((current, key));
                 }
-                self.cancel_unowned_stream(key);
+                Some(_) if now < deadline => return,
+                Some(_) => self.cancel_unowned_stream(key),
+                None => {}
             }
-            self.unowned_streams.pop_front();
+            self.unowned_streams.remove(&(deadline, key));
         }
     }
 }

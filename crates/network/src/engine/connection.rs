@@ -58,6 +58,11 @@ pub(super) struct Connection {
     pub account: Account,
     /// The streams that the peer may have open. quinn reports only how many it has allocated.
     pub stream_limit: u64,
+    /// Whether quinn may hold streams that wait for a caller to release an earlier one.
+    pub has_deferred_streams: bool,
+    /// Whether the driver must evict the connection. A read cannot, because eviction removes
+    /// streams that the read's callers still use.
+    pub is_over_limit: bool,
     pub next_turn: NextTurn,
     pub liveness: Liveness,
     pub is_dirty: bool,
@@ -124,6 +129,8 @@ impl Engine {
             parked_streams: Vec::new(),
             backlog_bytes: 0,
             account: Account::default(),
+            has_deferred_streams: false,
+            is_over_limit: false,
             next_turn: NextTurn::default(),
             is_dirty: false,
             is_quic_dirty: false,

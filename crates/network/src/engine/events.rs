@@ -177,9 +177,15 @@ impl Engine {
                 }
             }
         }
+        if self.connections[key].has_deferred_streams {
+            self.accept_streams(key, now);
+        }
         // After the events, which have accepted the streams that the frames refer to.
         while let Some(datagram) = self.connections[key].quic.datagrams().recv() {
             self.handle_parity_frame(key, &datagram);
+        }
+        if std::mem::take(&mut self.connections[key].is_over_limit) {
+            self.evict_connection(key, now);
         }
         let connection = &mut self.connections[key];
         let mtu = connection.quic.current_mtu();

@@ -29,11 +29,13 @@ use std::{
     time::Instant,
 };
 
+use coreguard_runtime::RateLimiter;
 use jam_std_common::ed25519;
 use parking_lot::{Mutex, MutexGuard};
 use quinn::AsyncUdpSocket;
 use slotmap::SlotMap;
 
+pub use self::sending::SHORT_QUEUE_BYTES;
 use self::{
     connection::{CloseReason, Connection},
     deadlines::Deadlines,
@@ -78,14 +80,16 @@ pub(crate) struct Engine {
     outsiders: BTreeSet<ConnectionKey>,
     /// The sums of the connections' accounts: of validators, then of outsiders.
     buffered_bytes: [usize; 2],
-    /// The deadlines of streams that no caller holds, in ascending order.
-    unowned_streams: VecDeque<(Instant, StreamKey)>,
+    /// The deadlines of streams that no caller holds. An entry may precede its stream's deadline.
+    unowned_streams: BTreeSet<(Instant, StreamKey)>,
     streams: SlotMap<StreamKey, StreamState>,
     /// Streams with new data that the driver has not classified as small or scheduled yet.
     written_streams: Vec<StreamKey>,
-    /// Bounded by the stream limits: the peer regains a stream's credit only after it is handled.
+    /// Bounded by the stream limits, against which a stream counts until its caller drops it.
     accepted_streams: VecDeque<Accepted>,
     scheduler: Scheduler<StreamKey>,
+    /// Limits the small writes of low priority that bypass `scheduler`.
+    bypass_limiter: RateLimiter,
     uplink: Uplink,
     receive_rate: PeakRate,
     stats: EndpointStats,
@@ -115,11 +119,12 @@ impl Engine {
             prober: Prober::new(settings.get_local_id(), now),
             outsiders: BTreeSet::new(),
             buffered_bytes: [0; 2],
-            unowned_streams: VecDeque::new(),
+            unowned_streams: BTreeSet::new(),
             streams: SlotMap::default(),
             written_streams: Vec::new(),
             accepted_streams: VecDeque::new(),
             scheduler: Scheduler::new(),
+            bypass_limiter: RateLimiter::new(sending::MAX_BYPASS_BACKLOG),
             uplink: Uplink::new(settings.get_config().get_link_rate(), now),
             receive_rate: PeakRate::new(now),
             stats: EndpointStats::default(),

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use quinn_proto::{ReadError, VarInt};
 
 use super::{
-    ConnectionKey, Engine, StreamKey, batch_streams::is_batch_stream, get_now,
-    reassembly::Reassembly, streams::encode_varint, wake,
+    ConnectionKey, Engine, StreamKey, batch_streams::is_batch_stream, reassembly::Reassembly,
+    streams::encode_varint, wake,
 };
 use crate::{
     Error, Result,
@@ -137,9 +137,8 @@ impl Engine {
         }
         let poll = state.get_read_result(len);
         self.credit_unread(connection_key, len);
-        if is_over_limit {
-            self.evict_connection(connection_key, get_now());
-        } else if has_credit_to_send {
+        self.connections[connection_key].is_over_limit |= is_over_limit;
+        if is_over_limit || has_credit_to_send {
             self.mark_dirty(connection_key);
         }
         if should_retry && poll.is_pending() { self.try_read(key, max_len, chunks) } else { poll }
@@ -188,5 +187,48 @@ impl Engine {
             blocks.discard_blocks();
             self.credit_blocks(connection_key, len);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::{
+        EndpointConfig, PeerDetails, Role, TrafficClass,
+        engine::{EngineHandle, run_driver},
+        quic::QuicSettings,
+        simulation::{Link, Network, get_address},
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn stream_that_exceeds_the_reassembly_limit_at_its_timeout_ends_only_its_connection() {
+        let (network, link) = (Network::new(1), Link::default());
+        let create_config = |key, role| EndpointConfig::new([key; 32], [9; 32], role);
+        let settings = QuicSettings::new(create_config(0, Role::Validator)).unwrap();
+        let server = PeerDetails { id: settings.get_local_id(), addr: get_address(0).into() };
+        let socket = network.bind(0, link);
+        let engine = EngineHandle::new(Engine::new(settings, get_address(0), &*socket));
+        tokio::spawn(run_driver(&engine, socket, CancellationToken::new().drop_guard()));
+        let client = network.start_endpoint(1, create_config(1, Role::Builder), link);
+        let _without_kind = client.open(&server, 200, TrafficClass::Reads).await.unwrap();
+        let mut stream = client.open(&server, 200, TrafficClass::Reads).await.unwrap();
+        stream.send("hello").await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+
+        // An endpoint cannot send these frames: single bytes behind a gap that it never fills.
+        for stream in engine.lock().streams.values_mut().filter(|stream| stream.is_awaiting_kind) {
+            let mut chunks =
+                (1..3_000).map(|offset| quinn_proto::Chunk { offset, bytes: "x".into() });
+            let read_quic = |_| chunks.next().map(Some).ok_or(ReadError::Blocked);
+            assert_eq!(stream.receive.reassembly.read_chunk(read_quic, 1), Err(ReadError::Blocked));
+        }
+        sleep(Duration::from_secs(40)).await;
+        assert!(!engine.lock().is_closed, "the driver has ended");
+        assert_eq!(engine.lock().get_stats().outsider_connections, 0);
     }
 }

@@ -8,7 +8,7 @@ use std::{
     collections::VecDeque,
     num::NonZero,
     task::{Context, Poll, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
@@ -27,9 +27,13 @@ use crate::{
 
 /// A queue of at most this many bytes bypasses the scheduler and the pacer.
 const MAX_BYPASS_BYTES: usize = 4 << 10;
+/// Reads, background traffic and outsiders bypass with at most one part in this many of the uplink.
+const BYPASS_RATE_DIVISOR: f64 = 4.0;
+/// The burst of those, at their part of the uplink.
+pub(super) const MAX_BYPASS_BACKLOG: Duration = Duration::from_millis(500);
 /// A writer resumes when its queue is this short. That is before the queue runs empty, so the next
 /// part keeps the stream's position and the end of the stream shares the last packet.
-const SHORT_QUEUE_BYTES: usize = 512 << 10;
+pub const SHORT_QUEUE_BYTES: usize = 512 << 10;
 /// An upper estimate of the QUIC header, STREAM frame header and authentication tag.
 const PACKET_OVERHEAD: usize = 48;
 /// The IPv4 and UDP headers.
@@ -175,6 +179,7 @@ impl Engine {
     }
 
     pub fn release_send_half(&mut self, key: StreamKey) {
+        self.charge_reply(key, 0);
         let stream = &mut self.streams[key];
         if stream.send.is_delivering() {
             stream.send.charged_bytes = stream.send.queued_bytes;
@@ -251,13 +256,25 @@ impl Engine {
                 continue;
             }
             state.position = Some(self.scheduler.allocate_position(state.class));
-            if state.queued_bytes <= MAX_BYPASS_BYTES {
+            if state.queued_bytes <= MAX_BYPASS_BYTES && self.admit_bypass(key, now) {
                 self.feed_connection(key, MAX_BYPASS_BYTES, now);
             } else {
                 self.resume_sending(key);
             }
         }
         self.written_streams = keys;
+    }
+
+    /// Returns whether a small queue may bypass the scheduler. Bypassing bytes delay all scheduled
+    /// ones, so without a limit small reads would starve the higher classes.
+    fn admit_bypass(&mut self, key: StreamKey, now: Instant) -> bool {
+        let stream = &self.streams[key];
+        if stream.send.class < TrafficClass::Reads && !self.outsiders.contains(&stream.connection) {
+            return true;
+        }
+        let wire_bytes = stream.send.queued_bytes + PACKET_OVERHEAD + UDP_OVERHEAD;
+        let seconds = BYPASS_RATE_DIVISOR * wire_bytes as f64 / self.uplink.get_link_rate();
+        self.bypass_limiter.try_charge(now.into(), Duration::from_secs_f64(seconds)).is_ok()
     }
 
     /// Hands quinn the next batch of at most `get_batch_packets(mtu)` packets in the scheduler's order.
@@ -310,10 +327,14 @@ impl Engine {
 
     /// Moves up to `max_len` bytes from the stream's queue to its connection and returns their count.
     fn feed_connection(&mut self, key: StreamKey, max_len: usize, now: Instant) -> usize {
-        match is_batch_stream(self.streams[key].id) {
+        let len = match is_batch_stream(self.streams[key].id) {
             true => self.feed_session(key, max_len),
             false => self.feed_quic(key, max_len, now),
+        };
+        if len > 0 {
+            self.extend_unowned_timeout(key, now);
         }
+        len
     }
 
     fn feed_session(&mut self, key: StreamKey, max_len: usize) -> usize {

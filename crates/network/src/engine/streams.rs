@@ -6,6 +6,7 @@ use std::{
 };
 
 use quinn_proto::{Dir, StreamEvent, StreamId, VarInt};
+use tokio_util::sync::CancellationToken;
 
 use super::{
     ConnectionKey, Engine, StreamKey,
@@ -35,6 +36,20 @@ pub(super) struct StreamState {
     pub unowned_deadline: Option<Instant>,
     /// The halves that callers have not dropped.
     pub half_count: u8,
+    /// Bytes that the caller has read and still holds, which are charged to the connection.
+    pub request_bytes: usize,
+    /// The same for the reply that the caller is sending.
+    pub reply_bytes: usize,
+    /// Whether the peer has stopped the sending direction, or the connection has failed.
+    is_cancelled: bool,
+    cancellation: Option<CancellationToken>,
+}
+
+impl StreamState {
+    fn cancel(&mut self) {
+        self.is_cancelled = true;
+        self.cancellation.iter().for_each(CancellationToken::cancel);
+    }
 }
 
 /// A stream that waits for [`Endpoint::accept`](crate::Endpoint::accept).
@@ -111,7 +126,17 @@ impl Engine {
         self.reset_sending(key, code);
     }
 
+    pub fn get_cancellation(&mut self, key: StreamKey) -> CancellationToken {
+        let stream = &mut self.streams[key];
+        let token = stream.cancellation.get_or_insert_default().clone();
+        if stream.is_cancelled {
+            token.cancel();
+        }
+        token
+    }
+
     pub fn release_receive_half(&mut self, key: StreamKey) {
+        self.credit_request(key);
         self.stop_receiving(key, CANCELLED);
         self.streams[key].half_count -= 1;
         self.remove_if_unused(key);
@@ -138,6 +163,10 @@ impl Engine {
             is_dormant: false,
             unowned_deadline: None,
             half_count: 2,
+            request_bytes: 0,
+            reply_bytes: 0,
+            is_cancelled: false,
+            cancellation: None,
         });
         connection.streams.push((id, key));
         connection.liveness.used_at = now;
@@ -146,14 +175,20 @@ impl Engine {
 
     pub(super) fn remove_if_unused(&mut self, key: StreamKey) {
         let stream = &self.streams[key];
-        if stream.half_count > 0 || stream.send.is_delivering() {
+        if stream.half_count > 0 {
             return;
         }
-        let connection_key = stream.connection;
+        let (connection_key, is_delivering) = (stream.connection, stream.send.is_delivering());
+        if self.connections[connection_key].has_deferred_streams {
+            self.mark_dirty(connection_key);
+        }
+        if is_delivering {
+            return;
+        }
         self.streams.remove(key);
         let connection = &mut self.connections[connection_key];
         connection.streams.retain(|(_, stream_key)| *stream_key != key);
-        if !connection.streams.is_empty() {
+        if !connection.streams.is_empty() || connection.has_deferred_streams {
             return;
         }
         connection.liveness.used_at = get_now();
@@ -172,6 +207,7 @@ impl Engine {
         for (_, key) in self.connections[connection_key].streams.clone() {
             let stream = &mut self.streams[key];
             stream.receive.fail(error.clone());
+            stream.cancel();
             if stream.is_awaiting_kind {
                 self.discard_stream(key);
             } else {
@@ -229,15 +265,19 @@ impl Engine {
         match event {
             StreamEvent::Readable { .. } => self.notify_reader(key),
             StreamEvent::Writable { .. } => self.resume_sending(key),
-            StreamEvent::Stopped { error_code, .. } => {
-                self.abort_sending(key, error_code.into(), Error::Stopped(error_code.into()));
-                self.remove_if_unused(key);
-            }
+            StreamEvent::Stopped { error_code, .. } => self.handle_stop(key, error_code.into()),
             _ => {
                 self.complete_sending(key, Error::StreamClosed);
                 self.remove_if_unused(key);
             }
         }
+    }
+
+    /// Ends the sending direction, which the peer has stopped with `code`.
+    pub(super) fn handle_stop(&mut self, key: StreamKey, code: u64) {
+        self.streams[key].cancel();
+        self.abort_sending(key, code, Error::Stopped(code));
+        self.remove_if_unused(key);
     }
 
     pub(super) fn notify_reader(&mut self, key: StreamKey) {
@@ -248,24 +288,51 @@ impl Engine {
         }
     }
 
-    fn accept_streams(&mut self, connection_key: ConnectionKey, now: Instant) {
+    /// Takes the peer's new streams from quinn, while callers hold fewer than the limit.
+    ///
+    /// quinn returns a cancelled stream's credit although a caller still holds the stream. A stream
+    /// that is left in quinn keeps its credit, so the peer must wait.
+    pub(super) fn accept_streams(&mut self, connection_key: ConnectionKey, now: Instant) {
         if self.connections[connection_key].error.is_some() {
             return;
         }
-        while let Some(id) = self.connections[connection_key].quic.streams().accept(Dir::Bi) {
+        let max_streams = match self.outsiders.contains(&connection_key) {
+            true => self.settings.get_config().outsider_limits.max_streams,
+            false => MAX_VALIDATOR_STREAMS,
+        };
+        loop {
+            let is_full = self.has_held_streams(connection_key, max_streams as usize);
+            let connection = &mut self.connections[connection_key];
+            connection.has_deferred_streams = is_full;
+            if is_full {
+                break;
+            }
+            let Some(id) = connection.quic.streams().accept(Dir::Bi) else { break };
+            // The event of a deferred stream has found no stream.
+            let stop_code = connection.quic.send_stream(id).stopped();
             let key = self.insert_stream(connection_key, id, TrafficClass::Reads, None, now);
+            if let Ok(Some(code)) = stop_code {
+                self.handle_stop(key, code.into());
+            }
             self.start_unowned_timeout(key);
             self.read_kind(key);
         }
         let connection = &mut self.connections[connection_key];
         if connection.quic.streams().remote_open_streams(Dir::Bi) > connection.stream_limit / 2 {
-            let max_streams = match self.outsiders.contains(&connection_key) {
-                true => self.settings.get_config().outsider_limits.max_streams,
-                false => MAX_VALIDATOR_STREAMS,
-            };
             connection.stream_limit = max_streams.into();
             connection.quic.set_max_concurrent_streams(Dir::Bi, max_streams.into());
         }
+    }
+
+    /// Returns whether at least `count` QUIC streams of the peer have not been released.
+    fn has_held_streams(&self, connection_key: ConnectionKey, count: usize) -> bool {
+        let connection = &self.connections[connection_key];
+        let held_streams = connection.streams.iter().filter(|&&(id, key)| {
+            id.initiator() != connection.quic.side()
+                && !is_batch_stream(id)
+                && self.streams[key].half_count > 0
+        });
+        connection.streams.len() >= count && held_streams.count() >= count
     }
 
     fn read_kind(&mut self, key: StreamKey) {

@@ -1,12 +1,13 @@
 //! Limits on the stream data that validators make an endpoint hold.
 
 use coreguard_network::{CANCELLED, Endpoint, EndpointConfig, Error, Role, Stream, TrafficClass};
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use crate::{
-    echo::{KIND, MAX_LEN, create_config, get_details, get_payload},
+    echo::{KIND, MAX_LEN, Request, create_config, get_details, get_payload},
     fixtures::*,
-    simulation::Network,
+    simulation::{Link, Network},
 };
 
 async fn upload_message(from: &Endpoint, to: &Endpoint, len: usize) -> Stream {
@@ -75,4 +76,15 @@ async fn stream_without_a_kind_byte_is_reset() {
     assert_eq!(server.get_stats().stream_count, 2);
     sleep(millis(10_000)).await;
     assert_eq!(server.get_stats().stream_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_replies_that_arrive_slowly_are_delivered() {
+    let network = Network::new(1);
+    let (client, servers) = start_star(&network, 12).await;
+    network.set_link(0, Link { mbit: 1, queue: millis(300), ..create_link() });
+    // Together, the replies take 48 s.
+    let read = Request { reply_len: 500_000, fan_in: 256, ..Request::new(TrafficClass::Reads, 10) };
+    let reads = servers.iter().map(async |server| read.send(&client, &get_details(server)).await);
+    try_join_all(reads).await.unwrap();
 }

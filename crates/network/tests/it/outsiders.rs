@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     echo::{KIND, Request, create_config, get_details, get_payload, spawn_server},
     fixtures::*,
-    simulation::Network,
+    simulation::{Link, Network},
 };
 
 fn start_limited_host(network: &Network) -> Endpoint {
@@ -112,4 +112,51 @@ async fn undelivered_replies_are_limited_and_delivered_ones_are_not() {
     }
     let result = try_join_all((0..3).map(|_| read.send(&client, &details))).await;
     assert!(matches!(result, Err(Error::ConnectionLost(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_streams_count_against_the_limit_until_their_caller_drops_them() {
+    let network = Network::new(1);
+    let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));
+    let (details, sender) = (get_details(&server), client.clone());
+    tokio::spawn(async move {
+        for _ in 0..20 {
+            let mut stream = sender.open(&details, KIND, TrafficClass::Reads).await.unwrap();
+            stream.finish();
+            sleep(millis(50)).await;
+        }
+    });
+    for _ in 0..4 {
+        let mut streams = Vec::new();
+        while let Ok(Some(mut incoming)) = timeout(millis(2_000), server.accept()).await {
+            incoming.stream.receive_end().await.unwrap();
+            streams.push(incoming.stream);
+        }
+        assert_eq!(streams.len(), 5);
+        for mut stream in streams {
+            assert_eq!(stream.send("reply").await, Err(Error::Stopped(0)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_replies_that_fill_the_uplink_do_not_starve_a_higher_class() {
+    let network = Network::new(1);
+    let config = EndpointConfig { link_mbit: 5, ..create_config(0, Role::Validator) };
+    let link = Link { mbit: 5, queue: millis(100), ..create_link() };
+    let (server, peer) = (network.start_endpoint(0, config, link), start_server(&network, 1));
+    spawn_server(&server);
+    send_small_request(&server, &peer).await.unwrap();
+    let read = Request { reply_len: 2_700, ..Request::new(TrafficClass::Reads, 10) };
+    for index in 2..10 {
+        for reader in vec![start_host(&network, index, Role::Builder); 16] {
+            let details = get_details(&server);
+            tokio::spawn(async move { while read.send(&reader, &details).await.is_ok() {} });
+        }
+    }
+    sleep(millis(10_000)).await;
+    assert!(server.get_stats().sent_bytes > 4_000_000, "the readers do not fill the uplink");
+    let elapsed =
+        measure_request(&server, &peer, Request::new(TrafficClass::Critical, 100_000)).await;
+    assert!(elapsed < millis(1_000), "{elapsed:?}");
 }

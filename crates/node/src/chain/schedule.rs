@@ -85,9 +85,10 @@ impl ScheduleFollower {
         peer: PeerId,
         encode: impl FnOnce(&Schedule) -> Bytes + Send + 'static,
     ) -> Bytes {
-        let _permit = self.reply_budget.acquire(peer, MAX_RECORD_LIST_LEN).await;
+        let permit = self.reply_budget.acquire(peer, MAX_RECORD_LIST_LEN).await;
         let schedule = self.chain.schedule.clone();
-        run_blocking(Pool::Short, move || encode(&schedule)).await
+        // The job holds the permit, because it outlasts a cancelled handler.
+        run_blocking(Pool::Short, move || (encode(&schedule), permit)).await.0
     }
 
     /// Serves CE 211. Anyone may offer records, since the authority's signature is what counts.
@@ -99,8 +100,9 @@ impl ScheduleFollower {
         let permit = self.offer_budget.acquire(call.request.peer, MAX_RECORD_LIST_LEN).await;
         let schedule = self.chain.schedule.clone();
         let add_records =
-            run_blocking(Pool::Short, move || add_offered_records(&schedule, &message));
-        self.update_mesh_after(add_records).await?;
+            run_blocking(Pool::Short, move || (add_offered_records(&schedule, &message), permit));
+        let (result, permit) = self.update_mesh_after(add_records).await;
+        result?;
         let end_epoch = self.save_schedule().await?;
         drop(permit);
         call.reply(&end_epoch).await

@@ -1,6 +1,6 @@
 //! Bounds the threads, memory and bandwidth that reads take, and shares them between peers.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{PeerId, Reason, Refusal};
@@ -27,7 +27,7 @@ const CACHE_RATE_DIVISOR: u32 = 2;
 
 /// The resources of one class of reads.
 pub struct Lane {
-    threads: Semaphore,
+    threads: Arc<Semaphore>,
     memory: MemoryBudget,
     turns: PeerTurns,
     link_mbit: u32,
@@ -44,7 +44,7 @@ pub struct Quota<'a> {
 impl Lane {
     pub fn new(thread_count: usize, link_mbit: u32, max_cache_backlog: Duration) -> Self {
         Self {
-            threads: Semaphore::new(thread_count),
+            threads: Arc::new(Semaphore::new(thread_count)),
             memory: MemoryBudget::new(LANE_MEMORY_BYTES, PEER_MEMORY_BYTES),
             turns: PeerTurns::default(),
             link_mbit,
@@ -61,8 +61,9 @@ impl Quota<'_> {
     /// Runs `job` off the executor, after at most one job of each other peer.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let run = async || {
-            let _thread = self.lane.threads.acquire().await;
-            run_blocking(Pool::Short, job).await
+            // The job holds the permit, because it outlasts a cancelled handler.
+            let thread = self.lane.threads.clone().acquire_owned().await;
+            run_blocking(Pool::Short, move || (job(), thread)).await.0
         };
         self.lane.turns.run(self.peer, run).await
     }
@@ -100,8 +101,6 @@ impl Quota<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures::{FutureExt, future::join_all};
 
     use super::*;
