@@ -399,6 +399,12 @@ impl Stream {
         self.send.write(part).await
     }
 
+    /// See [`SendHalf::write_unframed`].
+    #[cfg(feature = "fault-injection")]
+    pub async fn write_unframed(&mut self, bytes: Bytes) -> Result<()> {
+        self.send.write_unframed(bytes).await
+    }
+
     /// See [`SendHalf::finish`].
     pub fn finish(&mut self) {
         self.send.finish();

@@ -1,6 +1,6 @@
 //! An incoming stream, and the error with which its handler refuses it.
 
-use std::{fmt::Display, marker::PhantomData};
+use std::{fmt::Display, marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_network::{Incoming, PeerId, ReceiveHalf, SHORT_QUEUE_BYTES, SendHalf, TrafficClass};
@@ -12,7 +12,7 @@ use coreguard_request::{CallError, Method, ReplyOf, RequestOf, format::Format, t
 use tokio::time::{error::Elapsed, timeout};
 
 use crate::{
-    limits::{MemoryBudget, MemoryPermit},
+    limits::{MemoryBudget, MemoryPermit, Transfer},
     timing::{MESSAGE_TIMEOUT, PART_TIMEOUT},
 };
 
@@ -27,7 +27,8 @@ pub struct Request {
     pub receiver: ReceiveHalf,
     /// Whether a budget covers the reply. Otherwise it counts against the connection's buffer limit.
     pub is_reply_reserved: bool,
-    /// The bytes of the messages that were sent so far.
+    pub transfer: Arc<Transfer>,
+    /// The bytes of the reply that the transport has taken so far.
     sent_len: usize,
 }
 
@@ -35,7 +36,16 @@ impl Request {
     pub fn new(Incoming { peer, is_validator, kind, stream }: Incoming) -> Self {
         let (mut sender, receiver) = stream.split();
         sender.set_class(if is_validator { TrafficClass::Critical } else { TrafficClass::Reads });
-        Self { peer, is_validator, kind, sender, receiver, is_reply_reserved: false, sent_len: 0 }
+        Self {
+            peer,
+            is_validator,
+            kind,
+            sender,
+            receiver,
+            is_reply_reserved: false,
+            transfer: Arc::default(),
+            sent_len: 0,
+        }
     }
 
     /// Receives the next message, which stays charged to the connection until the request ends.
@@ -97,8 +107,12 @@ impl Request {
         if !self.is_validator && !self.is_reply_reserved {
             self.sender.charge_reply(self.sent_len.min(SHORT_QUEUE_BYTES) + len);
         }
-        self.sent_len += len;
-        if self.is_validator || len <= PART_LEN {
+        let has_parts = match self.is_validator {
+            true => self.is_reply_reserved && len > SHORT_QUEUE_BYTES,
+            false => len > PART_LEN,
+        };
+        if !has_parts {
+            self.sent_len += len;
             return Ok(timeout(MESSAGE_TIMEOUT, self.sender.send_all(messages)).await??);
         }
         for message in messages {
@@ -116,7 +130,12 @@ impl Request {
     }
 
     pub async fn write_part(&mut self, part: Bytes) -> Result<(), RequestError> {
-        Ok(timeout(PART_TIMEOUT, self.sender.write(part)).await??)
+        let len = part.len();
+        timeout(PART_TIMEOUT, self.sender.write(part)).await??;
+        self.sent_len += len;
+        // The transport takes the first parts whether or not the peer reads.
+        self.transfer.record_progress(len.min(self.sent_len.saturating_sub(SHORT_QUEUE_BYTES)));
+        Ok(())
     }
 
     /// Sends `messages` and finishes the stream.

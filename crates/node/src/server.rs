@@ -108,6 +108,7 @@ impl Server {
 
     async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
         let Request { is_validator, kind, .. } = *request;
+        let transfer = request.transfer.clone();
         let cancellation = request.sender.watch_cancellation();
         let (access, handler) = self.route(request).ok_or(Reason::Unsupported)?;
         if access == Access::Validators && !is_validator {
@@ -118,6 +119,9 @@ impl Server {
                 biased;
                 result = handler => result,
                 () = cancellation, if is_cancellable(kind, access) => Ok(()),
+                () = transfer.wait_for_eviction() => {
+                    Err(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay).into())
+                }
             }
         };
         if is_validator {

@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_protocol::{
     ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Quota, Reason, Refusal, SEGMENT_LEN,
-    Slot, WorkPackageHash,
+    Slot, WorkPackageHash, messages::GuaranteeKey,
 };
-use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine};
+use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine, is_report_of};
+use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +21,7 @@ use super::{
     scheduler::{CATCH_UP_SLOTS, Claim, Scheduler},
     table::Jobs,
 };
-use crate::{Settings, chain::Chain, limits::LoadMonitor, signer::Signer};
+use crate::{Settings, chain::Chain, custody::Catalog, limits::LoadMonitor, signer::Signer};
 
 /// A moderately loaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
@@ -41,6 +42,10 @@ pub struct Admission {
     overload: Arc<OverloadCounters>,
     denied_builders: BTreeSet<Public>,
     rates: Mutex<AdmissionRates>,
+    /// Anyone can repeat a package of an earlier group, so that must not use its builder's rate.
+    repetition_rates: Mutex<AdmissionRates>,
+    /// Locked during a lookup, so that repetitions occupy at most one thread.
+    catalog: tokio::sync::Mutex<Catalog>,
 }
 
 /// A package that this validator may sign, if it has the capacity.
@@ -50,6 +55,7 @@ pub struct CheckedPackage {
     quota: Quota,
     assignment: Assignment,
     origin: Origin,
+    is_repeated: bool,
 }
 
 impl CheckedPackage {
@@ -65,6 +71,8 @@ impl Admission {
         scheduler: Arc<Scheduler>,
         overload: Arc<OverloadCounters>,
     ) -> Self {
+        let create_rates =
+            || Mutex::new(AdmissionRates::new(handles.chain.timing.slot, Instant::now()));
         Self {
             chain: handles.chain.clone(),
             signer: handles.signer.clone(),
@@ -73,7 +81,9 @@ impl Admission {
             scheduler,
             overload,
             denied_builders: settings.denied_builders.iter().copied().collect(),
-            rates: Mutex::new(AdmissionRates::new(handles.chain.timing.slot, Instant::now())),
+            rates: create_rates(),
+            repetition_rates: create_rates(),
+            catalog: handles.custody.catalog.clone().into(),
         }
     }
 
@@ -102,7 +112,9 @@ impl Admission {
         if quota.bytes_per_slot.is_some_and(|limit| get_data_len(&package) > limit.get() as usize) {
             return Err(Reason::Oversize.into());
         }
-        Ok(CheckedPackage { package, authorizer, quota, assignment, origin })
+        let is_repeated = package.anchor_slot() < assignment.guarantee_slot()
+            && has_stored_guarantee(&*self.catalog.lock().await, &package).await;
+        Ok(CheckedPackage { package, authorizer, quota, assignment, origin, is_repeated })
     }
 
     /// Returns a job for `checked`, if there is capacity for it beside `jobs`.
@@ -111,7 +123,15 @@ impl Admission {
         self.check_capacity(&checked, &claim, jobs)
             .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
         let was_signed = self.signer.has_signed(&checked.package);
-        Ok(Job::new(&self.chain, claim, checked.package, checked.assignment, is_lead, was_signed))
+        Ok(Job::new(
+            &self.chain,
+            claim,
+            checked.package,
+            checked.assignment,
+            is_lead,
+            was_signed,
+            checked.is_repeated,
+        ))
     }
 
     /// A package that is early by less than the allowed skew is held, not refused.
@@ -204,12 +224,14 @@ impl Admission {
             data_len,
             quota: checked.quota,
         };
-        let mut rates = self.rates.lock();
+        let mut rates =
+            if checked.is_repeated { &self.repetition_rates } else { &self.rates }.lock();
+        let jobs = jobs.values().filter(|job| checked.is_repeated || !job.is_repeated);
         (rates.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         if !is_share {
             // A transfer from a slow peer leaves the link free, and may never reach the CPU.
-            let receiving_jobs: Vec<_> = (jobs.values())
+            let receiving_jobs: Vec<_> = (jobs.clone())
                 .filter(|job| {
                     job.claim.account == account
                         && job.read(JobState::get_source_count) > 0
@@ -223,7 +245,7 @@ impl Admission {
             let preceding =
                 receiving_jobs.iter().filter(|job| job.claim.anchor_slot >= anchor_slot);
             self.scheduler.check_admission(claim, preceding.count() as u32)?;
-            self.check_load(arrival, jobs.values())?;
+            self.check_load(arrival, jobs)?;
         }
         rates.charge(arrival);
         Ok(())
@@ -251,6 +273,14 @@ impl Admission {
         }
         Ok(())
     }
+}
+
+/// Returns whether a guarantee of `package` was found. After a failed lookup it counts as new.
+pub async fn has_stored_guarantee(catalog: &Catalog, package: &Package) -> bool {
+    let (catalog, key) = (catalog.clone(), GuaranteeKey::Package(package.hash()));
+    let guarantees = run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await;
+    // Another core's group can sign a report that repeats the package's hash.
+    guarantees.into_iter().flatten().any(|guarantee| is_report_of(package, guarantee.report()))
 }
 
 /// Returns a bound on the bytes that are erasure-coded for `package`.

@@ -6,14 +6,14 @@ use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Reason, Refusal, ReportGuarantee, VerifiedGuarantee, WorkReport, WorkReportHash,
     hex::to_hex,
-    messages::{GroupUpdate, GuaranteeKey, ReportSignature, Stage},
+    messages::{GroupUpdate, ReportSignature, Stage},
 };
-use coreguard_refine::{ComputedReport, Refiner, is_report_of};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_refine::{ComputedReport, Refiner};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     Handles,
+    admission::has_stored_guarantee,
     bundle::BundleTransfer,
     compute::Computation,
     group::GroupUpdates,
@@ -107,12 +107,7 @@ impl Driver {
     async fn find_earlier_guarantee(&self, job: &Job) -> Infallible {
         let is_inherited = job.package.anchor_slot() < job.assignment.guarantee_slot();
         while is_inherited && job.get_progress().stage < Stage::Signed {
-            let (catalog, key) =
-                (self.custody.catalog.clone(), GuaranteeKey::Package(job.package.hash()));
-            let guarantees = run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await;
-            // Another core's group can sign a report that repeats the package's hash.
-            let mut guarantees = guarantees.into_iter().flatten();
-            if guarantees.any(|guarantee| is_report_of(&job.package, guarantee.report())) {
+            if has_stored_guarantee(&self.custody.catalog, &job.package).await {
                 job.update(JobState::handle_earlier_guarantee);
                 break;
             }

@@ -28,6 +28,8 @@ pub struct Job {
     pub package: Package,
     pub assignment: Assignment,
     pub claim: Claim,
+    /// Whether an earlier group's guarantee of the package was stored at admission.
+    pub is_repeated: bool,
     pub admission_instant: Instant,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
@@ -47,6 +49,7 @@ impl Job {
         assignment: Assignment,
         is_lead: bool,
         was_signed: bool,
+        is_repeated: bool,
     ) -> Self {
         let Claim { account: (core, _), release_deadline, .. } = claim;
         let timeline = Timeline {
@@ -65,6 +68,7 @@ impl Job {
             package,
             assignment,
             claim,
+            is_repeated,
             admission_instant: Instant::now(),
             release_deadline,
             deadline: release_deadline + chain.timing.scatter_timeout,

@@ -1,5 +1,7 @@
 //! Memory that peers cause this node to hold, limited per peer and in total.
 
+use std::{convert::Infallible, future::pending};
+
 use coreguard_protocol::{Parameters, PeerId};
 use coreguard_runtime::{ByteBudget, BytePermit};
 
@@ -30,9 +32,23 @@ impl MemoryBudget {
 
     /// Waits for `len` bytes. A peer at its limit waits for its own permits, and delays no other.
     pub async fn acquire(&self, peer: PeerId, len: usize) -> MemoryPermit {
+        self.acquire_during(peer, len, pending()).await
+    }
+
+    /// As [`Self::acquire`], and runs `work` while it waits for other peers.
+    pub async fn acquire_during(
+        &self,
+        peer: PeerId,
+        len: usize,
+        work: impl Future<Output = Infallible>,
+    ) -> MemoryPermit {
         let peer = self.get_peer_budget(peer);
-        let permits = [peer.acquire(len).await, self.total.acquire(len).await];
-        MemoryPermit { _permits: permits, _peer: peer }
+        let peer_permit = peer.acquire(len).await;
+        tokio::select! {
+            biased;
+            permit = self.total.acquire(len) => MemoryPermit { _permits: [peer_permit, permit], _peer: peer },
+            never = work => match never {},
+        }
     }
 
     /// Waits for the permits of `peer` itself, but returns `None` rather than wait for other peers.

@@ -15,8 +15,9 @@ impl Reads {
     pub async fn serve_bundle(&self, mut call: Call<'_, GetBundle>) -> Result<(), RequestError> {
         let erasure_root = call.receive().await?;
         let bundle = self.custody.cache.get_bundle(erasure_root).ok_or(Reason::NotFound)?;
-        let read = self.start_read(call);
+        let mut read = self.start_read(call);
         read.quota.admit_cached_reply(bundle.len())?;
+        read.reserve_memory(bundle.len()).await?;
         read.reply(&bundle).await
     }
 
@@ -38,7 +39,7 @@ impl Reads {
 
         let (mut read, len) = (self.start_read(call), segment_count * SEGMENT_LEN);
         read.quota.admit_cached_reply(len)?;
-        read.quota.reserve_memory(len).await?;
+        read.reserve_memory(len).await?;
         let reply = read.run_job(move |_| {
             let (mut segments, mut proofs) = (Vec::with_capacity(len), Vec::new());
             for (exports, indices) in parts {

@@ -12,11 +12,11 @@ use tokio::{
 };
 
 use crate::{
-    limits::{MemoryBudget, MemoryPermit, PeerTurns},
+    limits::{EvictablePermit, EvictingBudget, MemoryBudget, PeerTurns, Transfer},
     timing::{MAX_READ_QUEUE_TIME, READ_RETRY_DELAY},
 };
 
-/// The replies of one lane that are being built or sent.
+/// The replies of one lane that are being built or sent, for validators and again for clients.
 const LANE_MEMORY_BYTES: usize = 128 << 20;
 /// One peer's part of that. It fits the largest reply.
 const PEER_MEMORY_BYTES: usize = 16 << 20;
@@ -28,7 +28,10 @@ const CACHE_RATE_DIVISOR: u32 = 2;
 /// The resources of one class of reads.
 pub struct Lane {
     threads: Arc<Semaphore>,
-    memory: MemoryBudget,
+    /// Keeps the jobs of clients, however many keys they have, out of the queue of `threads`.
+    client_jobs: Semaphore,
+    validator_memory: EvictingBudget,
+    client_memory: EvictingBudget,
     turns: PeerTurns,
     link_mbit: u32,
     cache_rate: Mutex<RateLimiter>,
@@ -38,22 +41,33 @@ pub struct Lane {
 pub struct Quota<'a> {
     lane: &'a Lane,
     peer: PeerId,
-    memory: Option<MemoryPermit>,
+    is_validator: bool,
+    transfer: Arc<Transfer>,
+    memory: Option<EvictablePermit>,
 }
 
 impl Lane {
     pub fn new(thread_count: usize, link_mbit: u32, max_cache_backlog: Duration) -> Self {
+        let create_budget = |eviction_delay| {
+            EvictingBudget::new(
+                MemoryBudget::new(LANE_MEMORY_BYTES, PEER_MEMORY_BYTES),
+                eviction_delay,
+            )
+        };
         Self {
             threads: Arc::new(Semaphore::new(thread_count)),
-            memory: MemoryBudget::new(LANE_MEMORY_BYTES, PEER_MEMORY_BYTES),
+            client_jobs: Semaphore::new(thread_count),
+            validator_memory: create_budget(Duration::ZERO),
+            // An eviction wastes a partial reply, so a burst of readers first gets time to pass.
+            client_memory: create_budget(MAX_READ_QUEUE_TIME / 2),
             turns: PeerTurns::default(),
             link_mbit,
             cache_rate: Mutex::new(RateLimiter::new(max_cache_backlog)),
         }
     }
 
-    pub fn enter(&self, peer: PeerId) -> Quota<'_> {
-        Quota { lane: self, peer, memory: None }
+    pub fn enter(&self, peer: PeerId, is_validator: bool, transfer: Arc<Transfer>) -> Quota<'_> {
+        Quota { lane: self, peer, is_validator, transfer, memory: None }
     }
 }
 
@@ -61,6 +75,10 @@ impl Quota<'_> {
     /// Runs `job` off the executor, after at most one job of each other peer.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let run = async || {
+            let _client_job = match self.is_validator {
+                true => None,
+                false => Some(self.lane.client_jobs.acquire().await),
+            };
             // The job holds the permit, because it outlasts a cancelled handler.
             let thread = self.lane.threads.clone().acquire_owned().await;
             run_blocking(Pool::Short, move || (job(), thread)).await.0
@@ -73,21 +91,30 @@ impl Quota<'_> {
     pub async fn reserve_memory(&mut self, len: usize) -> Result<(), Refusal> {
         self.memory = None;
         if len >= MIN_COUNTED_REPLY_LEN {
-            let permit = self.lane.memory.acquire_unless_full(self.peer, len).await;
+            let permit =
+                self.get_budget().acquire_unless_full(self.peer, len, &self.transfer).await;
             self.memory = Some(permit.ok_or(Reason::Overloaded.retry_after(READ_RETRY_DELAY))?);
         }
         Ok(())
     }
 
-    /// As [`Self::reserve_memory`], but waits in line, for a reader that has no other source.
+    /// As [`Self::reserve_memory`], but waits in line and evicts slow readers. It is for a reader
+    /// that has no other source.
     pub async fn queue_for_memory(&mut self, len: usize) -> Result<(), Refusal> {
         self.memory = None;
         if len >= MIN_COUNTED_REPLY_LEN {
-            let permit =
-                timeout(MAX_READ_QUEUE_TIME, self.lane.memory.acquire(self.peer, len)).await;
+            let permit = timeout(
+                MAX_READ_QUEUE_TIME,
+                self.get_budget().acquire(self.peer, len, &self.transfer),
+            )
+            .await;
             self.memory = Some(permit.map_err(|_| Reason::Overloaded)?);
         }
         Ok(())
+    }
+
+    fn get_budget(&self) -> &EvictingBudget {
+        if self.is_validator { &self.lane.validator_memory } else { &self.lane.client_memory }
     }
 
     /// Counts `len` bytes from the cache, or refuses them if the backlog exceeds `max_cache_backlog`.
@@ -107,8 +134,8 @@ mod tests {
 
     const MAX_BACKLOG: Duration = Duration::from_millis(500);
 
-    fn get_peer(id: u8) -> PeerId {
-        PeerId([id; 32].into())
+    fn create_quota(lane: &Lane, id: u8) -> Quota<'_> {
+        lane.enter(PeerId([id; 32].into()), false, Arc::default())
     }
 
     #[tokio::test]
@@ -118,7 +145,7 @@ mod tests {
         let all_queued = lane.threads.acquire().await;
         let jobs = [1, 1, 1, 1, 2].map(async |id| {
             let order = order.clone();
-            lane.enter(get_peer(id)).run_job(move || order.lock().push(id)).await;
+            create_quota(&lane, id).run_job(move || order.lock().push(id)).await;
         });
         tokio::join!(biased; join_all(jobs), async { drop(all_queued) });
         assert_eq!(*order.lock(), [1, 2, 1, 1, 1]);
@@ -127,11 +154,11 @@ mod tests {
     #[tokio::test]
     async fn large_replies_are_limited_per_peer_and_in_total() {
         let lane = Lane::new(1, 500, MAX_BACKLOG);
-        let mut quotas: Vec<_> = (0..8).map(|id| lane.enter(get_peer(id))).collect();
+        let mut quotas: Vec<_> = (0..8).map(|id| create_quota(&lane, id)).collect();
         for quota in &mut quotas {
             quota.reserve_memory(PEER_MEMORY_BYTES).await.unwrap();
         }
-        let (mut same_peer, mut other_peer) = (lane.enter(get_peer(0)), lane.enter(get_peer(8)));
+        let (mut same_peer, mut other_peer) = (create_quota(&lane, 0), create_quota(&lane, 8));
         assert_eq!(same_peer.reserve_memory(1 << 20).now_or_never(), None);
         assert_eq!(
             other_peer.reserve_memory(1 << 20).await.unwrap_err().reason,
@@ -146,11 +173,11 @@ mod tests {
     async fn a_hundred_readers_get_small_cached_replies_but_not_large_ones() {
         let lane = Lane::new(1, 500, MAX_BACKLOG);
         let count_admitted = |len| {
-            (0..100).filter(|&id| lane.enter(get_peer(id)).admit_cached_reply(len).is_ok()).count()
+            (0..100).filter(|&id| create_quota(&lane, id).admit_cached_reply(len).is_ok()).count()
         };
         assert_eq!(count_admitted(40_000), 100);
         assert_eq!(count_admitted(1_000_000), 12);
-        let refusal = lane.enter(get_peer(0)).admit_cached_reply(1).unwrap_err();
+        let refusal = create_quota(&lane, 0).admit_cached_reply(1).unwrap_err();
         tokio::time::sleep(Duration::from_millis(refusal.retry_after_ms.into())).await;
         assert_eq!(count_admitted(1_000_000), 1);
     }

@@ -106,7 +106,8 @@ impl Reads {
         if is_shard_request && !request.is_validator {
             request.sender.set_fan_in(CLIENT_FAN_IN);
         }
-        Read { reads: self, quota: lane.enter(request.peer), call }
+        let quota = lane.enter(request.peer, request.is_validator, request.transfer.clone());
+        Read { reads: self, quota, call }
     }
 }
 
@@ -131,10 +132,25 @@ impl<M: Method> Read<'_, M> {
         self.reads.custody.is_synced()
     }
 
-    /// Reserves the memory for `reply`, sends it and finishes the stream.
+    /// See [`Quota::reserve_memory`].
+    async fn reserve_memory(&mut self, len: usize) -> Result<(), RequestError> {
+        self.call.request.is_reply_reserved = true;
+        Ok(self.quota.reserve_memory(len).await?)
+    }
+
+    /// See [`Quota::queue_for_memory`].
+    async fn queue_for_memory(&mut self, len: usize) -> Result<(), RequestError> {
+        self.call.request.is_reply_reserved = true;
+        Ok(self.quota.queue_for_memory(len).await?)
+    }
+
+    /// Sends `reply` and finishes the stream. Without a reservation, a client's reply counts against
+    /// its connection, because it would use uncounted memory while it waited for one.
     async fn reply(mut self, reply: &ReplyOf<M>) -> Result<(), RequestError> {
         let messages = Vec::from_iter(M::Reply::encode(reply));
-        self.quota.reserve_memory(messages.iter().map(Bytes::len).sum()).await?;
+        if self.call.request.is_validator && !self.call.request.is_reply_reserved {
+            self.queue_for_memory(messages.iter().map(Bytes::len).sum()).await?;
+        }
         self.call.request.reply_all(messages).await
     }
 }

@@ -1,9 +1,11 @@
 //! Shards and parts of shards.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use coreguard_coding::{Code, Shard, justify_bundle_shard, justify_segment_shards};
+use coreguard_coding::{Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
-    Reason, Slot,
+    Reason, Slot, codec,
     messages::{MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest, kind},
 };
 use coreguard_request::{
@@ -13,23 +15,14 @@ use coreguard_request::{
 };
 use coreguard_store::StoredRecord;
 
-use super::{LOOKUPS_PER_JOB, Reads};
+use super::{LOOKUPS_PER_JOB, Read, Reads};
 use crate::{
     custody::Catalog,
     request::{Call, PART_LEN, RequestError},
 };
 
-/// CE 140 reads and hashes all of a record's segment shards, so its jobs cover fewer records.
-const JUSTIFIED_RECORDS_PER_JOB: usize = 4;
 /// The heads of younger records are in memory even at full load.
 const RECENT_SLOTS: Slot = 20;
-
-/// The first message of a reply to CE 139, 140 or 207, and the justifications of CE 140.
-#[derive(Default)]
-struct SegmentShardsReply {
-    shards: Vec<u8>,
-    justifications: Vec<Bytes>,
-}
 
 impl Reads {
     /// Serves CE 137: this validator's own shard, or any shard of a package that it signed.
@@ -69,7 +62,7 @@ impl Reads {
         let mut read = self.start_read(call);
         let record = read.run_job(move |catalog| catalog.find_shard(requested)).await?;
         // The shard has one checksum, so it cannot be read in parts.
-        read.quota.queue_for_memory(record.get_bundle_shard_len()).await?;
+        read.queue_for_memory(record.get_bundle_shard_len()).await?;
         let stored = read.run_job(move |catalog| catalog.read_bundle_shard(&record));
         let (bundle_shard, digest, justification) = stored.await?;
         read.call.reply(&(bundle_shard, justify_bundle_shard(&justification, &digest))).await
@@ -86,72 +79,92 @@ impl Reads {
             return Err(Reason::Oversize.into());
         }
 
-        let (proof_len, parts_per_job) = match M::KIND {
-            kind::GET_JUSTIFIED_SEGMENT_SHARDS => {
-                (MAX_JUSTIFICATION_LEN, JUSTIFIED_RECORDS_PER_JOB)
-            }
-            _ => (0, LOOKUPS_PER_JOB),
-        };
+        let is_justified = M::KIND == kind::GET_JUSTIFIED_SEGMENT_SHARDS;
+        let proof_len = if is_justified { MAX_JUSTIFICATION_LEN } else { 0 };
         let mut read = self.start_read(call);
         let code = self.chain.parameters().code();
         let is_long = shard_count * code.segment_shard_len() > PART_LEN;
         if is_long && parts.len() == 1 && proof_len == 0 && !read.call.request.is_validator {
             return read.stream_segment_shards(parts.remove(0), code.segment_shard_len()).await;
         }
-        read.quota.reserve_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
+        read.queue_for_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
 
         let first_recent_anchor = self.chain.get_current_slot().saturating_sub(RECENT_SLOTS);
-        let (mut reply, mut parts) = (SegmentShardsReply::default(), parts.into_iter());
-        while parts.len() > 0 {
-            let batch: Vec<_> = parts.by_ref().take(parts_per_job).collect();
+        let mut shards = Vec::new();
+        for batch in parts.chunks(LOOKUPS_PER_JOB).map(<[_]>::to_vec) {
             let job = move |catalog: &Catalog| {
                 for (record, part) in
                     catalog.find_segment_shards(&batch, first_recent_anchor).into_iter().zip(&batch)
                 {
-                    reply.append(catalog, code, M::KIND, record, &part.segment_indices)?;
+                    append_shards(&mut shards, catalog, M::KIND, record, &part.segment_indices)?;
                 }
-                Ok(reply)
+                Ok(shards)
             };
-            reply = read.run_job(job).await?;
+            shards = read.run_job(job).await?;
         }
-        read.call.send_all(&[vec![reply.shards.into()], reply.justifications].concat()).await?;
+        let mut messages = vec![shards.into()];
+        if is_justified {
+            messages.extend(read.justify_parts(&parts).await?);
+        }
+        read.call.send_all(&messages).await?;
         read.call.finish();
         Ok(())
     }
 }
 
-impl SegmentShardsReply {
-    fn append(
-        &mut self,
-        catalog: &Catalog,
-        code: Code,
-        stream_kind: u8,
-        record: Result<StoredRecord, RequestError>,
-        segment_indices: &[u16],
-    ) -> Result<(), RequestError> {
-        let found = record.and_then(|record| {
-            Ok((catalog.read_segment_shards(&record, segment_indices)?, record))
-        });
-        if stream_kind == kind::GET_HELD_SEGMENT_SHARDS {
-            self.shards.push(found.is_ok().into());
-            if found.is_err() {
-                return Ok(());
+impl<M: Method> Read<'_, M> {
+    /// Returns the justification of each index of `parts`. Any justification needs all of a record's
+    /// segment shards read and hashed, so each record has one job, however many parts name it.
+    async fn justify_parts(
+        &self,
+        parts: &[SegmentShardsRequest],
+    ) -> Result<Vec<Bytes>, RequestError> {
+        let (mut groups, mut justifications) = (BTreeMap::new(), Vec::new());
+        for part in parts.iter().filter(|part| !part.segment_indices.is_empty()) {
+            let group = groups.entry(codec::encode(&part.shard));
+            let (_, indices, positions) = group.or_insert((part.shard, Vec::new(), Vec::new()));
+            for &index in &part.segment_indices {
+                indices.push(index);
+                positions.push(justifications.len());
+                justifications.push(Bytes::new());
             }
         }
-        let (data, record) = found?;
-        self.shards.extend(data);
-        if stream_kind == kind::GET_JUSTIFIED_SEGMENT_SHARDS {
-            let stored = catalog.read_shard(&record)?;
-            let Shard { segment_shards, justification, .. } = &stored.shard;
-            let justifications = justify_segment_shards(
-                code,
-                justification,
-                &stored.digest,
-                segment_shards,
-                segment_indices,
-            );
-            self.justifications.extend(justifications.map_err(RequestError::from_local)?);
+        let code = self.reads.chain.parameters().code();
+        for (shard, indices, positions) in groups.into_values() {
+            let job = move |catalog: &Catalog| {
+                let stored = catalog.read_shard(&catalog.find_shard(shard)?)?;
+                let Shard { segment_shards, justification, .. } = &stored.shard;
+                justify_segment_shards(
+                    code,
+                    justification,
+                    &stored.digest,
+                    segment_shards,
+                    &indices,
+                )
+                .map_err(RequestError::from_local)
+            };
+            for (justification, position) in self.run_job(job).await?.into_iter().zip(positions) {
+                justifications[position] = justification;
+            }
         }
-        Ok(())
+        Ok(justifications)
     }
+}
+
+fn append_shards(
+    shards: &mut Vec<u8>,
+    catalog: &Catalog,
+    stream_kind: u8,
+    record: Result<StoredRecord, RequestError>,
+    segment_indices: &[u16],
+) -> Result<(), RequestError> {
+    let found = record.and_then(|record| catalog.read_segment_shards(&record, segment_indices));
+    if stream_kind == kind::GET_HELD_SEGMENT_SHARDS {
+        shards.push(found.is_ok().into());
+        if found.is_err() {
+            return Ok(());
+        }
+    }
+    shards.extend(found?);
+    Ok(())
 }

@@ -20,7 +20,7 @@ impl<M: Method> Read<'_, M> {
         shard_len: usize,
     ) -> Result<(), RequestError> {
         let record = self.run_job(move |catalog| catalog.find_shard(shard)).await?;
-        self.quota.queue_for_memory(STREAM_MEMORY_BYTES).await?;
+        self.queue_for_memory(STREAM_MEMORY_BYTES).await?;
         let is_held: &[u8] = if M::KIND == kind::GET_HELD_SEGMENT_SHARDS { &[1] } else { &[] };
         self.call.request.begin_message(is_held.len() + segment_indices.len() * shard_len).await?;
         self.call.request.write_part(Bytes::from_static(is_held)).await?;

@@ -433,6 +433,28 @@ fn quota_limits_packages_and_bytes() {
 }
 
 #[test]
+fn repeated_packages_of_the_previous_group_do_not_use_their_builders_quota() {
+    let quota = Quota { packages_per_slot: NonZeroU32::new(1), bytes_per_slot: None };
+    run_with_second_builder(quota, async |cluster, builder| {
+        let mut packages = Vec::new();
+        cluster.wait_for_rotation().await;
+        cluster.wait_slots(cluster.parameters().rotation_slots - 3).await;
+        for _ in 0..3 {
+            let package = builder.prepare(cluster, 1_000, Duration::ZERO);
+            certify(cluster, &package).await;
+            packages.push(package);
+        }
+        cluster.wait_for_rotation().await;
+        let (other_client, lead) = (cluster.create_client(), cluster.get_guarantors(0)[0]);
+        for package in &packages {
+            submit_to(&other_client, lead, &package.signed).await.unwrap();
+        }
+        let package = builder.prepare(cluster, 1_000, Duration::ZERO);
+        submit_to(&builder.client, lead, &package.signed).await.unwrap();
+    });
+}
+
+#[test]
 fn package_that_would_wait_too_long_is_refused_with_a_retry_time_and_counted() {
     run_with(build_config(), async |cluster| {
         let (builder, lead) =

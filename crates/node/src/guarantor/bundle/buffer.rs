@@ -4,7 +4,7 @@
 //! retransmits. An *offset* is a byte's index in the bundle, and a *position* its index in that order.
 //! Every guarantor that reads a share gets the lead's order.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use coreguard_network::ReceiveHalf;
@@ -12,7 +12,9 @@ use coreguard_protocol::{BundlePrefix, Reason, Refusal, VerifiedBundle};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::{sync::watch, time::timeout};
 
-use crate::{guarantor::handle::Job, request::RequestError, timing::MESSAGE_TIMEOUT};
+use crate::{
+    guarantor::handle::Job, limits::Transfer, request::RequestError, timing::MESSAGE_TIMEOUT,
+};
 
 /// Each hop delays a streamed bundle by one part: 1 ms at 500 Mbit/s.
 pub const PART_LEN: usize = 64 << 10;
@@ -40,6 +42,8 @@ pub struct BundleWriter<'a> {
     job: &'a Job,
     content: watch::Sender<Content>,
     pub max_len: usize,
+    /// Counts the bytes that arrive, if the source can be evicted.
+    pub transfer: Option<Arc<Transfer>>,
 }
 
 /// Reads a range of a bundle at its own pace.
@@ -87,7 +91,7 @@ impl<'a> BundleWriter<'a> {
     /// Continues `prefix` up to a total of `max_len` bytes.
     pub fn new(job: &'a Job, prefix: BundlePrefix, max_len: usize) -> Self {
         let content = Content::new(Stage::Arriving(Box::new(prefix)));
-        Self { job, content: watch::Sender::new(content), max_len }
+        Self { job, content: watch::Sender::new(content), max_len, transfer: None }
     }
 
     /// Returns a reader of the bytes between the package and `max_end`.
@@ -133,6 +137,9 @@ impl<'a> BundleWriter<'a> {
             let part =
                 receiver.read_with_lookahead(PART_LEN.min(offsets.end - offset), insert_later);
             self.insert(offset, &timeout(MESSAGE_TIMEOUT, part).await??)?;
+            if let Some(transfer) = &self.transfer {
+                transfer.record_progress(PART_LEN.min(offsets.end - offset));
+            }
         }
         Ok(())
     }

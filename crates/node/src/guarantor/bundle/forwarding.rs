@@ -69,10 +69,11 @@ impl BundleTransfer {
         next_lead: Stream,
         received: BundleReader,
     ) -> Result<(), RequestError> {
-        let Request { peer, sender: builder_sender, receiver: builder_receiver, .. } = request;
+        let Request { peer, sender: builder_sender, receiver: builder_receiver, transfer, .. } =
+            request;
         let (mut sender, receiver) = next_lead.split();
         let forward_extrinsics = async {
-            let memory = self.reserve_memory(job, *peer).await?;
+            let memory = self.reserve_memory(job, *peer, Some(transfer)).await?;
             let mut remaining_len = builder_receiver.get_remaining_len();
             sender.begin_message(job.package.extrinsics_len()).await?;
             let read_end = job.package.imports_offset() - remaining_len;

@@ -46,7 +46,12 @@ use self::{
     imports::Imports,
 };
 use super::handle::Job;
-use crate::{ImportPath, Settings, chain::Chain, limits::MemoryBudget, supervisor::Supervisor};
+use crate::{
+    ImportPath, Settings,
+    chain::Chain,
+    limits::{EvictingBudget, MemoryBudget},
+    supervisor::Supervisor,
+};
 
 /// A builder and both co-guarantors that all stall their uploads leave one share for the pipeline.
 const MEMORY_SHARE_COUNT: usize = 4;
@@ -60,6 +65,10 @@ pub struct BundleTransfer {
     import_path: ImportPath,
     /// `package_memory_mib`, for bundles that arrive and for their computation.
     pub(super) memory: MemoryBudget,
+    /// All uploads together have one share of `memory`, as their copies do at a co-guarantor.
+    upload_memory: EvictingBudget,
+    /// Half a share for packages of an earlier group, which anyone can fetch and upload.
+    repeated_upload_memory: EvictingBudget,
 }
 
 /// Where the streams of one job find each other. It keeps no bundle alive.
@@ -85,13 +94,17 @@ impl BundleTransfer {
         settings: &Settings,
     ) -> Self {
         let memory_bytes = (settings.package_memory_mib.get() as usize) << 20;
+        let share_bytes = memory_bytes / MEMORY_SHARE_COUNT;
+        let create_budget = |len| EvictingBudget::new(MemoryBudget::new(len, len), Duration::ZERO);
         Self {
             chain,
             endpoint,
             recovery,
             supervisor,
             import_path: settings.import_path,
-            memory: MemoryBudget::new(memory_bytes, memory_bytes / MEMORY_SHARE_COUNT),
+            memory: MemoryBudget::new(memory_bytes, share_bytes),
+            upload_memory: create_budget(share_bytes),
+            repeated_upload_memory: create_budget(share_bytes / 2),
         }
     }
 

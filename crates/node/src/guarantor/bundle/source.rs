@@ -8,7 +8,7 @@ use tokio::time::sleep_until;
 use super::{BundleTransfer, buffer::BundleWriter, imports::Imports, resolution::ResolvedImports};
 use crate::{
     guarantor::{handle::Job, job::JobState},
-    limits::MemoryPermit,
+    limits::{EvictablePermit, MemoryPermit, Transfer},
     request::RequestError,
 };
 
@@ -43,11 +43,12 @@ impl Completion {
 
 impl BundleTransfer {
     /// Reads one source of the job's bundle, until it or another source has delivered it. Returns
-    /// whether this one did.
+    /// whether this one did. `upload` is present if the source is not a co-guarantor.
     pub(super) async fn race_source(
         &self,
         job: &Job,
         sender: PeerId,
+        upload: Option<&Arc<Transfer>>,
         read_source: impl Future<Output = Result<(), RequestError>>,
     ) -> Result<bool, RequestError> {
         if !job.read(JobState::is_receiving) {
@@ -55,7 +56,7 @@ impl BundleTransfer {
         }
         let _source = job.register_source();
         let read_source = async {
-            let _memory = self.reserve_memory(job, sender).await?;
+            let _memory = self.reserve_memory(job, sender, upload).await?;
             read_source.await
         };
         tokio::select! {
@@ -73,9 +74,17 @@ impl BundleTransfer {
         &self,
         job: &Job,
         sender: PeerId,
-    ) -> Result<MemoryPermit, Refusal> {
-        let permit = self.memory.acquire_unless_full(sender, 2 * job.package.max_bundle_len());
-        permit.await.ok_or(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay))
+        upload: Option<&Arc<Transfer>>,
+    ) -> Result<(MemoryPermit, Option<EvictablePermit>), Refusal> {
+        let len = 2 * job.package.max_bundle_len();
+        let budget =
+            if job.is_repeated { &self.repeated_upload_memory } else { &self.upload_memory };
+        let upload_permit = match upload {
+            Some(transfer) => Some(budget.acquire(sender, len, transfer).await),
+            None => None,
+        };
+        let refusal = Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay);
+        Ok((self.memory.acquire_unless_full(sender, len).await.ok_or(refusal)?, upload_permit))
     }
 
     /// Returns the buffer for one source's bytes, and the work that runs beside their arrival.

@@ -27,9 +27,10 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let (core, package, mappings) = receive_submission_header(request).await?;
         let job = self.admit(core, package, Origin::Builder).await?;
-        let Request { peer, kind, sender, receiver, .. } = request;
+        let Request { peer, kind, sender, receiver, transfer, .. } = request;
         let extrinsics = Mutex::new(None);
-        let upload = self.bundles.receive_upload(&job, *peer, receiver, mappings, &extrinsics);
+        let upload =
+            self.bundles.receive_upload(&job, *peer, transfer, receiver, mappings, &extrinsics);
         if *kind != kind::SUBMIT_AND_WATCH {
             upload.await?;
             sender.finish();
@@ -64,7 +65,7 @@ impl Guarantor {
             return Err(Reason::Oversize.into());
         }
         let share = self.bundles.read_bundle(&job, header.mappings, &start, bundle_len, receiver);
-        let was_read = self.bundles.race_source(&job, *peer, share).await?;
+        let was_read = self.bundles.race_source(&job, *peer, None, share).await?;
         self.reply_with_signature(&job, request, was_read).await
     }
 
@@ -79,7 +80,7 @@ impl Guarantor {
         let job = self.admit(plan.core, package, Origin::CoGuarantor(peer.0)).await?;
         let lead = job.assignment.find_co_guarantor(&peer.0).ok_or(Reason::Forbidden)?;
         let share = self.bundles.read_share(&job, lead, plan, receiver);
-        let was_read = self.bundles.race_source(&job, *peer, share).await?;
+        let was_read = self.bundles.race_source(&job, *peer, None, share).await?;
         self.reply_with_signature(&job, request, was_read).await
     }
 

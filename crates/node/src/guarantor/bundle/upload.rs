@@ -15,6 +15,7 @@ use super::{
 use crate::{
     Milestone,
     guarantor::{handle::Job, job::JobState},
+    limits::Transfer,
     request::RequestError,
     timing::MESSAGE_TIMEOUT,
 };
@@ -27,6 +28,7 @@ impl BundleTransfer {
         self: &Arc<Self>,
         job: &Arc<Job>,
         sender: PeerId,
+        transfer: &Arc<Transfer>,
         receiver: &mut ReceiveHalf,
         mappings: Option<Mappings>,
         extrinsics: &Mutex<Option<BundleReader>>,
@@ -39,8 +41,9 @@ impl BundleTransfer {
         }
         // The reader must not keep the bundle allocated.
         let _guard = scopeguard::guard((), |()| *extrinsics.lock() = None);
-        let bundle = self.build_bundle(job, receiver, mappings, source_count == 0, extrinsics);
-        if !self.race_source(job, sender, bundle).await? {
+        let bundle =
+            self.build_bundle(job, transfer, receiver, mappings, source_count == 0, extrinsics);
+        if !self.race_source(job, sender, Some(transfer), bundle).await? {
             receiver.stop(CANCELLED);
         }
         Ok(())
@@ -51,6 +54,7 @@ impl BundleTransfer {
     async fn build_bundle(
         self: &Arc<Self>,
         job: &Arc<Job>,
+        transfer: &Arc<Transfer>,
         receiver: &mut ReceiveHalf,
         builder_mappings: Option<Mappings>,
         is_only_source: bool,
@@ -61,7 +65,8 @@ impl BundleTransfer {
             true => ImportOrigin::Source { claimed_mappings: builder_mappings },
             false => ImportOrigin::Network,
         };
-        let (writer, completion) = self.open_source(job, origin);
+        let (mut writer, completion) = self.open_source(job, origin);
+        writer.transfer = Some(transfer.clone());
         // Otherwise another source is being shared, and a second copy would compete for the links.
         if is_only_source {
             let max_end = match self.is_imported_by_lead_alone(job) {
