@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod floods;
+
 use std::{
     num::NonZeroU32,
     ops::RangeInclusive,
