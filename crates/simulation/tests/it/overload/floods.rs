@@ -5,7 +5,6 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::PackageBuilder;
 use coreguard_network::{Endpoint, OutsiderLimits, Stream, TrafficClass, simulation::Link};
 use coreguard_protocol::{
     codec,
