@@ -6,6 +6,6 @@ An independent tester of the transport found it, with `transport/faulty_validato
 
 **Fix.** A request for shards waits for memory, and evicts slow holders that are over 1 s old.
 
-**Test.** `slow_validators_do_not_block_the_imports_of_another`.
+**Test.** Only the script.
 
 **Cost and limits.** CE 148 and 231 are still refused while their lane is full. An importer then uses shards.
