@@ -27,9 +27,15 @@ fn frame_message(message: &[u8]) -> Bytes {
 }
 
 /// Returns `None` if `host` withholds stream credit, or ends the stream early.
-async fn open_stream(endpoint: &Endpoint, host: HostIndex, kind: u8, bytes: Bytes) -> Option<Stream> {
+async fn open_stream(
+    endpoint: &Endpoint,
+    host: HostIndex,
+    kind: u8,
+    bytes: Bytes,
+) -> Option<Stream> {
     let peer = get_peer(host);
-    let mut stream = timeout(SECOND, endpoint.open(&peer, kind, TrafficClass::Reads)).await.ok()?.ok()?;
+    let mut stream =
+        timeout(SECOND, endpoint.open(&peer, kind, TrafficClass::Reads)).await.ok()?.ok()?;
     stream.write_unframed(bytes).await.ok()?;
     Some(stream)
 }
@@ -57,7 +63,8 @@ async fn certify_work(cluster: &mut Cluster, len: usize) -> Arc<TestPackage> {
 /// Requests a reply from host 0 that reserves almost 16 MiB.
 async fn start_large_read(endpoint: &Endpoint, shard: ShardRequest) -> Stream {
     let request = frame_message(&encode_part(shard, vec![0; 3_070]));
-    let mut stream = open_stream(endpoint, 0, kind::GET_JUSTIFIED_SEGMENT_SHARDS, request).await.unwrap();
+    let mut stream =
+        open_stream(endpoint, 0, kind::GET_JUSTIFIED_SEGMENT_SHARDS, request).await.unwrap();
     stream.finish();
     stream
 }
@@ -100,7 +107,9 @@ fn parts_that_repeat_a_record_keep_their_order() {
         let [first, second] = packages.map(|package| get_shard_request(cluster, &package, 0));
         let endpoint = create_endpoint(cluster);
         let read = async |parts: &[Bytes]| {
-            exchange(&endpoint, 0, kind::GET_JUSTIFIED_SEGMENT_SHARDS, &[&parts.concat()]).await.unwrap()
+            exchange(&endpoint, 0, kind::GET_JUSTIFIED_SEGMENT_SHARDS, &[&parts.concat()])
+                .await
+                .unwrap()
         };
         let parts = [(first, vec![2, 0]), (second, vec![1]), (second, vec![]), (first, vec![1])]
             .map(|(shard, indices)| encode_part(shard, indices));
@@ -133,7 +142,8 @@ fn stalled_uploads_under_many_keys_are_evicted() {
         let work = build_work(cluster, 5_500_000);
         let request = frame_message(&encode_submission(&cluster.prepare(0, work)));
         for endpoint in [(); 6].map(|()| create_endpoint(cluster)) {
-            let upload = |host| open_stream(&endpoint, host, kind::SUBMIT_AND_WATCH, request.clone());
+            let upload =
+                |host| open_stream(&endpoint, host, kind::SUBMIT_AND_WATCH, request.clone());
             streams.extend(join_all(group.map(upload)).await);
         }
         sleep(SECOND).await;
