@@ -120,7 +120,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Follow(args) => follow::run(args, is_json),
         Command::Gateway(args) => commands::gateway::run(args),
         Command::Receipt(args) => run_interruptible(receipt::run(args)),
-        Command::Audit(args) => run_interruptible(audit::run(args)),
+        Command::Audit(args) => run_interruptible(audit::run(args, is_json)),
         Command::Commit(args) => commit::run(args),
         Command::Keygen(args) => keys::generate(args),
         Command::ShowKey(args) => keys::show(args),

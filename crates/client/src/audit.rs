@@ -9,22 +9,24 @@ use coreguard_protocol::{
 use coreguard_recovery::Source;
 use coreguard_refine::{BuilderAuthorizer, Refiner, ReportError, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 
 use crate::{Client, Error};
 
 /// The most audits of disputed parents that one audit starts, at all depths together. Guarantors
 /// can dispute a chain of any length, and each level holds its bundle and a stack frame.
 const MAX_PARENT_AUDIT_COUNT: usize = 8;
+/// The first lookup of a dependency may fail in an outage that ends before it is detected.
+const LOOKUP_ATTEMPT_COUNT: usize = 2;
 
 /// The result of an audit that found no fault.
 #[derive(Clone, Debug)]
 pub struct Audit {
     /// The bundle, as rebuilt from shards.
     pub bundle: VerifiedBundle,
-    /// The imported roots, imported packages and prerequisites whose guarantee was not found. Each
-    /// has either expired or was never guaranteed, and validators keep nothing that tells which.
-    /// It also has each disputed package whose mapped segments root no audit confirms.
+    /// The imported roots, imported packages and prerequisites that could not be verified. The audit
+    /// is complete only if there are none. Each may have expired, or may never have been certified
+    /// or guaranteed, or is disputed with a mapped segments root that no audit confirms.
     pub unverified_dependencies: Vec<GuaranteeKey>,
 }
 
@@ -95,87 +97,84 @@ impl Client {
         refiner: &Arc<dyn Refiner>,
         parent_audit_count: &mut usize,
     ) -> Result<Vec<GuaranteeKey>, Error> {
-        let keys = bundle.package().list_dependencies();
-        let found = self.look_up_keys(&keys).await;
-
-        // Guarantors accept only retained dependencies. The extra slot covers clock skew. A time
-        // that is too early would blame them, so a lead of the local clock is not subtracted.
-        let [oldest_accepted, oldest_retained] =
-            [bundle.package().anchor_slot(), self.get_current_slot().saturating_add(1)]
-                .map(|slot| self.parameters().get_oldest_retained_anchor(slot));
-        let may_have_expired = oldest_accepted < oldest_retained;
-        let found = match found {
-            // Too few validators denied a key, and their denial would not be conclusive either.
-            Err(_) if may_have_expired => return Ok(keys),
-            found => found?,
-        };
         let mut unverified = Vec::new();
-        for (key, mut guarantees) in keys.into_iter().zip(found) {
-            if let GuaranteeKey::Package(package_hash) = key
-                && let Some(root) = bundle.mappings().get(&package_hash)
-                && is_contradicted(root, &guarantees)
+        for (key, guarantees) in self.find_dependencies(bundle.package()).await? {
+            let is_verified = if let GuaranteeKey::Package(hash) = key
+                && let Some(root) = bundle.mappings().get(&hash)
             {
-                // Any group can sign a report that claims the hash, also after the real one expired.
-                let options = self.prepare_read(&guarantees, Source::Any).await?;
-                guarantees = match self
-                    .recovery
-                    .authenticate_reports(package_hash, guarantees, options)
-                    .await
-                {
-                    Err(_) if may_have_expired => Vec::new(),
-                    authentic => authentic?,
-                };
-                guarantees.retain(|guarantee| {
-                    !guarantee.is_expired(self.parameters(), self.get_current_slot())
-                });
-                if is_contradicted(root, &guarantees) {
-                    return Err(Error::FalseMapping(package_hash));
-                }
-            }
-            if guarantees.is_empty() && !may_have_expired {
-                return Err(Error::UnknownDependency(key));
-            }
-            let mapped_root = match key {
-                GuaranteeKey::Package(package_hash) => bundle.mappings().get(&package_hash),
-                _ => None,
-            };
-            let is_verified = match mapped_root {
-                _ if guarantees.is_empty() => false,
-                Some(root) => {
-                    self.is_root_confirmed(root, &guarantees, refiner, parent_audit_count).await
-                }
-                None => true,
+                self.is_root_confirmed(root, &guarantees, refiner, parent_audit_count).await?
+            } else {
+                // Absence proves no fault: guarantors accept a parent that may never be certified.
+                !guarantees.is_empty()
             };
             unverified.extend((!is_verified).then_some(key));
         }
         Ok(unverified)
     }
 
+    /// Returns each dependency of `package` with its retained, authentic guarantees.
+    async fn find_dependencies(
+        &self,
+        package: &Package,
+    ) -> Result<Vec<(GuaranteeKey, Vec<VerifiedGuarantee>)>, Error> {
+        let keys = package.list_dependencies();
+        // A lookup fails as a whole if one of its packages is unreadable, so each hash has its own.
+        let is_root = |key: &GuaranteeKey| matches!(key, GuaranteeKey::SegmentsRoot(_));
+        let batches = keys.chunk_by(|left, right| is_root(left) && is_root(right));
+        let lookups = Vec::from_iter(batches.map(|batch| self.look_up_dependencies(batch)));
+        let mut found = try_join_all(lookups).await?.concat();
+        // Any group can sign a report for a slot that has expired.
+        for guarantees in &mut found {
+            guarantees.retain(|guarantee| !self.is_expired(guarantee));
+        }
+        Ok(keys.into_iter().zip(found).collect())
+    }
+
+    /// As [`Self::look_up_keys`], but finds nothing if only these keys fail, which can last as long
+    /// as an uncertified package is stored. An outage is an error, so that the caller retries.
+    async fn look_up_dependencies(
+        &self,
+        keys: &[GuaranteeKey],
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        for _ in 0..LOOKUP_ATTEMPT_COUNT {
+            match self.look_up_keys(keys).await {
+                Err(error) if !error.is_busy() => tracing::debug!(%error, "a lookup failed"),
+                result => return result,
+            }
+            self.look_up_keys(&[GuaranteeKey::Report(Default::default())]).await?;
+        }
+        Ok(vec![Vec::new(); keys.len()])
+    }
+
     /// Returns whether all `guarantees` of one package have `root`, or one that has it is correct.
-    /// A mapping to a false one proves no fault, since the dispute may have arisen afterwards.
+    /// A mapping to a false one proves no fault, since the dispute may have arisen afterwards. Nor
+    /// does a false report that contradicts it, since the correct one may be uncertified.
     async fn is_root_confirmed(
         &self,
         root: &SegmentTreeRoot,
         guarantees: &[VerifiedGuarantee],
         refiner: &Arc<dyn Refiner>,
         parent_audit_count: &mut usize,
-    ) -> bool {
-        let has_root = |guarantee: &&VerifiedGuarantee| guarantee.segments_root() == *root;
-        let candidates = Vec::from_iter(guarantees.iter().filter(has_root));
-        if candidates.len() == guarantees.len() {
-            return true;
+    ) -> Result<bool, Error> {
+        let (matching, contradicting): (Vec<_>, Vec<_>) =
+            guarantees.iter().partition(|guarantee| guarantee.segments_root() == *root);
+        if contradicting.is_empty() {
+            return Ok(!matching.is_empty());
         }
-        for candidate in candidates {
+        for candidate in if matching.is_empty() { contradicting } else { matching } {
             if *parent_audit_count == MAX_PARENT_AUDIT_COUNT {
                 break;
             }
             *parent_audit_count += 1;
             let audit = self.start_audit(candidate, refiner.clone(), parent_audit_count).await;
             if audit.is_ok_and(|audit| audit.find_unverified_mapping().is_none()) {
-                return true;
+                return match candidate.segments_root() == *root {
+                    true => Ok(true),
+                    false => Err(Error::FalseMapping(candidate.package_hash())),
+                };
             }
         }
-        false
+        Ok(false)
     }
 
     /// Erases the type of [`Self::audit_within_limit`], which calls itself for a disputed import.
@@ -187,8 +186,4 @@ impl Client {
     ) -> BoxFuture<'a, Result<Audit, Error>> {
         Box::pin(self.audit_within_limit(guarantee, refiner, parent_audit_count))
     }
-}
-
-fn is_contradicted(root: &SegmentTreeRoot, guarantees: &[VerifiedGuarantee]) -> bool {
-    !guarantees.is_empty() && guarantees.iter().all(|guarantee| guarantee.segments_root() != *root)
 }

@@ -57,8 +57,6 @@ pub enum Error {
     WrongPackage { expected: WorkPackageHash, actual: WorkPackageHash },
     #[error("the report maps package {} to a segments root that its guarantee contradicts", to_hex(.0))]
     FalseMapping(WorkPackageHash),
-    #[error("the package depends on {0}, which no validator knows and which cannot have expired")]
-    UnknownDependency(GuaranteeKey),
     #[error("the schedule does not list the builder or a program of package {}", to_hex(.0))]
     Unauthorized(WorkPackageHash),
     #[error("the guarantors signed report {}, but refine gives report {}", to_hex(.signed), to_hex(.computed))]
@@ -94,7 +92,6 @@ impl Error {
             Self::InvalidBundle(..)
                 | Self::WrongPackage { .. }
                 | Self::FalseMapping(_)
-                | Self::UnknownDependency(_)
                 | Self::Unauthorized(_)
                 | Self::FalseReport { .. }
                 | Self::Report(ReportError::Authorization(_))

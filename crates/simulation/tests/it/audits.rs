@@ -37,7 +37,7 @@ async fn scatter_and_audit(cluster: &mut Cluster, package: &TestPackage) -> Resu
 }
 
 #[test]
-fn dependency_that_was_never_guaranteed_fails_the_audit() {
+fn dependency_that_was_never_guaranteed_leaves_the_audit_incomplete() {
     run(async |cluster| {
         let exporter = prepare_small(cluster, 0);
         let (hash, root) = (exporter.hash(), SegmentTreeRoot::from(exporter.exports.root()));
@@ -47,9 +47,27 @@ fn dependency_that_was_never_guaranteed_fails_the_audit() {
             (PackageBuilder::compute(1).prerequisite(hash), GuaranteeKey::Package(hash)),
         ] {
             let package = cluster.prepare(1, work);
-            let error = scatter_and_audit(cluster, &package).await.unwrap_err();
-            assert!(matches!(error, Error::UnknownDependency(key) if key == expected), "{error}");
+            let audit = scatter_and_audit(cluster, &package).await.unwrap();
+            assert_eq!(audit.unverified_dependencies, [expected]);
         }
+    });
+}
+
+#[test]
+fn parent_with_too_few_shards_ends_the_audit_as_incomplete() {
+    run_with(ClusterConfig::new(1, 9), async |cluster| {
+        let (certified, parent) = (certify_small(cluster, 2).await, prepare_small(cluster, 0));
+        let guarantee = sign_guarantee(cluster, parent.report.clone());
+        let signer = cluster.get_pair(0)[0];
+        let peer = FaultyPeer::start(cluster, signer);
+        peer.distribute(Route::Announcement, &[Forgery { guarantee, shards: None }]).await;
+        drop(peer);
+        cluster.restart([signer]).await;
+        cluster.wait_slots(2).await;
+        let work = PackageBuilder::compute(1).import(parent.hash(), 0).import(certified.hash(), 0);
+        let child = cluster.prepare(1, work);
+        let audit = scatter_and_audit(cluster, &child).await.unwrap();
+        assert_eq!(audit.unverified_dependencies, [GuaranteeKey::Package(parent.hash())]);
     });
 }
 

@@ -69,7 +69,6 @@ fn false_mapping_of_an_unknown_parent_gives_no_receipt() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.retention_slots = 16;
     run_with(config, async |cluster| {
-        // Before the first expiry, the audit fails with `UnknownDependency`.
         cluster.wait_for_slot(cluster.parameters().get_expiry_slot(0)).await;
         let (parent, false_exports) =
             (prepare_small(cluster, 1), prepare_small(cluster, 1).exports.clone());
