@@ -137,7 +137,11 @@ async fn describe_package(
     }
     loop {
         let error = match client.audit(guarantee, Arc::new(BuiltinRefiner)).await {
-            Ok(audit) => return Ok((describe_audit(report, &audit), "audited")),
+            Ok(audit) => {
+                let is_complete = audit.unverified_dependencies.is_empty();
+                let status = if is_complete { "audited" } else { "unaudited" };
+                return Ok((describe_audit(report, &audit), status));
+            }
             Err(error) => error,
         };
         let (is_valid, status) = match error {
