@@ -55,8 +55,13 @@ async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPac
     """Merges the seals of a quorum, as far as they reach, with the CE 208 pages."""
     parameters = peers.network.parameters
     current_slot, sealed_end_slot, sealed = parameters.get_current_slot(), 0, set[Position]()
-    with suppress(UnavailableError):
+    # The local clock alone must not skip any of `slots` as expired.
+    may_be_expired = slots.start < parameters.get_first_retained_slot(current_slot)
+    if may_be_expired:
         current_slot = await fetch_confirmed_slot(peers)
+    with suppress(UnavailableError):
+        if not may_be_expired:
+            current_slot = await fetch_confirmed_slot(peers)
         remaining_slots = skip_expiring_slots(parameters, slots, current_slot)
         while scope := remaining_slots[: get_max_scope_slots(parameters, [core])]:
             closed = await fetch_closed_slots(peers, [core], scope, include_sealed=True)
