@@ -35,9 +35,9 @@ fn create_config() -> ClusterConfig {
 
 fn copy_file(source: &MemoryFileSystem, target: &MemoryFileSystem, path: &Path) {
     let Ok(file) = source.open(path, false) else { return };
-    let mut data = vec![0; file.get_len().unwrap() as usize];
-    file.read_at(&mut data, 0).unwrap();
-    target.open(path, true).unwrap().write_at(&data, 0).unwrap();
+    let mut data = vec![0; file.get_len().expect("a length") as usize];
+    file.read_at(&mut data, 0).expect("a readable source");
+    target.open(path, true).expect("a new file").write_at(&data, 0).expect("a writable target");
 }
 
 /// Starts `host`, and requires its shards of `packages` as soon as it says that it is whole.
@@ -47,7 +47,7 @@ async fn check_start(cluster: &mut Cluster, host: HostIndex, packages: &[Arc<Tes
     cluster.restart([host]).await;
     let end_slot = cluster.get_slot() + 12;
     loop {
-        let custody = cluster.get_host(host).get_status().unwrap().custody;
+        let custody = cluster.get_host(host).get_status().expect("a running host").custody;
         if (custody.unsynced_slot_count, custody.missing_shard_count) == (0, 0) {
             return assert!(cluster.has_shards(host, packages), "whole without its shards");
         }
