@@ -42,7 +42,9 @@ async def certify_reports(cluster, colluders, parent_hash):
 
         correct = sign_with_import((cluster.directory / "file-1").read_bytes())
         # The follower audits the lower report hash first.
-        candidates = (sign_with_import(os.urandom(coreguard.SEGMENT_SIZE)) for _ in itertools.count())
+        candidates = (
+            sign_with_import(os.urandom(coreguard.SEGMENT_SIZE)) for _ in itertools.count()
+        )
         false = next(each for each in candidates if each.report.hash < correct.report.hash)
         await asyncio.to_thread(cluster.sleep_until, CHILD_SLOT + 0.5)
         for guarantee in (correct, false):
