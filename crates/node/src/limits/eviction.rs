@@ -3,10 +3,7 @@
 //! A limit per peer does not protect a budget from clients, because a key costs nothing.
 
 use std::{
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -19,20 +16,40 @@ use super::{MemoryBudget, MemoryPermit};
 
 /// A holder that transfers as many bytes as it holds in each such period is not evicted.
 const MAX_MEMORY_TURNOVER_TIME: Duration = Duration::from_secs(30);
-/// A younger holder may not have had the round trips to show progress.
-const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
+/// How long a new holder is safe from eviction, because it needs round trips to show progress. A
+/// burst earns no longer, or a holder could transfer most of its bytes at once and then stall.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const EVICTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The progress of one request, and the signal that it must end.
 #[derive(Default)]
 pub struct Transfer {
-    transferred_len: AtomicUsize,
+    pace: Mutex<Option<Pace>>,
     eviction: CancellationToken,
+}
+
+/// Compares a transfer with the rate that protects its `held_len` bytes from eviction.
+struct Pace {
+    held_len: usize,
+    protected_until: Instant,
 }
 
 impl Transfer {
     pub fn record_progress(&self, len: usize) {
-        self.transferred_len.fetch_add(len, Ordering::Relaxed);
+        if let Some(Pace { held_len, protected_until }) = &mut *self.pace.lock() {
+            let earned = MAX_MEMORY_TURNOVER_TIME.mul_f64(len as f64 / (*held_len).max(1) as f64);
+            *protected_until =
+                (*protected_until + earned).min(Instant::now() + earned.max(GRACE_PERIOD));
+        }
+    }
+
+    /// Returns how many bytes the transfer is behind its [`Pace`].
+    fn get_deficit(&self) -> usize {
+        let pace = self.pace.lock();
+        pace.as_ref().filter(|_| !self.eviction.is_cancelled()).map_or(0, |pace| {
+            let delay = pace.protected_until.elapsed();
+            (pace.held_len as f64 * delay.div_duration_f64(MAX_MEMORY_TURNOVER_TIME)) as usize
+        })
     }
 
     /// Returns when the request must drop its [`EvictablePermit`].
@@ -59,21 +76,7 @@ pub struct EvictablePermit {
 
 struct Holder {
     len: usize,
-    acquired_at: Instant,
     transfer: Arc<Transfer>,
-}
-
-impl Holder {
-    /// Returns how many bytes the transfer is behind the rate that protects it from eviction.
-    fn get_deficit(&self) -> usize {
-        let age = self.acquired_at.elapsed();
-        if age < MIN_EVICTION_AGE || self.transfer.eviction.is_cancelled() {
-            return 0;
-        }
-        let expected_len = self.len as f64 * age.div_duration_f64(MAX_MEMORY_TURNOVER_TIME);
-        (expected_len as usize)
-            .saturating_sub(self.transfer.transferred_len.load(Ordering::Relaxed))
-    }
 }
 
 impl EvictingBudget {
@@ -120,9 +123,9 @@ impl EvictingBudget {
         len: usize,
         transfer: &Arc<Transfer>,
     ) -> EvictablePermit {
-        transfer.transferred_len.store(0, Ordering::Relaxed);
-        let holder =
-            Arc::new(Holder { len, acquired_at: Instant::now(), transfer: transfer.clone() });
+        *transfer.pace.lock() =
+            Some(Pace { held_len: len, protected_until: Instant::now() + GRACE_PERIOD });
+        let holder = Arc::new(Holder { len, transfer: transfer.clone() });
         let mut holders = self.holders.lock();
         holders.retain(|holder| holder.strong_count() > 0);
         holders.push(Arc::downgrade(&holder));
@@ -133,12 +136,42 @@ impl EvictingBudget {
     fn evict_slowest(&self, mut len: usize) {
         let holders = self.holders.lock();
         while len > 0
-            && let Some(holder) =
-                holders.iter().filter_map(Weak::upgrade).max_by_key(|holder| holder.get_deficit())
-            && holder.get_deficit() > 0
+            && let Some(holder) = holders
+                .iter()
+                .filter_map(Weak::upgrade)
+                .max_by_key(|holder| holder.transfer.get_deficit())
+            && holder.transfer.get_deficit() > 0
         {
             holder.transfer.eviction.cancel();
             len = len.saturating_sub(holder.len);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const LEN: usize = 30 << 20;
+
+    /// Returns whether a holder is evicted after it has transferred `lens`, one per second.
+    async fn is_evicted_after(lens: &[usize]) -> bool {
+        let budget = EvictingBudget::new(MemoryBudget::new(LEN, LEN), Duration::ZERO);
+        let transfer = Arc::default();
+        let _permit = budget.acquire(PeerId([0; 32].into()), LEN, &transfer).await;
+        for &len in lens {
+            transfer.record_progress(len);
+            sleep(Duration::from_secs(1)).await;
+        }
+        budget.evict_slowest(1);
+        transfer.wait_for_eviction().now_or_never().is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn steady_progress_protects_a_holder_but_an_earlier_burst_does_not() {
+        assert!(!is_evicted_after(&[1 << 20; 10]).await);
+        assert!(is_evicted_after(&[LEN - 1, 0, 0]).await);
     }
 }

@@ -22,6 +22,10 @@ fn create_endpoint(cluster: &mut Cluster) -> Endpoint {
     cluster.create_client().endpoint().clone()
 }
 
+fn count_tasks() -> usize {
+    tokio::runtime::Handle::current().metrics().num_alive_tasks()
+}
+
 fn frame_message(message: &[u8]) -> Bytes {
     [&(message.len() as u32).to_le_bytes(), message].concat().into()
 }
@@ -100,6 +104,31 @@ fn slow_readers_block_neither_repair_nor_another_reader() {
 }
 
 #[test]
+fn slow_validators_do_not_block_the_imports_of_another() {
+    run_with(ClusterConfig::new(1, 33), async |cluster| {
+        let (package, mut streams) = (certify_small(cluster, 0).await, Vec::new());
+        let shard = get_shard_request(cluster, &package, 0);
+        cluster.wait_slots(1).await;
+        for host in 1..=5 {
+            let endpoint = cluster.impersonate(host);
+            cluster.network.set_link(host, Link { mbit: 1, ..cluster.link });
+            // Each reply reserves a fifth of the memory.
+            let index_count =
+                (128 << 20) / 5 / (cluster.parameters().code().segment_shard_len() + 4_096);
+            let request = frame_message(&encode_part(shard, vec![0; index_count]));
+            streams.push(
+                open_stream(&endpoint, 0, kind::GET_JUSTIFIED_SEGMENT_SHARDS, request)
+                    .await
+                    .unwrap(),
+            );
+        }
+        streams.iter_mut().for_each(Stream::finish);
+        sleep(2 * SECOND).await;
+        timeout(SECOND, read_segment_shards(&cluster.impersonate(6), shard)).await.unwrap();
+    });
+}
+
+#[test]
 fn parts_that_repeat_a_record_keep_their_order() {
     run(async |cluster| {
         let packages = [certify_small(cluster, 0).await, certify_small(cluster, 1).await];
@@ -130,6 +159,68 @@ fn incomplete_requests_count_against_the_buffer_limit() {
         }
         let error = timeout(SECOND, streams[0].receive(100)).await.unwrap().unwrap_err();
         assert!(matches!(error, coreguard_network::Error::ConnectionLost(_)), "{error}");
+    });
+}
+
+#[test]
+fn stalled_and_cancelled_streams_of_every_kind_leave_no_handler_and_stop_nobody() {
+    const KEY_COUNT: usize = 8;
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = certify_work(cluster, 300_000).await;
+        let (shard, validator) = (get_shard_request(cluster, &package, 0), cluster.impersonate(5));
+        // Unread pushes of host 0 would use up the connection's flow control credit.
+        let receiver = validator.clone();
+        tokio::spawn(async move { while receiver.accept().await.is_some() {} });
+        let endpoints = [(); KEY_COUNT].map(|()| create_endpoint(cluster));
+        let reader = create_endpoint(cluster);
+        let (max_streams, mut kind_count) = (OutsiderLimits::default().max_streams as usize, 0);
+        for kind in 128..=u8::MAX {
+            use coreguard_protocol::Reason::{Forbidden, Unsupported};
+            let result = exchange(&reader, 0, kind, &[]).await;
+            if result.is_err_and(|refusal| matches!(refusal.reason, Forbidden | Unsupported)) {
+                continue;
+            }
+            kind_count += 1;
+            let (mut slow_reads, mut streams) = (Vec::new(), Vec::new());
+            let request = frame_message(&match kind {
+                kind::GET_JUSTIFIED_SEGMENT_SHARDS => {
+                    // The complete requests then wait for memory.
+                    slow_reads = start_slow_readers(cluster, shard).await;
+                    encode_part(shard, vec![0; 100])
+                }
+                kind::GET_SEGMENT_SHARDS | kind::GET_HELD_SEGMENT_SHARDS => {
+                    encode_part(shard, vec![0])
+                }
+                _ => codec::encode(&package.hash()),
+            });
+            let initial_task_count = count_tasks();
+            for is_complete in [true, true, true, false] {
+                streams.clear();
+                sleep(SECOND / 5).await;
+                assert!(count_tasks() < initial_task_count + max_streams, "CE {kind}");
+                let bytes = request.slice(..request.len() - usize::from(!is_complete));
+                let senders = endpoints.iter().cycle().take(KEY_COUNT * max_streams);
+                streams =
+                    join_all(senders.map(|sender| open_stream(sender, 0, kind, bytes.clone())))
+                        .await;
+                streams.iter_mut().flatten().filter(|_| is_complete).for_each(Stream::finish);
+                assert!(
+                    streams.iter().flatten().count() > KEY_COUNT * max_streams / 2,
+                    "CE {kind}"
+                );
+                sleep(SECOND / 5).await;
+            }
+            let start = Instant::now();
+            exchange(&validator, 0, kind::GET_SHARD, &[&codec::encode(&shard)]).await.unwrap();
+            drop(slow_reads);
+            read_segment_shards(&reader, shard).await;
+            // Without host 5, the quorum needs host 0.
+            certify_small(cluster, 0).await;
+            assert!(start.elapsed() < cluster.parameters().slot_duration(), "CE {kind}");
+            streams.clear();
+            sleep(SECOND / 5).await;
+        }
+        assert!(kind_count >= 30, "{kind_count}");
     });
 }
 
