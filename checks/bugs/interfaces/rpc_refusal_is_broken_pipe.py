@@ -19,7 +19,10 @@ def post_body(port, body_len, host):
 def run_scenario(cluster):
     cluster.start()
     port = cluster.nodes[0].port
-    results = [post_body(port, 21 << 20, "localhost"), post_body(port, 16 << 20, "unlisted.example")]
+    results = [
+        post_body(port, 21 << 20, "localhost"),
+        post_body(port, 16 << 20, "unlisted.example"),
+    ]
     return results != [413, 403], f"an oversize call and an unlisted Host got {results}"
 
 

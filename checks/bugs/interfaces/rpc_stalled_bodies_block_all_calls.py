@@ -24,7 +24,9 @@ CALL_COUNT = 6
 def run_scenario(cluster):
     cluster.start()
     port, refusal_count = cluster.nodes[0].port, 0
-    uploads = [socket.create_connection(("127.0.0.1", port)) for _ in range(15 if IS_CONTROL else 16)]
+    uploads = [
+        socket.create_connection(("127.0.0.1", port)) for _ in range(15 if IS_CONTROL else 16)
+    ]
     for upload in uploads:
         upload.sendall(HEADER + b" " * (16 << 20))
     for _ in range(CALL_COUNT):
@@ -34,7 +36,10 @@ def run_scenario(cluster):
                 upload.sendall(b" ")
         _, body = send_http_request(port, "/", CALL, headers={"Content-Type": "application/json"})
         refusal_count += b'"result"' not in body
-    return refusal_count > 2, f"{refusal_count} of {CALL_COUNT} syncState calls in 60 s were refused"
+    return (
+        refusal_count > 2,
+        f"{refusal_count} of {CALL_COUNT} syncState calls in 60 s were refused",
+    )
 
 
 run_script(run_scenario)

@@ -38,7 +38,17 @@ def run_scenario(cluster):
     cluster.start()
     path = cluster.create_file(PIPE_CAPACITY)
     package_hash = cluster.submit_file(path).fields["package_hash"]
-    submit = ["submit", "--key", "builder-0.key", "--core", 1, "--file", path, "--receipt", "receipt"]
+    submit = [
+        "submit",
+        "--key",
+        "builder-0.key",
+        "--core",
+        1,
+        "--file",
+        path,
+        "--receipt",
+        "receipt",
+    ]
     cases = [
         (["fetch", "file", "--package", package_hash, "--output", "-"], 0),
         (["status"], PIPE_CAPACITY),
