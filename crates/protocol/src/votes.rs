@@ -97,6 +97,23 @@ impl Votes {
         absent + excluded >= parameters.two_thirds()
     }
 
+    /// Returns whether two thirds besides the counting validator have not excluded the report. No
+    /// quorum has then excluded it, whatever an earlier holder of that validator's index has stated.
+    pub fn is_unexcluded_by_others(&self, parameters: &Parameters) -> bool {
+        self.count_all() - self.get_count(Statement::Excluded) > parameters.two_thirds()
+    }
+
+    /// As [`Self::decide`], for a successor whose predecessor may have excluded the report. Its own
+    /// statement then does not count towards an admission.
+    pub fn decide_as_successor(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
+        match self.decide(parameters, has_excluded) {
+            Decision::AdmitWithinQuota if !self.is_unexcluded_by_others(parameters) => {
+                Decision::Undecided
+            }
+            decision => decision,
+        }
+    }
+
     /// Decides for a validator that lacks the report, and that `has_excluded` it or not.
     pub fn decide(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
         let ([held, open, absent, _], two_thirds) = (self.0, parameters.two_thirds());

@@ -13,7 +13,7 @@ use std::{
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Decision, Parameters, Reason, Slot, Statement, VerifiedGuarantee, Votes, list_tenures,
+    Decision, Parameters, Public, Reason, Slot, Statement, VerifiedGuarantee, Votes, list_tenures,
     messages::{ListPosition, SealBounds, SealScope, SlotList},
 };
 use coreguard_request::{
@@ -25,7 +25,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
-use super::{Arrival, Origin, Synchronizer, quota::get_group_quota, seals::Closure};
+use super::{
+    Arrival, Origin, Synchronizer,
+    inheritance::{find_predecessor, get_inherited_end},
+    quota::get_group_quota,
+    seals::Closure,
+};
 use crate::{
     request::RequestError,
     timing::{COPY_HEDGE_DELAY, QUERY_INTERVAL_PER_PAIR},
@@ -39,16 +44,35 @@ const CONCURRENT_BATCH_COUNT: usize = 2;
 /// Copying this many guarantees takes about as much CPU time as one small request.
 const GUARANTEES_PER_REQUEST: usize = 16;
 /// With this many unsure reports, a slot that would add more stays open.
-const MAX_UNSURE_COUNT: usize = 65_536;
+pub(super) const MAX_UNSURE_COUNT: usize = 65_536;
 
 /// This validator's seal at the start of a round.
 pub(super) struct OwnSeal {
     bounds: SealBounds,
     lists: BTreeMap<Slot, SlotList>,
     closure: Arc<Closure>,
+    /// The previous holder of this validator's index, and the end of the slots that it can have closed.
+    predecessor: Option<(Public, Slot)>,
 }
 
 impl OwnSeal {
+    /// Decides on a report that this validator lacks.
+    fn decide(
+        &self,
+        parameters: &Parameters,
+        tally: &SealTally,
+        (position, votes, has_excluded): (ListPosition, Votes, bool),
+    ) -> Decision {
+        let may_be_excluded = self.predecessor.is_some_and(|(key, inherited_end)| {
+            position.anchor_slot < inherited_end
+                && matches!(tally.get_statement(key, position), None | Some(Statement::Excluded))
+        });
+        match may_be_excluded {
+            true => votes.decide_as_successor(parameters, has_excluded),
+            false => votes.decide(parameters, has_excluded),
+        }
+    }
+
     /// Returns the reports that this validator holds, if it has sealed `slot`.
     pub fn list_held<'a>(
         &'a self,
@@ -96,7 +120,7 @@ impl OwnSeal {
                 })
                 && self.list_absent(slot, votes).into_iter().all(
                     |(position, votes, has_excluded)| {
-                        match votes.decide(parameters, has_excluded) {
+                        match self.decide(parameters, tally, (position, votes, has_excluded)) {
                             Decision::Admit | Decision::Exclude => true,
                             // Some of the holders may lack their shards.
                             Decision::Restore => false,
@@ -122,6 +146,8 @@ struct Plan {
     unsure: BTreeSet<ListPosition>,
     /// Those of them that got no certificate in their distribution window.
     untimely: BTreeSet<ListPosition>,
+    /// The held and admitted reports that some validator has excluded.
+    divergent: Vec<ListPosition>,
     /// Two thirds have sealed the slots of the scope before this one.
     closable_end: Slot,
     /// Two thirds have answered for the slots of the scope before this one.
@@ -141,10 +167,19 @@ impl Plan {
             plan.closable_end += Slot::from(is_closable && plan.closable_end == slot);
             let is_answered = votes.unlisted.count_all() >= parameters.two_thirds();
             plan.answered_end += Slot::from(is_answered && plan.answered_end == slot);
-            plan.needs_revision |= (own.list_held(slot, &votes))
-                .any(|(_, votes)| votes.is_excluded_by_two_thirds(parameters));
+            for (position, votes) in own.list_held(slot, &votes) {
+                if votes.is_excluded_by_two_thirds(parameters) {
+                    plan.needs_revision = true;
+                } else if votes.get_count(Statement::Excluded) > 0 {
+                    plan.divergent.push(position);
+                }
+            }
             for (position, votes, has_excluded) in own.list_absent(slot, votes) {
-                match votes.decide(parameters, has_excluded) {
+                let has_excluder = votes.get_count(Statement::Excluded) > 0;
+                let decision = own.decide(parameters, tally, (position, votes, has_excluded));
+                let is_admitted = matches!(decision, Decision::Admit | Decision::AdmitWithinQuota);
+                plan.divergent.extend((is_admitted && has_excluder).then_some(position));
+                match decision {
                     Decision::Admit => {
                         plan.admitted.push(position);
                         // Ingest refuses it if the clock jumps ahead meanwhile.
@@ -203,6 +238,12 @@ impl Synchronizer {
             self.read_seals(anchors, usize::MAX, parameters.quorum(), is_decided).await?;
         let mut plan = Plan::new(parameters, &own, &tally);
         self.store_planned(&tally, &mut plan).await?;
+        let has_closer = |slot| tally.count_votes(slot).unlisted.get_count(Statement::Excluded) > 0;
+        if !seals.knows_history() && !tally.anchor_slots().any(has_closer) {
+            return Err(Reason::UnknownEpoch.into());
+        }
+        plan.divergent.retain(|position| !plan.unsure.contains(position));
+        self.record_divergences(&tally, &plan.divergent);
 
         let Plan { answered_end, needs_revision, .. } = plan;
         let (closure, untimely) = (Closure::clone(&seals.get_closure()), take(&mut plan.untimely));
@@ -248,7 +289,9 @@ impl Synchronizer {
             let positions = batch.iter().map(|&(position, _)| position).collect();
             let guarantees = self.copy_from_holders(tally, positions).await?;
             let guarantees = self.select_within_quota(guarantees, &mut counts).await?;
-            stored.extend(self.store_guarantees(Origin::Admitted, guarantees).await?);
+            let positions = self.store_guarantees(Origin::Admitted, guarantees).await?;
+            self.update_quarantine(&[], &positions).await?;
+            stored.extend(positions);
         }
         stored.iter().for_each(|position| _ = plan.unsure.remove(position));
         Ok(())
@@ -325,7 +368,9 @@ impl Synchronizer {
                 shared_reader.query_index(peer, predecessors).await;
             }
         });
-        let own = OwnSeal { bounds, lists, closure: self.custody.seals.get_closure() };
+        let predecessor = find_predecessor(chain, chain.get_current_slot())
+            .map(|tenure| (tenure.holder.ed25519, get_inherited_end(chain, &tenure)));
+        let own = OwnSeal { bounds, lists, closure: self.custody.seals.get_closure(), predecessor };
         reader.run(queries, min_count, |tally| is_sufficient(&own, tally)).await;
         Ok((own, reader.into_tally()))
     }
@@ -355,7 +400,10 @@ impl Synchronizer {
                 self.store_guarantees(Origin::Admitted, guarantees).await
             });
         }
-        stream::iter(copies).buffer_unordered(CONCURRENT_BATCH_COUNT).try_concat().await
+        let copies = stream::iter(copies).buffer_unordered(CONCURRENT_BATCH_COUNT);
+        let stored: Vec<_> = copies.try_concat().await?;
+        self.update_quarantine(&[], &stored).await?;
+        Ok(stored)
     }
 
     /// Returns the guarantees of all `positions`, or fails if their listers do not supply one.

@@ -11,14 +11,22 @@ use super::{Arrival, Origin, Synchronizer};
 use crate::request::{Call, RequestError};
 
 impl Synchronizer {
-    /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137.
+    /// Serves CE 135: stores the guarantee, then pulls the shard with CE 137. A guarantee of a
+    /// closed slot is refused, and only makes this validator compare that slot with its peers.
     pub async fn handle_announcement(
         &self,
         mut call: Call<'_, AnnounceGuarantee>,
     ) -> Result<(), RequestError> {
         let guarantee = call.receive().await?;
+        let anchor_slot = guarantee.report.context.anchor_slot;
         let arrival = Arrival::from_unverified(guarantee, None);
-        let guarantee = self.custody.ingest.store(Origin::Live, arrival).await?.guarantee;
+        let outcome = self.custody.ingest.store(Origin::Live, arrival).await;
+        if outcome.as_ref().is_err_and(|error| error.0.reason == Reason::StaleAnchor)
+            && anchor_slot < self.get_first_open_anchor()
+        {
+            self.custody.progress.announced_slots.insert(anchor_slot);
+        }
+        let guarantee = outcome?.guarantee;
         let peer = call.request.peer;
         call.finish();
         self.transfers.pulls.run(peer, || self.pull_announced_shard(guarantee)).await;

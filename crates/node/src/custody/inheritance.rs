@@ -2,22 +2,28 @@
 //!
 //! Final answers count indices, not keys. A successor that ran before its term may hold a report
 //! that its index has excluded, so it states and assures nothing about the predecessor's slots until
-//! it has read that key's seal. If the predecessor is silent, the index counts as one of the faults.
+//! it has read that key's seal. If the predecessor is silent, the other validators' seals must show
+//! that no quorum has excluded a report before the successor claims or assures its shard.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    MAX_CLOCK_SKEW, PeerDetails, Slot, Statement, Tenure, codec, list_tenures,
+    MAX_CLOCK_SKEW, PeerDetails, Reason, Slot, Statement, Tenure, codec, list_tenures,
     messages::{ListPosition, SealScope},
 };
-use coreguard_request::seals::SealReader;
+use coreguard_request::seals::{SealReader, SealTally};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Synchronizer, progress::load_state};
+use super::{
+    Synchronizer,
+    admission::{MAX_UNSURE_COUNT, OwnSeal},
+    progress::load_state,
+    seals::Closure,
+};
 use crate::{chain::Chain, request::RequestError};
 
 const INHERITANCE_STATE: &str = "inherited-exclusions";
@@ -32,26 +38,32 @@ pub struct Inheritance {
     pub positions: BTreeSet<ListPosition>,
     /// Those for which only the predecessor's word is known.
     pub unconfirmed: BTreeSet<ListPosition>,
+    /// The anchor slots for which the predecessor was silent, and that await the others' seals.
+    pub unverified_slots: Range<Slot>,
 }
 
 impl Inheritance {
     pub fn load(files: &StateFiles, withdrawn: &BTreeSet<ListPosition>) -> Mutex<Self> {
         let (term_start, positions) = load_state(files, INHERITANCE_STATE).unwrap_or_default();
-        Mutex::new(Self { term_start, unconfirmed: withdrawn & &positions, positions })
+        let unconfirmed = withdrawn & &positions;
+        Mutex::new(Self { term_start, unconfirmed, positions, unverified_slots: 0..0 })
     }
 
     /// Returns the predecessor whose exclusions are still to be inherited, from one epoch before
     /// this validator's term.
     pub fn find_pending_predecessor(&self, chain: &Chain) -> Option<Tenure> {
-        let (own_index, slot) = (chain.get_own_index()?, chain.get_current_slot());
-        let tenures = [slot, slot.saturating_add(chain.parameters().epoch_slots)]
+        let slot = chain.get_current_slot();
+        let predecessor = [slot, slot.saturating_add(chain.parameters().epoch_slots)]
             .into_iter()
-            .map(|slot| list_tenures(chain, own_index, slot))
-            .find(|tenures| {
-                tenures.first().is_some_and(|last| last.holder.ed25519 == chain.own_key)
-            })?;
-        tenures.into_iter().nth(1).filter(|predecessor| predecessor.end_slot > self.term_start)
+            .find_map(|slot| find_predecessor(chain, slot));
+        predecessor.filter(|predecessor| predecessor.end_slot > self.term_start)
     }
+}
+
+/// Returns the previous holder of the index that this validator holds in `slot`.
+pub fn find_predecessor(chain: &Chain, slot: Slot) -> Option<Tenure> {
+    let mut tenures = list_tenures(chain, chain.get_own_index()?, slot).into_iter();
+    tenures.next().filter(|last| last.holder.ed25519 == chain.own_key).and(tenures.next())
 }
 
 /// Returns the end of the anchor slots that `predecessor` can have closed in its term.
@@ -69,6 +81,10 @@ impl Synchronizer {
                 // A client whose clock is behind still asks the predecessor.
                 sleep(2 * MAX_CLOCK_SKEW).await;
                 self.retry(|| self.inherit_exclusions(&predecessor)).await;
+                if !inheritance.lock().unverified_slots.is_empty() {
+                    while !self.retry(|| self.verify_held_reports()).await {}
+                    self.retry(|| self.save_inheritance(predecessor.end_slot)).await;
+                }
             }
             if !inheritance.lock().unconfirmed.is_empty() {
                 // After an error, the reports stay unconfirmed.
@@ -99,22 +115,76 @@ impl Synchronizer {
             tracing::warn!(peer = %peer.id, ?anchors, "cannot inherit the predecessor's exclusions");
         }
         excluded.truncate(room);
-        let positions = {
+        let saved_term_start = {
             let mut inheritance = seals.inheritance.lock();
             inheritance.unconfirmed.extend(&excluded);
             inheritance.positions.extend(&excluded);
-            inheritance.positions.clone()
+            inheritance.unverified_slots = anchors.clone();
+            // A restart before the verification has ended must repeat it.
+            if anchors.is_empty() { term_start } else { inheritance.term_start }
         };
         self.commit_withdrawals(excluded, Vec::new()).await?;
+        self.save_inheritance(saved_term_start).await?;
+        seals.inheritance.lock().term_start = term_start;
+        Ok(())
+    }
+
+    async fn save_inheritance(&self, term_start: Slot) -> Result<(), RequestError> {
+        let positions = self.custody.seals.inheritance.lock().positions.clone();
         let (files, is_empty) = (self.custody.catalog.store.files().clone(), positions.is_empty());
         let save =
             move || files.write_state(INHERITANCE_STATE, &codec::encode(&(term_start, positions)));
         // A full disk must not silence a validator that has inherited nothing.
         run_blocking(Pool::Short, save)
             .await
-            .or_else(|error| is_empty.then_some(()).ok_or(error))?;
-        seals.inheritance.lock().term_start = term_start;
-        Ok(())
+            .or_else(|error| is_empty.then_some(()).ok_or(error.into()))
+    }
+
+    /// Quarantines the held reports of the first unverified slots that a quorum may have excluded, and
+    /// so leaves them to later rounds. Returns whether all slots are verified.
+    async fn verify_held_reports(&self) -> Result<bool, RequestError> {
+        let (parameters, seals) = (self.chain.parameters(), self.custody.seals.clone());
+        let _round = self.transfers.round_lock.lock().await;
+        let unverified_slots = seals.inheritance.lock().unverified_slots.clone();
+        let scope = SealScope::new(parameters, unverified_slots.clone(), BTreeSet::new());
+        let (anchors, reader) = (scope.anchor_slots.clone(), seals.clone());
+        let (_, lists) = run_blocking(Pool::Short, move || reader.read_lists(&scope)).await?;
+        let list_doubtful = |tally: &SealTally| {
+            let mut doubtful = Vec::new();
+            for (&anchor_slot, list) in &lists {
+                let votes = tally.count_votes(anchor_slot);
+                for &report_hash in &list.held {
+                    let votes = *votes.listed.get(&report_hash).unwrap_or(&votes.unlisted);
+                    if !votes.is_unexcluded_by_others(parameters) {
+                        doubtful.push((ListPosition { anchor_slot, report_hash }, votes));
+                    }
+                }
+            }
+            doubtful
+        };
+        if lists.values().any(|list| !list.held.is_empty()) {
+            let is_verified = |_: &OwnSeal, tally: &SealTally| list_doubtful(tally).is_empty();
+            let (_, tally) = self
+                .read_seals(anchors.clone(), usize::MAX, parameters.quorum(), is_verified)
+                .await?;
+            let (doubtful, votes): (Vec<_>, Vec<_>) = list_doubtful(&tally).into_iter().unzip();
+            let mut closure = Closure::clone(&seals.get_closure());
+            let room = MAX_UNSURE_COUNT.saturating_sub(closure.unsure.len());
+            if votes.iter().any(|votes| votes.count_all() < parameters.quorum())
+                || doubtful.len() > room.min(seals.quarantine.count_room())
+            {
+                return Err(Reason::NotSynced.into());
+            }
+            // A quarantined report of a closed slot would otherwise count as excluded.
+            let closed_end = closure.closed_end;
+            closure.unsure.extend(doubtful.iter().filter(|each| each.anchor_slot < closed_end));
+            let publisher = seals.clone();
+            run_blocking(Pool::Short, move || publisher.publish(closure)).await?;
+            self.update_quarantine(&doubtful, &[]).await?;
+        }
+        seals.inheritance.lock().unverified_slots.start = anchors.end;
+        self.refresh_inventory().await?;
+        Ok(anchors.end >= unverified_slots.end)
     }
 
     /// Adds to `excluded` the reports of the first slots of `anchors` that this validator knows and

@@ -20,8 +20,9 @@ const MAX_AWAITED_SLOT_COUNT: usize = 4_096;
 pub struct SyncProgress {
     progress: watch::Sender<Progress>,
     /// The closed slots in which a client waits for an outcome.
-    awaited_slots: Mutex<BTreeSet<Slot>>,
-    slot_awaited: Notify,
+    pub(super) awaited_slots: SlotQueue,
+    /// The closed slots of which a peer has announced a report.
+    pub(super) announced_slots: SlotQueue,
     /// Where the previous run's sweep would have continued.
     pub(super) saved_sweep_cursor: Slot,
 }
@@ -38,12 +39,44 @@ struct Progress {
     recent: Option<Range<Slot>>,
 }
 
+/// Closed slots to revisit.
+#[derive(Default)]
+pub(super) struct SlotQueue {
+    slots: Mutex<BTreeSet<Slot>>,
+    slot_inserted: Notify,
+}
+
+impl SlotQueue {
+    pub fn insert(&self, slot: Slot) {
+        let mut slots = self.slots.lock();
+        if slots.len() < MAX_AWAITED_SLOT_COUNT {
+            slots.insert(slot);
+            self.slot_inserted.notify_one();
+        }
+    }
+
+    /// Waits for slots to revisit, and removes a range of at most `max_len` of them.
+    pub async fn take_range(&self, max_len: Slot, rng: &mut impl Rng) -> Range<Slot> {
+        loop {
+            {
+                let mut slots = self.slots.lock();
+                // With a random choice, no client can starve another.
+                if let Some(&start) = slots.iter().choose(rng) {
+                    let range = start..start.saturating_add(max_len);
+                    return start..slots.extract_if(range, |_| true).last().unwrap_or(start) + 1;
+                }
+            }
+            self.slot_inserted.notified().await;
+        }
+    }
+}
+
 impl SyncProgress {
     pub(super) fn load(files: &StateFiles, settled_end: Slot) -> Self {
         Self {
             progress: watch::Sender::new(Progress { settled_end, ..Progress::default() }),
-            awaited_slots: Mutex::default(),
-            slot_awaited: Notify::new(),
+            awaited_slots: SlotQueue::default(),
+            announced_slots: SlotQueue::default(),
             saved_sweep_cursor: load_state(files, SWEEP_STATE).unwrap_or(0),
         }
     }
@@ -60,29 +93,8 @@ impl SyncProgress {
             progress.is_closing_requested |= is_open;
             is_open
         });
-        let mut slots = self.awaited_slots.lock();
-        if !is_open && slots.len() < MAX_AWAITED_SLOT_COUNT {
-            slots.insert(anchor_slot);
-            self.slot_awaited.notify_one();
-        }
-    }
-
-    /// Waits for slots to revisit, and removes a range of at most `max_len` of them.
-    pub(super) async fn take_awaited_slots(
-        &self,
-        max_len: Slot,
-        rng: &mut impl Rng,
-    ) -> Range<Slot> {
-        loop {
-            {
-                let mut slots = self.awaited_slots.lock();
-                // With a random choice, no client can starve another.
-                if let Some(&start) = slots.iter().choose(rng) {
-                    let range = start..start.saturating_add(max_len);
-                    return start..slots.extract_if(range, |_| true).last().unwrap_or(start) + 1;
-                }
-            }
-            self.slot_awaited.notified().await;
+        if !is_open {
+            self.awaited_slots.insert(anchor_slot);
         }
     }
 

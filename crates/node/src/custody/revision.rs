@@ -31,7 +31,7 @@ use super::{
 use crate::request::RequestError;
 
 /// Anyone can ask for an outcome, so one step covers no more anchor slots than this.
-const MAX_AWAITED_STEP_SLOTS: Slot = 64;
+pub(super) const MAX_AWAITED_STEP_SLOTS: Slot = 64;
 pub(super) const CONCURRENT_QUERY_COUNT: usize = 32;
 
 /// The changes that one reading of the seals justifies, each in ascending order.
@@ -68,8 +68,12 @@ impl Synchronizer {
     pub(super) async fn serve_awaited_slots(self: Arc<Self>) {
         let mut rng = self.chain.create_rng("awaited slots");
         loop {
-            let anchors =
-                self.custody.progress.take_awaited_slots(MAX_AWAITED_STEP_SLOTS, &mut rng).await;
+            let anchors = self
+                .custody
+                .progress
+                .awaited_slots
+                .take_range(MAX_AWAITED_STEP_SLOTS, &mut rng)
+                .await;
             // After an error, the builder asks again.
             if let Err(error) = self.revisit_slots(anchors).await {
                 tracing::debug!(%error, "cannot revisit the slots that builders wait for");
@@ -81,6 +85,11 @@ impl Synchronizer {
     async fn revisit_slots(&self, anchors: Range<Slot>) -> Result<(), RequestError> {
         self.restore_certified(anchors.clone()).await?;
         self.withdraw_unrecoverable(anchors.clone()).await?;
+        self.compare_slots(anchors).await
+    }
+
+    /// Runs a round on `anchors` if a sample of the validators differs from this one.
+    pub(super) async fn compare_slots(&self, anchors: Range<Slot>) -> Result<(), RequestError> {
         if self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
             self.run_round(anchors).await?;
         }
@@ -104,6 +113,7 @@ impl Synchronizer {
         let result = self.copy_admitted(&tally, &restored).await;
         // After an error, commits may still be queued, and they must precede the next answer.
         self.store_guarantees(Origin::Admitted, Vec::new()).await?;
+        self.record_divergences(&tally, &restored);
         self.commit_withdrawals(withdrawn, result?).await
     }
 

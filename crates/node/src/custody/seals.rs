@@ -15,7 +15,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Reason, Slot, VerifiedGuarantee,
+    ChainView, Reason, Slot, VerifiedGuarantee,
     messages::{
         GuaranteeKey, ListPosition, SealBounds, SealScope, SlotDigests, SlotList, build_slot_lists,
         compute_slot_digests,
@@ -29,6 +29,7 @@ use super::{
     digests::{CachedDigests, DigestCache},
     inheritance::{Inheritance, get_inherited_end},
     progress::load_state,
+    quarantine::Quarantine,
 };
 use crate::{chain::Chain, request::RequestError};
 
@@ -82,6 +83,8 @@ pub struct Seals {
     commit_lock: Mutex<()>,
     state: Mutex<State>,
     pub(super) inheritance: Mutex<Inheritance>,
+    pub(super) quarantine: Quarantine,
+    start_slot: Slot,
 }
 
 #[derive(Default)]
@@ -127,6 +130,8 @@ impl Seals {
         state.set_closure(closure);
         let inheritance = Inheritance::load(catalog.store.files(), &state.closure.withdrawn);
         Self {
+            quarantine: Quarantine::load(catalog.store.files()),
+            start_slot: chain.get_current_slot(),
             chain,
             catalog,
             inheritance,
@@ -148,20 +153,24 @@ impl Seals {
     pub fn check_shards(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
         self.catalog.check_index()?;
         let summaries = self.catalog.summarize_all(positions)?;
-        let uninherited_end = self.get_uninherited_end();
-        if positions.iter().any(|position| position.anchor_slot < uninherited_end) {
+        let unverified_slots = self.get_unverified_slots();
+        if positions.iter().any(|position| unverified_slots.contains(&position.anchor_slot)) {
             return Err(Reason::NotSynced.into());
         }
         let claims = positions.iter().zip(summaries).map(|(&position, summary)| {
-            summary.is_some_and(|found| found.has_shard) && !self.has_inherited_exclusion(position)
+            summary.is_some_and(|found| found.has_shard) && !self.is_unclaimed(position)
         });
         Ok(claims.collect())
     }
 
     /// Returns whether no earlier key of this index can have excluded the report at `position`.
     pub fn may_assure(&self, position: ListPosition) -> bool {
-        position.anchor_slot >= self.get_uninherited_end()
-            && !self.has_inherited_exclusion(position)
+        !self.get_unverified_slots().contains(&position.anchor_slot) && !self.is_unclaimed(position)
+    }
+
+    fn is_unclaimed(&self, position: ListPosition) -> bool {
+        self.has_inherited_exclusion(position)
+            || self.quarantine.get_positions().contains(&position)
     }
 
     fn has_inherited_exclusion(&self, position: ListPosition) -> bool {
@@ -170,9 +179,29 @@ impl Seals {
 
     /// Returns whether [`Self::may_assure`] holds for every report from `first` to `last`.
     pub fn may_assure_range(&self, first: ListPosition, last: ListPosition) -> bool {
-        let closure = self.get_closure();
-        let mut withdrawn = closure.withdrawn.range(first..).take_while(|&&each| each <= last);
-        self.may_assure(first) && !withdrawn.any(|&each| self.has_inherited_exclusion(each))
+        let (closure, quarantined) = (self.get_closure(), self.quarantine.get_positions());
+        let (unverified_slots, is_in_range) =
+            (self.get_unverified_slots(), |each: &&_| **each <= last);
+        let mut unlisted = (closure.withdrawn.range(first..).take_while(is_in_range))
+            .chain(quarantined.range(first..).take_while(is_in_range));
+        (first.anchor_slot >= unverified_slots.end || last.anchor_slot < unverified_slots.start)
+            && !unlisted.any(|&each| self.is_unclaimed(each))
+    }
+
+    /// Returns the anchor slots in which a held report may be one that a predecessor has excluded.
+    fn get_unverified_slots(&self) -> Range<Slot> {
+        match self.get_uninherited_end() {
+            0 => self.inheritance.lock().unverified_slots.clone(),
+            uninherited_end => 0..uninherited_end,
+        }
+    }
+
+    /// Returns whether this validator's lack of a report can mean anything. After the end of its last
+    /// record, an empty disk cannot tell an idle network from one whose validators were all replaced.
+    pub fn knows_history(&self) -> bool {
+        self.chain.get_epoch_at(self.start_slot).is_some()
+            || self.get_closure().closed_end > 0
+            || !self.catalog.store.get_anchor_slots().is_empty()
     }
 
     /// Returns the end of the anchor slots whose exclusions are still to be inherited.
@@ -225,12 +254,16 @@ impl Seals {
 
     /// Returns the anchor slots from `first_slot` on that may lack a report that was certified in time.
     pub(super) fn list_incomplete_slots(&self, first_slot: Slot) -> BTreeSet<Slot> {
-        let unconfirmed = self.inheritance.lock().unconfirmed.clone();
+        let (unconfirmed, mut unverified_slots) = {
+            let inheritance = self.inheritance.lock();
+            (inheritance.unconfirmed.clone(), inheritance.unverified_slots.clone())
+        };
+        unverified_slots.start = unverified_slots.start.max(first_slot);
         let state = self.state.lock();
         let unsure = (state.closure.list_unsure(first_slot..Slot::MAX))
             .chain(unconfirmed.range(ListPosition::from_slot(first_slot)..));
         let doubtful = unsure.filter(|position| !state.untimely.contains(position));
-        doubtful.map(|position| position.anchor_slot).collect()
+        doubtful.map(|position| position.anchor_slot).chain(unverified_slots.next()).collect()
     }
 
     /// Notes the keys of the unsure `guarantees`.
@@ -316,9 +349,16 @@ impl Seals {
         closure: &Closure,
     ) -> Result<BTreeMap<Slot, SlotList>, RequestError> {
         let stored = self.catalog.list_scope(scope)?.into_iter();
-        let mut lists =
-            build_slot_lists(stored.filter(|position| !closure.withdrawn.contains(position)));
-        for position in closure.list_unsure(scope.anchor_slots.clone()) {
+        // A report is quarantined before it is stored, so this reading follows that of the store.
+        let quarantined = self.quarantine.get_positions();
+        let mut lists = build_slot_lists(
+            stored.filter(|each| !closure.withdrawn.contains(each) && !quarantined.contains(each)),
+        );
+        // A held report may have become unsure and quarantined since `closure` was current.
+        let newer_closure = self.get_closure();
+        let newly_unsure = (newer_closure.list_unsure(scope.anchor_slots.clone()))
+            .filter(|position| quarantined.contains(position));
+        for position in closure.list_unsure(scope.anchor_slots.clone()).chain(newly_unsure) {
             lists.entry(position.anchor_slot).or_default().unsure.insert(position.report_hash);
         }
         Ok(lists)

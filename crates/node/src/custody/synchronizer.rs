@@ -8,6 +8,8 @@
 //! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
 //! | `restoration` | Reverses the withdrawal of a report whose shards a quorum stores |
 //! | `inheritance` | Takes over the exclusions of the index's previous holder |
+//! | `quarantine` | Stores that holder's undecided reports, without a statement about them |
+//! | `divergence` | Announces held reports to the validators that have excluded them |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Copies those shards in bulk from the index's earlier holders |
@@ -47,6 +49,9 @@ impl Synchronizer {
         supervisor.spawn_service("awaited slots", this.clone().serve_awaited_slots());
         supervisor.spawn_service("restoration", this.clone().poll_withdrawn());
         supervisor.spawn_service("inheritance", this.clone().follow_takeovers());
+        supervisor.spawn_service("quarantine", this.clone().copy_undecided_reports());
+        supervisor.spawn_service("divergences", this.clone().announce_divergences());
+        supervisor.spawn_service("announced slots", this.clone().revisit_announced_slots());
         supervisor.spawn_service("repair", this.clone().repair_shards());
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());

@@ -13,7 +13,7 @@ use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Arrival, Origin, Synchronizer, record::decode_guarantee};
+use super::{Arrival, Origin, Synchronizer, divergence::Divergences, record::decode_guarantee};
 use crate::{limits::PeerTurns, request::RequestError};
 
 #[derive(Default)]
@@ -26,6 +26,7 @@ pub struct Transfers {
     pub(super) pulls: PeerTurns,
     /// Held during a round of `admission`.
     pub(super) round_lock: tokio::sync::Mutex<()>,
+    pub(super) divergences: Mutex<Divergences>,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
     restored_bytes: AtomicU64,

@@ -24,7 +24,10 @@ impl Reads {
         {
             self.custody.progress.request_outcome(start);
         }
-        if self.custody.seals.is_suspended(&request.scope.anchor_slots) {
+        // Validators need the seals of empty disks to close slots, and `run_round` guards that.
+        if self.custody.seals.is_suspended(&request.scope.anchor_slots)
+            || !call.request.is_validator && !self.custody.seals.knows_history()
+        {
             return Err(Reason::NotSynced.into());
         }
         let (read, seals) = (self.start_read(call), self.custody.seals.clone());

@@ -129,6 +129,7 @@ impl<'a> SealReader<'a> {
         let digest = self.update(|State { tally, .. }| {
             let digest = digests.map_or(known_digest, |digests| tally.add_digests(digests));
             tally.add_sender(digest, peer.clone());
+            tally.add_key_seal(peer.id.0, KeySeal { bounds, digest });
             digest
         });
         if self.own_seal.is_none_or(|own| own.digest != digest) {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Hash, Parameters, PeerDetails, Slot, Statement, Votes, WorkReportHash,
+    Hash, Parameters, PeerDetails, Public, Slot, Statement, Votes, WorkReportHash,
     messages::{ListPosition, SealBounds, SlotDigests, SlotList, compute_digest},
 };
 
@@ -48,6 +48,8 @@ pub struct SealTally {
     anchor_slots: Range<Slot>,
     /// The number of indices that gave each answer.
     index_counts: BTreeMap<IndexSeal, usize>,
+    /// The answer of each peer, current or retired.
+    key_seals: BTreeMap<Public, KeySeal>,
     /// By their digest, with the peers that sent them.
     digests: BTreeMap<Hash, (SlotDigests, Vec<PeerDetails>)>,
     /// By their digest.
@@ -69,8 +71,16 @@ pub struct SlotVotes {
 
 impl SealTally {
     pub(super) fn new(parameters: Parameters, anchor_slots: Range<Slot>) -> Self {
-        let (index_counts, digests, lists) = Default::default();
-        Self { parameters, anchor_slots, index_counts, digests, lists, evictable_hash_count: 0 }
+        let (index_counts, key_seals, digests, lists) = Default::default();
+        Self {
+            parameters,
+            anchor_slots,
+            index_counts,
+            key_seals,
+            digests,
+            lists,
+            evictable_hash_count: 0,
+        }
     }
 
     /// Returns the anchor slots of the scope.
@@ -101,6 +111,24 @@ impl SealTally {
         };
         let holders = self.digests.values().filter(|(digests, _)| is_held(digests));
         holders.flat_map(|(_, peers)| peers.iter().cloned()).collect()
+    }
+
+    /// Returns what `key` states about `position`, or `None` if that is not known.
+    pub fn get_statement(&self, key: Public, position: ListPosition) -> Option<Statement> {
+        let (seal, ListPosition { anchor_slot, report_hash }) =
+            (self.key_seals.get(&key)?, position);
+        let statement = seal.bounds.get_statement(&self.parameters, anchor_slot);
+        Some(match self.find_list(seal, anchor_slot)?.map(|digest| &self.lists[&digest]) {
+            Some(list) if list.held.contains(&report_hash) => Statement::Held,
+            Some(list) if list.unsure.contains(&report_hash) => statement.min(Statement::Absent),
+            _ => statement,
+        })
+    }
+
+    /// Returns the keys that have excluded `position`.
+    pub fn list_excluders(&self, position: ListPosition) -> impl Iterator<Item = Public> {
+        (self.key_seals.keys().copied())
+            .filter(move |&key| self.get_statement(key, position) == Some(Statement::Excluded))
     }
 
     /// Counts the statements about `slot`. An index whose list is not known has said nothing.
@@ -240,6 +268,10 @@ impl SealTally {
 
     pub(super) fn add_sender(&mut self, digest: Hash, peer: PeerDetails) {
         self.digests.entry(digest).and_modify(|(_, peers)| peers.push(peer));
+    }
+
+    pub(super) fn add_key_seal(&mut self, key: Public, seal: KeySeal) {
+        self.key_seals.insert(key, seal);
     }
 
     pub(super) fn add_index(&mut self, mut seal: IndexSeal) {

@@ -42,6 +42,7 @@ mod slow_reads;
 mod slow_uploads;
 mod standard_streams;
 mod storage;
+mod successors;
 mod supervision;
 mod support;
 mod sync;

@@ -1,0 +1,176 @@
+//! A report on which validators disagree neither blocks a replacement nor changes its outcome in one.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{slice::from_ref, sync::Arc, time::Duration};
+
+use coreguard_client::{SubmitError, SubmitOptions};
+use coreguard_coding::EncodedPackage;
+use coreguard_protocol::{
+    Slot, codec,
+    messages::{GuaranteeKey, kind},
+};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Route, TestPackage,
+};
+
+use crate::support::*;
+
+/// Returns six validators whose first record ends at `takeover_slot`.
+fn create_config(takeover_slot: Slot) -> ClusterConfig {
+    ClusterConfig { epoch_count: takeover_slot / 12, ..ClusterConfig::new(1, 6) }
+}
+
+async fn is_assured_by(cluster: &mut Cluster, host: HostIndex, package: &TestPackage) -> bool {
+    let (client, request) = (cluster.create_client(), codec::encode(&package.report.hash()));
+    exchange(client.endpoint(), host, kind::GET_ASSURANCE, &[&request]).await.is_ok()
+}
+
+async fn expect_expiry(cluster: &mut Cluster, package: &TestPackage) {
+    let options = SubmitOptions { timeout: Duration::from_secs(300), ..Default::default() };
+    let result = cluster.create_client().submit(&package.signed, options).await;
+    assert!(matches!(result, Err(SubmitError::Expired(_))), "{result:?}");
+}
+
+/// Leaves a package with three holders, which it returns, and three validators that have excluded it.
+async fn create_split_report(cluster: &mut Cluster) -> (Arc<TestPackage>, [HostIndex; 3]) {
+    let (package, holders) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+    let others = list_non_guarantors(cluster, 0);
+    cluster.kill(others.clone());
+    submit_to(&cluster.create_client(), holders[0], &package.signed).await.unwrap_err();
+    cluster.kill(holders);
+    cluster.wait_slots(30).await;
+    let disk = cluster.get_host(holders[0]).disk.clone();
+    cluster.wipe_disk(holders[0]);
+    cluster.restart(others.into_iter().chain([holders[0]])).await;
+    cluster.wait_slots(12).await;
+    cluster.replace_disk(holders[0], disk);
+    cluster.restart(holders).await;
+    cluster.wait_slots(12).await;
+    (package, holders)
+}
+
+#[test]
+fn validator_that_excluded_a_package_gets_its_shard_after_repair_has_certified_it() {
+    let mut config = ClusterConfig { epoch_count: 1_000_000, ..ClusterConfig::new(1, 6) };
+    config.parameters.retention_slots = 10_000_000;
+    run_with(config, async |cluster| {
+        // A sweep then takes hundreds of slots.
+        cluster.set_clocks_ahead(4_000_000);
+        assert!(cluster.wait_until_signing(100).await);
+        cluster.wait_slots(20).await;
+        cluster.wait_for_rotation().await;
+        let (package, holders) = create_split_report(cluster).await;
+        let excluders = Vec::from_iter(cluster.list_hosts().filter(|host| !holders.contains(host)));
+        for &host in &excluders[..2] {
+            assert!(!cluster.has_shards(host, from_ref(&package)));
+        }
+        for &host in &excluders[..2] {
+            cluster.wipe_disk(host);
+            cluster.restart([host]).await;
+            wait_for_shards(cluster, host, from_ref(&package), 40).await;
+        }
+        wait_for_shards(cluster, excluders[2], from_ref(&package), 16).await;
+    });
+}
+
+#[test]
+fn successor_takes_over_the_shard_of_an_undecided_report_and_does_not_assure_it() {
+    run_with(create_config(120), async |cluster| {
+        let (package, holders) = create_split_report(cluster).await;
+        let successor = cluster.replace_validator(holders[1], 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(146).await;
+        let client = cluster.create_client();
+        assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
+        assert!(cluster.has_shards(successor, from_ref(&package)));
+
+        cluster.kill([holders[1]]);
+        cluster.restart([successor]).await;
+        cluster.wait_slots(20).await;
+        assert!(!is_assured_by(cluster, successor, &package).await);
+        let guarantee = client.find_guarantee(GuaranteeKey::Report(package.report.hash())).await;
+        assert!(!client.is_package_excluded(&guarantee.unwrap()).await.unwrap());
+    });
+}
+
+/// Lets a package expire whose guarantee all validators had, and replaces a validator at slot 120.
+/// Two faulty guarantors and one honest validator then list the report, and the predecessor is down.
+fn check_successor_of_silent_predecessor(has_guarantee_early: bool) {
+    let mut config = ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) };
+    config.parameters.epoch_slots = 120;
+    run_with(config, async |cluster| {
+        let (pair, others) = (cluster.get_pair(0), list_non_guarantors(cluster, 0));
+        let (predecessor, holder) = (others[0], others[1]);
+        let package = prepare_small(cluster, 0);
+        let guarantee = sign_guarantee(cluster, package.report.clone());
+        let successor = cluster.replace_validator(predecessor, 10);
+        cluster.publish_schedule().await;
+        cluster.restart(has_guarantee_early.then_some(successor)).await;
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        cluster.wait_slots(2).await;
+        let forgery = Forgery { guarantee, shards: None };
+        peer.distribute(Route::Announcement, from_ref(&forgery)).await;
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+        cluster.wait_slots(32).await;
+        cluster.kill([successor, holder]);
+        expect_expiry(cluster, &package).await;
+
+        cluster.wait_for_slot(if has_guarantee_early { 116 } else { 122 }).await;
+        cluster.kill([predecessor]);
+        let (code, bundle) = (cluster.parameters().code(), package.bundle.encoded());
+        let shards = Some(Arc::new(EncodedPackage::encode(code, bundle, &package.exports)));
+        let forgery = Forgery { shards, ..forgery };
+        let peers = pair.map(|host| FaultyPeer::start(cluster, host));
+        for peer in &peers {
+            peer.distribute(Route::Listing, from_ref(&forgery)).await;
+        }
+        cluster.restart([holder, successor]).await;
+        for slot in [140, 160] {
+            cluster.wait_for_slot(slot).await;
+            assert!(!is_assured_by(cluster, successor, &package).await, "assured in slot {slot}");
+            cluster.restart([successor]).await;
+        }
+    });
+}
+
+#[test]
+fn successor_of_a_silent_validator_assures_no_expired_report_that_it_already_holds() {
+    check_successor_of_silent_predecessor(true);
+}
+
+#[test]
+fn successor_assures_no_expired_report_that_it_learns_of_after_its_takeover() {
+    check_successor_of_silent_predecessor(false);
+}
+
+#[test]
+fn replaced_validators_on_empty_disks_deny_no_package() {
+    run_with(create_config(24), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        // Nobody tells the empty disks of the later records.
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_for_slot(100).await;
+        cluster.list_hosts().for_each(|host| cluster.wipe_disk(host));
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(20).await;
+        let client = cluster.create_client();
+        for first_slot in [0, cluster.get_slot()] {
+            client.list_guarantees(0, first_slot..Slot::MAX).await.unwrap_err();
+        }
+        client.confirm_absence(GuaranteeKey::Package(package.hash())).await.unwrap_err();
+    });
+}
+
+#[test]
+fn empty_disks_sync_after_the_schedule_has_ended_if_a_peer_kept_its_disk() {
+    run_with(create_config(24), async |cluster| {
+        cluster.wait_for_slot(100).await;
+        (0..3).for_each(|host| cluster.wipe_disk(host));
+        cluster.restart(0..3).await;
+        cluster.wait_slots(20).await;
+        assert!(cluster.create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap().is_empty());
+    });
+}
