@@ -7,7 +7,7 @@ from .verdict import Verdict
 
 POOLED_ONCE = "P4 pool has each ticket once"
 POOL_DURABLE = "P4 pooled ticket survives restarts"
-HAS_OUTCOME = "P4 sender has an outcome by the half-lottery point"
+HAS_OUTCOME = "P4 sender has an outcome by its deadline"
 OUTCOME_FINAL = "P4 outcome never changes"
 DELIVERED_IS_POOLED = "P4 delivered ticket is in each intact pool"
 MISSING_WAS_DOWN = "P4 validator listed as missing was unreachable"
@@ -15,6 +15,19 @@ MISSING_WAS_DOWN = "P4 validator listed as missing was unreachable"
 
 def get_pool(view: LotteryView) -> list[str]:
     return [ticket["id"] for ticket in view.call.result["pool"]]
+
+
+def get_window_end(history: History, epoch: int) -> float:
+    return (epoch - 1 + 5 / 12) * history.profile.epoch_slots
+
+
+def is_last_poll_due(history: History, view: LotteryView, ticket: Any) -> bool:
+    """Returns whether `ticket` may still await its proxies' reports on the missing validators."""
+    profile = history.profile
+    is_partial = profile.quorum <= ticket["acknowledged_count"] < profile.validator_count
+    # One request timeout, which is 1 s for these short epochs, and 0.1 s to store the outcome.
+    deadline = get_window_end(history, view.epoch) + 1_100 / profile.slot_ms
+    return bool(is_partial) and view.call.start < deadline
 
 
 def check_tickets(history: History, verdict: Verdict) -> None:
@@ -27,7 +40,9 @@ def check_tickets(history: History, verdict: Verdict) -> None:
         for ticket in view.call.result["own_tickets"]:
             # A sender that was down decides on restart, which takes a moment.
             if view.key not in history.find_down_keys(view.call.start - 3, view.call.end):
-                verdict.check_item(HAS_OUTCOME, ticket["outcome"] != "pending", evidence)
+                is_decided = ticket["outcome"] != "pending"
+                is_on_time = is_decided or is_last_poll_due(history, view, ticket)
+                verdict.check_item(HAS_OUTCOME, is_on_time, evidence)
             if ticket["outcome"] == "delivered":
                 check_delivery(history, verdict, ticket, epoch_views)
         for later in epoch_views:
@@ -53,7 +68,7 @@ def check_delivery(
 ) -> None:
     epoch_slots = history.profile.epoch_slots
     epoch_start = (views[0].epoch - 1) * epoch_slots
-    window_end = epoch_start + epoch_slots * 5 / 12
+    window_end = get_window_end(history, views[0].epoch)
     # The last tenth of the window, plus two slots in which a restarted validator connects.
     unreachable_keys = history.find_down_keys(window_end - epoch_slots / 30 - 2, window_end)
     for view in views:

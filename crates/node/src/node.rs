@@ -237,7 +237,7 @@ impl Node {
             events: events.clone(),
             supervisor: supervisor.clone(),
             is_generation_enabled: settings.is_ticket_generation_enabled,
-            start_time: chain.now(),
+            start_instant: tokio::time::Instant::now(),
         }));
         let server = Arc::new(Server {
             start_instant: tokio::time::Instant::now(),
@@ -353,7 +353,7 @@ impl Node {
     }
 
     /// Delivers a ticket that was made elsewhere with this validator's key. Unless it is refused,
-    /// an [`Event::TicketDecided`] follows by the half-lottery point.
+    /// an [`Event::TicketDecided`] follows by `Timing::outcome_deadline`.
     pub async fn submit_ticket(&self, message: TicketMessage) -> Result<(), Refusal> {
         self.server.tickets.submit(message).await.map_err(|error| error.0)
     }

@@ -148,6 +148,12 @@ impl Signer {
         lottery.get_ring()[index] == self.ticket_key.public()
     }
 
+    /// Returns the body of this validator's ticket for `attempt`, without the cost of a proof.
+    pub async fn derive_ticket_body(&self, lottery: &Lottery, attempt: u8) -> TicketBody {
+        let (key, lottery) = (self.ticket_key.clone(), lottery.clone());
+        run_blocking(Pool::Background, move || lottery.derive_ticket_body(attempt, &key)).await
+    }
+
     /// Makes the ticket of ring member `index` for `attempt`.
     pub async fn prove_ticket(
         &self,

@@ -44,6 +44,11 @@ impl AppendFile {
         Self { file, len, prefilled_len: len, failed_end: None, direct_buffer: Vec::new() }
     }
 
+    /// As [`Self::new`], for a file that continues with durable zeros up to `prefilled_len`.
+    pub fn new_prefilled(file: NamedFile, len: u64, prefilled_len: u64) -> Self {
+        Self { prefilled_len, ..Self::new(file, len) }
+    }
+
     pub fn get_len(&self) -> u64 {
         self.len
     }

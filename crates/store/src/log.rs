@@ -8,9 +8,12 @@ use parking_lot::Mutex;
 
 use crate::Error;
 use crate::append_file::AppendFile;
-use crate::directory::{Directory, LOGS, join_name};
-use crate::error::check_max_len;
+use crate::directory::{Directory, LOGS, NamedFile, allow_absent, join_name};
+use crate::error::{WithPath, check_max_len};
 use crate::frame::{self, Salt};
+
+/// Holds the disk space of a future log. Its content has no meaning, and `join_name` rejects '~'.
+const RESERVE_FILE: &str = "logs/~reserve";
 
 /// An open log. Clones append to the same file.
 #[derive(Clone)]
@@ -45,6 +48,11 @@ impl Log {
         self.file.lock().append(measure_items(items)?, encode)
     }
 
+    /// Returns whether the log has no items.
+    pub fn is_empty(&self) -> bool {
+        self.file.lock().get_len() == 0
+    }
+
     /// Returns the intact items of the file `name`. They are not necessarily durable.
     pub(crate) fn read(directory: &Directory, salt: Salt, name: &str) -> Result<Vec<Bytes>, Error> {
         Ok(Self::decode_items(salt, &directory.read_file(name)?.unwrap_or_default()))
@@ -69,9 +77,21 @@ impl Log {
         name: &str,
         items: &[impl AsRef<[u8]>],
     ) -> Result<Self, Error> {
+        Self::create_with(salt, items, 0, |data| directory.replace_file(name, data))
+    }
+
+    /// Returns a log of `items` and zeros up to `min_len`, which `write` stores durably.
+    fn create_with(
+        salt: Salt,
+        items: &[impl AsRef<[u8]>],
+        min_len: u64,
+        write: impl FnOnce(&[u8]) -> Result<NamedFile, Error>,
+    ) -> Result<Self, Error> {
         let mut data = Vec::with_capacity(measure_items(items)?);
         encode_items(salt, items, &mut data, 0);
-        let file = AppendFile::new(directory.replace_file(name, &data)?, data.len() as u64);
+        let len = data.len() as u64;
+        data.resize(len.max(min_len) as usize, 0);
+        let file = AppendFile::new_prefilled(write(&data)?, len, data.len() as u64);
         Ok(Self { file: Arc::new(Mutex::new(file)), salt })
     }
 }
@@ -88,7 +108,8 @@ impl Logs {
         Self { directory, salt, open_files: Mutex::default() }
     }
 
-    pub fn open(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
+    /// With `is_reserved`, a log without space takes that of `RESERVE_FILE`, and another keeps its own.
+    pub fn open(&self, name: &str, is_reserved: bool) -> Result<(Log, Vec<Bytes>), Error> {
         let file_name = join_name(LOGS, name)?;
         let mut open_files = self.open_files.lock();
         open_files.retain(|_, file| file.strong_count() > 0);
@@ -97,9 +118,59 @@ impl Logs {
         }
         // Rewriting drops a torn tail, and makes durable what only the page cache held.
         let items = Log::read(&self.directory, self.salt, &file_name)?;
-        let log = Log::create(&self.directory, self.salt, &file_name, &items)?;
+        let log = match is_reserved {
+            true => self.create_reserved(&file_name, &items)?,
+            false => Log::create(&self.directory, self.salt, &file_name, &items)?,
+        };
         open_files.insert(name.to_owned(), Arc::downgrade(&log.file));
         Ok((log, items))
+    }
+
+    fn create_reserved(&self, file_name: &str, items: &[Bytes]) -> Result<Log, Error> {
+        let (directory, len) = (&self.directory, self.get_file_len(file_name)?.unwrap_or(0));
+        let (0, Some(reserved_len)) = (len, self.get_file_len(RESERVE_FILE)?) else {
+            let replace = |data: &[u8]| directory.replace_file(file_name, data);
+            return Log::create_with(self.salt, items, len, replace);
+        };
+        Log::create_with(self.salt, items, reserved_len, |data| {
+            // The reserve may have the items of a removed log, so it is cleared before it is renamed.
+            // A crash must not give the file its former name back after that.
+            directory.sync(LOGS)?;
+            let reserve = directory.open(RESERVE_FILE)?;
+            reserve.write(data, 0)?;
+            reserve.sync()?;
+            self.rename_file(RESERVE_FILE, file_name)?;
+            directory.open(file_name)
+        })
+    }
+
+    pub fn reserve_space(&self, len: usize) -> Result<(), Error> {
+        let _open_files = self.open_files.lock();
+        if self.get_file_len(RESERVE_FILE)?.unwrap_or(0) < len as u64 {
+            self.directory.replace_file(RESERVE_FILE, &vec![0; len])?;
+        }
+        Ok(())
+    }
+
+    pub fn recycle(&self, name: &str) -> Result<(), Error> {
+        let (file_name, open_files) = (join_name(LOGS, name)?, self.open_files.lock());
+        // A live `Log` would append to the file's next use.
+        let is_open = open_files.get(name).is_some_and(|file| file.strong_count() > 0);
+        if !is_open && self.get_file_len(&file_name)? > self.get_file_len(RESERVE_FILE)? {
+            return self.rename_file(&file_name, RESERVE_FILE);
+        }
+        drop(open_files);
+        self.remove(name)
+    }
+
+    fn get_file_len(&self, file_name: &str) -> Result<Option<u64>, Error> {
+        allow_absent(self.directory.open(file_name))?.map(|file| file.get_len()).transpose()
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> Result<(), Error> {
+        let [old_path, new_path] = [old_name, new_name].map(|name| self.directory.get_path(name));
+        self.directory.file_system.rename(&old_path, &new_path).with_path(&old_path)?;
+        self.directory.sync(LOGS)
     }
 
     pub fn read(&self, name: &str) -> Result<Vec<Bytes>, Error> {

@@ -70,7 +70,23 @@ impl StateFiles {
     /// Opens or creates the log `name`, and returns it with its intact items, all durable.
     /// Only one [`Log`] per name may be alive.
     pub fn open_log(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
-        self.logs.open(name)
+        self.logs.open(name, false)
+    }
+
+    /// Sets `len` bytes of the disk aside for the next [`Self::open_reserved_log`], unless they are.
+    pub fn reserve_log_space(&self, len: usize) -> Result<(), Error> {
+        self.logs.reserve_space(len)
+    }
+
+    /// As [`Self::open_log`], but an empty log takes the reserved space if there is any. Appends within
+    /// that space succeed on a full disk, unless its file system copies on write.
+    pub fn open_reserved_log(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
+        self.logs.open(name, true)
+    }
+
+    /// As [`Self::remove_log`], but the log's space becomes the reserved space if it is larger.
+    pub fn recycle_log(&self, name: &str) -> Result<(), Error> {
+        self.logs.recycle(name)
     }
 
     /// Returns the intact items of the log `name`, which may be open. They are not necessarily durable.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, Hash, NetworkId, Parameters, Reason, Signature, SignedMessage,
-    SigningKey, ValIndex,
+    ChainView, Epoch, EpochIndex, Hash, NetworkId, Parameters, Public, Reason, Signature,
+    SignedMessage, SigningKey, ValIndex, Validator,
     codec::Encode,
     messages::{Acknowledgement, TicketBody, TicketEnvelope, TicketId},
     verify_signatures,
@@ -67,6 +67,22 @@ impl Lottery {
         &self.next
     }
 
+    /// Returns the participant index of `key`: its index as a member, or else the validator count
+    /// plus its index as a recipient.
+    pub fn find_participant(&self, key: &Public) -> Option<ValIndex> {
+        let find_recipient =
+            || Some(self.parameters.validator_count + self.current.find_validator(key)?);
+        self.next.find_validator(key).or_else(find_recipient)
+    }
+
+    /// Returns the validator with participant index `index`.
+    pub fn get_participant(&self, index: ValIndex) -> &Validator {
+        match index.checked_sub(self.parameters.validator_count) {
+            Some(recipient) => self.current.get_validator(recipient),
+            None => self.next.get_validator(index),
+        }
+    }
+
     /// Returns the entropy in each ticket's VRF input.
     pub fn entropy(&self) -> Hash {
         self.next.entropy()
@@ -81,6 +97,12 @@ impl Lottery {
     pub fn identify(&self, ticket: &TicketEnvelope) -> Result<TicketId, Reason> {
         let is_in_range = ticket.attempt < self.parameters.tickets_per_validator;
         is_in_range.then(|| ticket.id()).ok_or(Reason::BadTicket)
+    }
+
+    /// Returns the body of the ticket that the holder of `secret` makes for `attempt`.
+    pub fn derive_ticket_body(&self, attempt: u8, secret: &Secret) -> TicketBody {
+        let output = secret.vrf_output(&get_seal_message(self.entropy(), attempt));
+        TicketBody { id: (*output).into(), attempt }
     }
 
     /// Returns the distinct members that may forward ticket `id`. The first is JAMNP-S's proxy.

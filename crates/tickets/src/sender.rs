@@ -3,7 +3,7 @@
 //! The sender believes signed acknowledgements only. It polls its proxy for them, and moves to the
 //! next proxy when that one fails to answer or makes too little progress. If validators are missing
 //! after the first pass, a second proxy serves them too, so that one proxy cannot censor them.
-//! A missing validator that answers anything fails the ticket.
+//! A missing validator that answers anything before the window ends fails the ticket.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -43,6 +43,10 @@ struct Proxy {
     accepted_at: Option<Duration>,
     /// When it last answered while it was forwarding.
     answered_at: Duration,
+    /// When the request of that answer was sent. The answer covers everything before.
+    reported_until: Duration,
+    /// When the latest request was sent.
+    requested_at: Duration,
     /// The `should_forward` of the request in flight.
     pending_request: Option<bool>,
     next_request_time: Duration,
@@ -68,6 +72,8 @@ pub struct Sender {
     responsive: BTreeSet<ValIndex>,
     stall_count: u8,
     has_proxy_accepted: bool,
+    /// When the sender last started, or continued after a pause.
+    resumed_at: Duration,
 }
 
 impl Sender {
@@ -85,6 +91,7 @@ impl Sender {
             responsive: BTreeSet::new(),
             stall_count: 0,
             has_proxy_accepted: false,
+            resumed_at: Duration::ZERO,
         }
     }
 
@@ -105,7 +112,7 @@ impl Sender {
         self.proxies[..selected_count].iter_mut().for_each(|proxy| proxy.is_selected = true);
         let (position, _) = self.get_request_times().find(|&(_, time)| time <= now)?;
         let proxy = &mut self.proxies[position];
-        proxy.pending_request = Some(proxy.is_selected);
+        (proxy.pending_request, proxy.requested_at) = (Some(proxy.is_selected), now);
         proxy.may_be_forwarding |= proxy.is_selected;
         // The final phase must leave time to try all proxies.
         let timeout = if is_final_phase && proxy.accepted_at.is_none() {
@@ -119,9 +126,17 @@ impl Sender {
 
     /// Returns when to poll again, unless a response comes first.
     pub fn get_next_time(&self, now: Duration) -> Duration {
-        let phase_start = Some(self.get_final_phase_start()).filter(|&start| start > now);
+        let timing = &self.timing;
+        let phase_starts =
+            [self.get_final_phase_start(), timing.decision_time(), timing.window_end];
         let request_times = self.get_request_times().map(|(_, time)| time);
-        request_times.chain(phase_start).fold(self.timing.decision_time(), Duration::min)
+        (request_times.chain(phase_starts.into_iter().filter(|&start| start > now)))
+            .fold(timing.outcome_deadline(), Duration::min)
+    }
+
+    /// Records that the sender was not running until `now`, so that its counts may be out of date.
+    pub fn handle_resumption(&mut self, now: Duration) {
+        self.resumed_at = now;
     }
 
     /// Records the validators whose acknowledgements `proxy` returned. `None` means that the
@@ -140,8 +155,11 @@ impl Sender {
         for validator in acknowledged {
             self.missing.remove(validator);
         }
-        let next_request_time = self.get_next_poll_time(now);
+        let mut next_request_time = self.get_next_poll_time(now);
         let proxy = &mut self.proxies[position];
+        if proxy.requested_at < self.timing.window_end {
+            next_request_time = next_request_time.min(self.timing.window_end);
+        }
         proxy.has_failed = false;
         if !is_forwarding {
             (proxy.may_be_forwarding, proxy.accepted_at) = (false, None);
@@ -157,6 +175,7 @@ impl Sender {
             proxy.checkpoint = (now.max(self.timing.window_start), self.missing.len());
         }
         (proxy.answered_at, proxy.next_request_time) = (now, next_request_time);
+        proxy.reported_until = proxy.requested_at;
         if self.detect_stall(position, now) {
             self.stall_count += 1;
             self.replace_proxy(position, now);
@@ -177,23 +196,49 @@ impl Sender {
         self.responsive.extend(validators);
     }
 
-    /// Returns the outcome once it is known, at the latest from [`Timing::decision_time`] on.
+    /// Returns the outcome once it is known, at the latest from [`Timing::outcome_deadline`] on.
     pub fn get_outcome(&self, now: Duration) -> Option<TicketOutcome> {
         let failure = if self.missing.is_empty() {
             None
         } else if now < self.timing.decision_time() {
             return None;
+        } else if self.is_out_of_date() {
+            Some(TicketFailure::SenderDown)
         } else if !self.has_proxy_accepted {
             Some(TicketFailure::NoProxy)
         } else if usize::from(self.get_acknowledged_count()) < self.quorum {
             Some(TicketFailure::NoQuorum)
         } else if !self.missing.is_disjoint(&self.responsive) {
             Some(TicketFailure::Unacknowledged)
+        } else if !self.is_missing_confirmed() {
+            Some(TicketFailure::Unconfirmed)
+        } else if now < self.timing.outcome_deadline() && self.is_final_report_pending() {
+            return None;
         } else {
-            (!self.is_missing_confirmed()).then_some(TicketFailure::Unconfirmed)
+            (!self.has_report_since(self.timing.window_end)).then_some(TicketFailure::Unconfirmed)
         };
         let delivered = || TicketOutcome::Delivered { missing: self.missing.clone() };
         Some(failure.map_or_else(delivered, TicketOutcome::Failed))
+    }
+
+    fn has_report_since(&self, time: Duration) -> bool {
+        self.proxies.iter().any(|proxy| proxy.reported_until >= time)
+    }
+
+    /// Returns whether the sender was not running during part of the window's last tenth, and has
+    /// had no report since.
+    fn is_out_of_date(&self) -> bool {
+        self.resumed_at >= self.timing.reachable_from() && !self.has_report_since(self.resumed_at)
+    }
+
+    /// Returns whether a forwarding proxy, or every proxy, has yet to report on the whole window.
+    fn is_final_report_pending(&self) -> bool {
+        let is_pending = |proxy: &Proxy| {
+            proxy.is_selected
+                && proxy.accepted_at.is_some()
+                && proxy.reported_until < self.timing.window_end
+        };
+        !self.has_report_since(self.timing.window_end) || self.proxies.iter().any(is_pending)
     }
 
     /// Returns whether two proxies served the missing validators after the first pass, one of them

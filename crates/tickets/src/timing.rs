@@ -82,9 +82,15 @@ impl Timing {
         self.get_time_at(95)
     }
 
-    /// Returns the time at which a sender decides the outcome with what it has.
+    /// Returns the time from which a sender reports a failure that it knows of.
     pub fn decision_time(&self) -> Duration {
         self.get_time_at(98)
+    }
+
+    /// Returns the time by which a sender has every outcome. Only after the window can it know that
+    /// a missing validator was unreachable throughout, for which it polls its proxies once more.
+    pub fn outcome_deadline(&self) -> Duration {
+        self.window_end + self.request_timeout()
     }
 
     /// Returns the time between two forwards of a ticket that goes to `validator_count` validators.

@@ -37,6 +37,8 @@ pub async fn run(args: Args) -> Result<Report> {
     let config = ClientConfig { connection_key: key, ..args.network.build_client_config()? };
     let client = Client::new(config)?;
     let result = async {
+        // The network's time may be ahead of the local clock by whole epochs.
+        client.sync_clock().await;
         let current_epoch = client.parameters().get_epoch_index(client.get_current_slot());
         if let Some(epoch) = args.epoch {
             ensure!(

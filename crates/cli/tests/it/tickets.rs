@@ -1,5 +1,11 @@
 //! `coreguard tickets` on a devnet.
 
+use std::{sync::Arc, time::Duration};
+
+use coreguard_protocol::{Network, codec};
+use coreguard_runtime::{Clock, SystemClock};
+use coreguard_store::{Identity, OsFileSystem, Store, StoreConfig};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Workspace, wait_until};
@@ -26,4 +32,29 @@ fn validator_shows_its_pool_to_anyone_and_its_own_tickets_to_its_key() {
     workspace.assert_failure(&format!("{TICKETS} --validator 6"), 1, "must be below");
     workspace.assert_failure(&format!("{TICKETS} --key net/builder.key"), 1, "not a validator's");
     workspace.assert_failure(&format!("{TICKETS} --epoch 9999"), 1, "--epoch is 9999");
+}
+
+#[test]
+fn epoch_option_follows_a_network_that_is_ahead_of_the_local_clock() {
+    let workspace = Workspace::new();
+    let devnet = workspace
+        .start_devnet("--validators 6 --slot-ms 1000 --epoch-slots 600 --tickets-per-validator 1");
+    assert!(devnet.stop(Signal::TERM));
+    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
+    let floor_ms = (SystemClock.now() + Duration::from_secs(2 * 600)).as_millis() as u64;
+    for (index, validator) in network.first_record().roster.validators.iter().enumerate() {
+        let config = StoreConfig {
+            directory: workspace.get_path(&format!("net/validator-{index}/data")),
+            identity: Identity {
+                network_id: network.id(),
+                validator_key: validator.ed25519.into(),
+            },
+            retention_slots: network.parameters().retention_slots,
+        };
+        let store = Store::open(Arc::new(OsFileSystem), config).unwrap();
+        store.files().write_state("time-floor", &codec::encode(&[floor_ms, 0])).unwrap();
+    }
+    let _devnet = workspace.start_devnet("");
+    assert_eq!(workspace.run_json(TICKETS)["epoch"], 3);
+    assert_eq!(workspace.run_json(&format!("{TICKETS} --epoch 3"))["epoch"], 3);
 }

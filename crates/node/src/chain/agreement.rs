@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{MAX_CLOCK_SKEW, Slot};
 use coreguard_runtime::{Clock, FlooredClock, TokioClock};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout, timeout_at},
+};
 
 use crate::timing::CLOCK_CHECK_INTERVAL;
 
@@ -17,7 +20,11 @@ pub struct ClockAgreement {
 struct Progress {
     /// A reading of the clock that R peers agreed with, advanced by the monotonic clock.
     agreement: Option<TokioClock>,
-    /// The same for two thirds of the validators, this one included.
+    /// The latest `agreement`, also while the clock is distrusted.
+    last_agreement: Option<TokioClock>,
+    /// Whether R peers have ever disagreed with the clock.
+    was_distrusted: bool,
+    /// As `agreement`, for two thirds of the validators, this one included.
     expiry_agreement: Option<TokioClock>,
     /// The same for a quorum that has this time as its floor, so that its slots never occur again.
     floor_agreement: Option<TokioClock>,
@@ -38,6 +45,13 @@ impl ClockAgreement {
     /// Returns the time, unless the clock is unconfirmed or has jumped since peers confirmed it.
     pub fn get_agreed_time(&self) -> Option<Duration> {
         self.check_reading(self.progress.borrow().agreement)
+    }
+
+    /// Returns the local time, but while the clock differs from the last agreed reading, that
+    /// reading. It ignores a step until peers confirm it, and is `None` before the first agreement.
+    pub fn get_steady_time(&self) -> Option<Duration> {
+        let (reading, time) = (self.progress.borrow().last_agreement?.now(), self.clock.now());
+        Some(if time.abs_diff(reading) > MAX_CLOCK_SKEW { reading } else { time })
     }
 
     /// Returns whether two thirds of the validators have confirmed the clock since it last jumped.
@@ -73,6 +87,19 @@ impl ClockAgreement {
         self.wait_for_time(Self::get_agreed_time).await
     }
 
+    pub async fn wait_for_steady_time(&self) -> Duration {
+        self.wait_for_time(Self::get_steady_time).await
+    }
+
+    /// As [`Self::wait_for_steady_time`], but returns at `deadline` if too few peers have answered
+    /// by then to confirm or to distrust the clock.
+    pub async fn wait_for_clock_check(&self, deadline: Instant) {
+        let is_late = timeout_at(deadline, self.wait_for_steady_time()).await.is_err();
+        if is_late && self.progress.borrow().was_distrusted {
+            self.wait_for_steady_time().await;
+        }
+    }
+
     pub async fn wait_for_expiry_time(&self) -> Duration {
         self.wait_for_time(Self::get_expiry_time).await
     }
@@ -90,7 +117,9 @@ impl ClockAgreement {
 
     /// Notes that R peers agree with `reading`.
     pub(super) fn confirm_clock(&self, reading: TokioClock) {
-        self.progress.send_modify(|progress| progress.agreement = Some(reading));
+        self.progress.send_modify(|progress| {
+            (progress.agreement, progress.last_agreement) = (Some(reading), Some(reading));
+        });
     }
 
     /// Notes that the floors of a quorum agree with the clock's present reading.
@@ -107,7 +136,9 @@ impl ClockAgreement {
     }
 
     pub(super) fn distrust_clock(&self) {
-        self.progress
-            .send_modify(|progress| (progress.agreement, progress.floor_agreement) = (None, None));
+        self.progress.send_modify(|progress| {
+            (progress.agreement, progress.floor_agreement) = (None, None);
+            progress.was_distrusted = true;
+        });
     }
 }

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    EpochIndex, Reason, ValIndex,
+    EpochIndex, MAX_CLOCK_SKEW, Reason, ValIndex,
     messages::{LotteryStatus, MAX_SMALL_MESSAGE_LEN, TicketId, TicketMessage},
 };
 use coreguard_request::methods::{
@@ -30,7 +30,10 @@ use coreguard_request::methods::{
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
 use coreguard_tickets::{Lottery, TicketPool, Timing};
-use tokio::{sync::Mutex, time::sleep};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 
 use self::session::Session;
 use crate::{
@@ -40,6 +43,7 @@ use crate::{
     request::{Call, Request, RequestError},
     signer::Signer,
     supervisor::Supervisor,
+    timing::PEER_REQUEST_TIMEOUT,
 };
 
 /// What the lottery uses of the node.
@@ -52,8 +56,25 @@ pub struct Handles {
     pub events: EventSender,
     pub supervisor: Supervisor,
     pub is_generation_enabled: bool,
-    /// When the node started, since the Unix epoch.
-    pub start_time: Duration,
+    /// When the node started.
+    pub start_instant: Instant,
+}
+
+impl Handles {
+    /// Returns the lottery's time, which ignores a step of the clock that peers have not confirmed.
+    ///
+    /// Before the first agreement it is the local clock. That may decide whether to serve a request,
+    /// but each task runs only once, and so waits for the agreement or [`Self::wait_for_clock_check`].
+    fn now(&self) -> Duration {
+        self.chain.agreement.get_steady_time().unwrap_or_else(|| self.chain.now())
+    }
+
+    /// Waits for the first agreement, unless too few peers answer. A sender that is alone must still
+    /// learn that its tickets failed.
+    async fn wait_for_clock_check(&self) {
+        let deadline = self.start_instant + 2 * PEER_REQUEST_TIMEOUT;
+        self.chain.agreement.wait_for_clock_check(deadline).await;
+    }
 }
 
 pub struct Tickets {
@@ -83,7 +104,7 @@ impl Tickets {
 
     /// Takes responsibility for the delivery of a ticket that this validator's key made.
     pub async fn submit(&self, message: TicketMessage) -> Result<(), RequestError> {
-        self.get_open_session(message.epoch).await?.submit(message.ticket).await
+        self.get_open_session(message.epoch, self.handles.now()).await?.submit(message.ticket).await
     }
 
     /// Sends `message` to its primary proxy once, whether or not it is valid or on time.
@@ -108,7 +129,14 @@ impl Tickets {
         mut call: Call<'_, DelegateTicket>,
     ) -> Result<(), RequestError> {
         let delegation = call.receive().await?;
-        let (session, peer) = self.admit(call.request, delegation.message.epoch).await?;
+        let epoch = delegation.message.epoch;
+        let timing = Timing::new(self.handles.chain.parameters(), epoch);
+        let now = self.handles.now();
+        // A sender's last poll follows the window.
+        let is_last_poll =
+            (timing.window_end..timing.outcome_deadline() + MAX_CLOCK_SKEW).contains(&now);
+        let time = if is_last_poll { timing.window_end } else { now };
+        let (session, peer) = self.admit_at(call.request, epoch, time).await?;
         call.reply(&session.accept_delegation(peer, delegation).await?).await
     }
 
@@ -167,7 +195,8 @@ impl Tickets {
         let max_len = MAX_SMALL_MESSAGE_LEN + ticket_count * size_of::<TicketId>();
         let message = call.receive_limited(max_len).await?;
         let session = self.get_retained_session(message.epoch).await?;
-        let peer = session.find_member(call.request)?;
+        let peer =
+            session.lottery.find_participant(&call.request.peer.0).ok_or(Reason::Forbidden)?;
         call.reply(&session.read_missing_tickets(peer, message).await?).await
     }
 
@@ -177,10 +206,20 @@ impl Tickets {
         request: &mut Request,
         epoch: EpochIndex,
     ) -> Result<(Arc<Session>, ValIndex), RequestError> {
+        self.admit_at(request, epoch, self.handles.now()).await
+    }
+
+    /// As [`Self::admit`], for a request that counts as received at `time`.
+    async fn admit_at(
+        &self,
+        request: &mut Request,
+        epoch: EpochIndex,
+        time: Duration,
+    ) -> Result<(Arc<Session>, ValIndex), RequestError> {
         request.sender.set_class(TrafficClass::Background);
         // The reply may wait behind a backlog of proofs. See `Session::call`.
         request.sender.set_dormant(true);
-        let session = self.get_open_session(epoch).await?;
+        let session = self.get_open_session(epoch, time).await?;
         let peer = session.find_member(request)?;
         Ok((session, peer))
     }
@@ -193,8 +232,12 @@ impl Tickets {
         Ok(self.sessions.lock().await.get(&epoch).ok_or(Reason::WrongTicketEpoch)?.clone())
     }
 
-    async fn get_open_session(&self, epoch: EpochIndex) -> Result<Arc<Session>, RequestError> {
-        Timing::new(self.handles.chain.parameters(), epoch).check_open(self.handles.chain.now())?;
+    async fn get_open_session(
+        &self,
+        epoch: EpochIndex,
+        time: Duration,
+    ) -> Result<Arc<Session>, RequestError> {
+        Timing::new(self.handles.chain.parameters(), epoch).check_open(time)?;
         self.get_session(epoch).await
     }
 
@@ -213,18 +256,22 @@ impl Tickets {
     }
 
     fn get_current_epoch(&self) -> EpochIndex {
-        self.handles.chain.parameters().get_epoch_index(self.handles.chain.get_current_slot())
+        let parameters = self.handles.chain.parameters();
+        parameters.get_epoch_index(parameters.get_slot(self.handles.now()))
     }
 
     /// Opens each lottery when its epoch starts, and removes the pools of past epochs.
     async fn follow_epochs(self: Arc<Self>) {
+        self.handles.wait_for_clock_check().await;
         let mut unopened_epochs = self.list_resumed_epochs().await;
         let mut first_kept_epoch = 0;
         loop {
             let epoch = self.get_current_epoch();
             // A missing schedule record or a disk error is retried in the next slot.
             for epoch in [epoch, epoch.saturating_add(1)] {
-                let _ = self.get_session(epoch).await;
+                if let Ok(session) = self.get_session(epoch).await {
+                    session.open_log().await;
+                }
             }
             while let Some(&epoch) = unopened_epochs.last()
                 && self.get_session(epoch).await.is_ok()

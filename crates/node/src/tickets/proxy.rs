@@ -131,6 +131,7 @@ impl Session {
     }
 
     async fn perform_duty(self: Arc<Self>, duty: Arc<Duty>) {
+        self.handles.wait_for_clock_check().await;
         let window_end = self.lottery.timing().window_end;
         let is_reachable = |index| !self.is_unreachable(index);
         let mut forwards = FuturesUnordered::new();
@@ -149,6 +150,9 @@ impl Session {
                 () = self.sleep_until(next_time) => {}
             }
         }
+        drop(forwards);
+        // The sender's last poll follows the window.
+        self.sleep_until(self.lottery.timing().outcome_deadline() + MAX_CLOCK_SKEW).await;
         self.duties.lock().remove(&duty.id);
     }
 

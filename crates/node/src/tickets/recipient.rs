@@ -36,11 +36,11 @@ pub const MAX_QUEUED_TICKETS_PER_PEER: usize = 32;
 /// The received tickets that await their verification or their commit.
 pub struct TicketQueue {
     sender: mpsc::UnboundedSender<QueuedTicket>,
-    /// By member. They bound the channel.
+    /// By participant. They bound the channel.
     peer_permits: Vec<Arc<Semaphore>>,
     /// Each channel closes when its ticket leaves the queue.
     completions: Mutex<BTreeMap<TicketId, watch::Receiver<()>>>,
-    /// The members that have failed a batch. Their tickets are verified singly before they are queued.
+    /// The participants that have failed a batch. Their tickets are verified singly before they are queued.
     distrusted_peers: Mutex<BTreeSet<ValIndex>>,
 }
 
@@ -54,10 +54,10 @@ pub struct QueuedTicket {
 
 impl TicketQueue {
     /// Returns the queue, and its receiver for [`process_batches`].
-    pub fn new(member_count: u16) -> (Self, mpsc::UnboundedReceiver<QueuedTicket>) {
+    pub fn new(participant_count: u16) -> (Self, mpsc::UnboundedReceiver<QueuedTicket>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let create_permits = |_| Arc::new(Semaphore::new(MAX_QUEUED_TICKETS_PER_PEER));
-        let peer_permits = (0..member_count).map(create_permits).collect();
+        let peer_permits = (0..participant_count).map(create_permits).collect();
         let (completions, distrusted_peers) = Default::default();
         (Self { sender, peer_permits, completions, distrusted_peers }, receiver)
     }
@@ -118,7 +118,7 @@ impl Session {
         self.sign_acknowledgement(id)
     }
 
-    /// Returns once ticket `id` is durable. It verifies the copy of member `peer` only if no
+    /// Returns once ticket `id` is durable. It verifies the copy of participant `peer` only if no
     /// earlier copy gets pooled.
     pub async fn add_ticket(
         &self,
@@ -162,6 +162,9 @@ impl Session {
     fn sign_acknowledgement(&self, id: TicketId) -> Result<Signature, RequestError> {
         if !self.pool.contains(id) {
             return Err(Reason::NotFound.into());
+        }
+        if !self.pool.is_durable() {
+            return Err(Reason::LocalFailure.into());
         }
         // A syncing validator stores tickets, but signs nothing.
         Ok(self.handles.signer.sign_ticket_acknowledgement(&self.lottery, id)?)

@@ -1,6 +1,11 @@
 //! Makes this validator's tickets, and supervises each with a [`Sender`] until it has an outcome.
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -17,7 +22,7 @@ use coreguard_request::{
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Request, RingProver, Sender};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::session::Session;
 use crate::{Event, request::RequestError, timing::MESSAGE_TIMEOUT};
@@ -27,14 +32,32 @@ impl Session {
     /// that it could not submit in time.
     pub async fn generate_tickets(self: &Arc<Self>) {
         let Some(index) = self.member_index.map(usize::from) else { return };
-        let mut attempts: BTreeSet<_> =
-            (0..self.lottery.parameters().tickets_per_validator).collect();
-        self.own_tickets.lock().values().for_each(|own| _ = attempts.remove(&own.body.attempt));
+        let mut attempts = self.list_unrecorded_attempts();
         if let Err(error) = self.submit_attempts(index, &mut attempts).await {
             let (epoch, count) = (self.lottery.epoch(), attempts.len());
             tracing::warn!(%error, epoch, count, "tickets were dropped before their submission");
             self.handles.events.emit(Event::TicketsDropped { epoch, count });
         }
+    }
+
+    /// Fails the attempts that a validator has no record of when it starts too late to submit them.
+    /// It cannot tell whether an earlier run submitted them, because its disk may have been replaced.
+    pub async fn fail_unrecorded_tickets(self: &Arc<Self>) {
+        if self.member_index.is_none() {
+            return;
+        }
+        for attempt in self.list_unrecorded_attempts() {
+            let body = self.handles.signer.derive_ticket_body(&self.lottery, attempt).await;
+            let outcome = Some(TicketOutcome::Failed(TicketFailure::SenderDown));
+            self.publish_outcome(OwnTicket { body, acknowledged_count: 0, outcome }).await;
+        }
+    }
+
+    fn list_unrecorded_attempts(&self) -> BTreeSet<u8> {
+        let mut attempts: BTreeSet<_> =
+            (0..self.lottery.parameters().tickets_per_validator).collect();
+        self.own_tickets.lock().values().for_each(|own| _ = attempts.remove(&own.body.attempt));
+        attempts
     }
 
     /// Removes each of `attempts` once it is submitted.
@@ -57,10 +80,29 @@ impl Session {
         while let Some(&attempt) = attempts.first() {
             self.check_on_time()?;
             let ticket = signer.prove_ticket(&self.lottery, prover.clone(), index, attempt).await;
-            self.submit(ticket).await?;
+            self.submit_with_retries(ticket).await?;
             attempts.remove(&attempt);
         }
         Ok(())
+    }
+
+    /// Repeats a submission that fails for a local cause, such as a full disk, until it is late.
+    async fn submit_with_retries(
+        self: &Arc<Self>,
+        ticket: TicketEnvelope,
+    ) -> Result<(), RequestError> {
+        loop {
+            match self.submit(ticket.clone()).await {
+                // The operator has submitted the same attempt.
+                Err(error) if error == Reason::DuplicateTicket.into() => return Ok(()),
+                Err(error)
+                    if self.check_on_time().is_ok() && error.0.reason != Reason::BadTicket =>
+                {
+                    sleep(self.lottery.parameters().slot_duration()).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     fn check_on_time(&self) -> Result<(), Reason> {
@@ -109,16 +151,21 @@ impl Session {
     }
 
     async fn supervise(self: Arc<Self>, body: TicketBody, ticket: TicketEnvelope) {
-        let timing = self.lottery.timing();
         let mut own_ticket = OwnTicket { body, acknowledged_count: 0, outcome: None };
-        own_ticket.outcome = Some(if self.now() < timing.decision_time() {
-            self.sleep_until(timing.submission).await;
-            self.deliver(&mut own_ticket, ticket).await
-        } else {
-            TicketOutcome::Failed(TicketFailure::SenderDown)
-        });
-        // The outcome is true even if the disk fails, which `store` logs.
-        let _ = self.store(Entry::Decided(own_ticket.clone())).await;
+        self.handles.wait_for_clock_check().await;
+        self.sleep_until(self.lottery.timing().submission).await;
+        own_ticket.outcome = Some(self.deliver(&mut own_ticket, ticket).await);
+        self.publish_outcome(own_ticket).await;
+    }
+
+    /// Stores and announces the outcome of `own_ticket`. It is true even if the disk fails.
+    async fn publish_outcome(self: &Arc<Self>, own_ticket: OwnTicket) {
+        let (body, entry) = (own_ticket.body, Entry::Decided(own_ticket.clone()));
+        if self.store(entry.clone()).await.is_err() {
+            let retries =
+                retry_store(Arc::downgrade(self), entry, self.lottery.parameters().slot_duration());
+            self.handles.supervisor.spawn("ticket outcome storage", retries);
+        }
         if let Some(TicketOutcome::Failed(failure)) = own_ticket.outcome {
             let (epoch, attempt) = (self.lottery.epoch(), body.attempt);
             tracing::warn!(%failure, epoch, attempt, "a ticket was not delivered");
@@ -141,6 +188,8 @@ impl Session {
         let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
         let mut sender = Sender::new(&self.lottery, body.id);
         let mut is_submission = self.now() < timing.on_time_end();
+        // Zero counts the start as a resumption.
+        let mut next_time = Duration::ZERO;
         let mut requests = FuturesUnordered::new();
         let mut probe_timer = pin!(self.sleep_until(timing.reachable_from()).fuse());
         let (mut is_probe_due, quorum) = (false, self.lottery.parameters().quorum());
@@ -152,12 +201,18 @@ impl Session {
                 self.spawn_probes(sender.missing().clone());
             }
             let now = self.now();
+            if now > next_time + timing.request_timeout() {
+                sender.handle_resumption(now);
+            }
             if now >= timing.decision_time() {
                 let is_responsive =
                     |&index: &_| self.has_answered(index) || !self.is_unreachable(index);
                 sender.add_responsive(sender.missing().clone().into_iter().filter(is_responsive));
             }
             if let Some(outcome) = sender.get_outcome(now) {
+                if outcome == TicketOutcome::Failed(TicketFailure::Unacknowledged) {
+                    tracing::warn!(missing = ?sender.missing(), "validators did not acknowledge a ticket");
+                }
                 return outcome;
             }
             while let Some(request) = sender.poll_request(now) {
@@ -173,6 +228,8 @@ impl Session {
                     std::mem::take(&mut is_submission),
                 ));
             }
+            // Regular wake-ups reveal a pause of the process.
+            next_time = sender.get_next_time(now).clamp(now, now + timing.request_timeout());
             tokio::select! {
                 biased;
                 Some((proxy, report)) = requests.next() => {
@@ -193,7 +250,7 @@ impl Session {
                         self.spawn_probes(missing.filter(|&index| self.is_unreachable(index)).collect());
                     }
                 }
-                () = self.sleep_until(sender.get_next_time(now)) => {}
+                () = self.sleep_until(next_time) => {}
             }
         }
     }
@@ -252,5 +309,16 @@ impl Session {
             move || lottery.verify_acknowledgements(id, &report.acknowledgements).then_some(report);
         // Behind a backlog of proofs, the last acknowledgements would miss the decision.
         run_blocking(Pool::Short, verify).await
+    }
+}
+
+/// Tries to store `entry` every `interval`, until that succeeds or `session` has expired.
+async fn retry_store(session: Weak<Session>, entry: Entry, interval: Duration) {
+    loop {
+        sleep(interval).await;
+        let Some(session) = session.upgrade() else { return };
+        if session.store(entry.clone()).await.is_ok() {
+            return;
+        }
     }
 }

@@ -60,15 +60,23 @@ impl Session {
         previous: Option<&Self>,
     ) -> Result<Arc<Self>, RequestError> {
         let (files, epoch) = (handles.files.clone(), lottery.epoch());
-        let (pool, recovered) =
-            run_blocking(Pool::Background, move || TicketPool::open(&files, epoch)).await?;
+        let parameters = lottery.parameters().clone();
+        let open = move || {
+            // One reserve is for this pool and one for the next. A pool also works without one, and
+            // the store reports a failing disk.
+            let _ = TicketPool::reserve_space(&files, &parameters);
+            let opened = TicketPool::open(&files, epoch);
+            let _ = TicketPool::reserve_space(&files, &parameters);
+            opened
+        };
+        let (pool, recovered) = run_blocking(Pool::Background, open).await?;
         let pool = Arc::new(pool);
         let same_ring =
             previous.filter(|previous| previous.lottery.get_ring() == lottery.get_ring());
         let decided = recovered.decided.into_iter().map(|ticket| (ticket.body.id, ticket));
         let validator_count = lottery.parameters().validator_count;
         let create_permits = |_| Semaphore::new(MAX_QUEUED_TICKETS_PER_PEER);
-        let (queue, queued_tickets) = TicketQueue::new(validator_count);
+        let (queue, queued_tickets) = TicketQueue::new(2 * validator_count);
         let this = Arc::new(Self {
             member_index: lottery.members().find_validator(&handles.chain.own_key),
             queue,
@@ -111,7 +119,12 @@ impl Session {
     }
 
     pub fn now(&self) -> Duration {
-        self.handles.chain.now()
+        self.handles.now()
+    }
+
+    /// Returns the time once peers have confirmed the clock for the first time.
+    pub async fn wait_for_steady_time(&self) -> Duration {
+        self.handles.chain.agreement.wait_for_steady_time().await
     }
 
     /// Reads the clock once per slot, because it may be set meanwhile.
@@ -174,7 +187,7 @@ impl Session {
         self.verifier.get_or_init(build).await.clone()
     }
 
-    /// Verifies the proof of a ticket from member `peer`.
+    /// Verifies the proof of a ticket from participant `peer`.
     pub async fn verify(
         &self,
         peer: ValIndex,
@@ -184,7 +197,7 @@ impl Session {
         self.run_check(peer, move || verifier.verify(entropy, ticket.clone())).await
     }
 
-    /// Runs an expensive `check` of data from member `peer`, who is penalized if it returns `None`.
+    /// Runs an expensive `check` of data from participant `peer`, who is penalized if it returns `None`.
     pub async fn run_check<T: Send + 'static>(
         &self,
         peer: ValIndex,
@@ -199,12 +212,10 @@ impl Session {
                 Reason::BadTicket.into()
             })
         };
-        self.proof_turns
-            .run(self.lottery.members().get_validator(peer).to_peer().id, queue_check)
-            .await
+        self.proof_turns.run(self.lottery.get_participant(peer).to_peer().id, queue_check).await
     }
 
-    /// Counts an expensive request of member `peer` like an invalid proof.
+    /// Counts an expensive request of participant `peer` like an invalid proof.
     pub fn charge_penalty(&self, peer: ValIndex) -> Result<(), RequestError> {
         let mut penalties = self.penalties.lock();
         penalties.check(peer, Instant::now())?;
@@ -219,18 +230,36 @@ impl Session {
         Ok(())
     }
 
+    /// Opens the pool's log for writing, if a disk error has prevented that so far.
+    pub async fn open_log(&self) {
+        if !self.pool.is_durable() {
+            let pool = self.pool.clone();
+            // The store reports a failing disk.
+            let _ = run_blocking(Pool::Background, move || pool.commit(Vec::new())).await;
+        }
+    }
+
     /// Builds the verifier ahead of the first ticket, then makes this validator's own tickets.
     async fn prepare(self: Arc<Self>) {
         let (timing, parameters) = (self.lottery.timing(), self.lottery.parameters());
-        let Some(index) = self.handles.chain.get_own_index() else { return };
-        if self.now() < timing.window_end {
-            let phase = f64::from(index) / f64::from(parameters.validator_count);
-            self.sleep_until(timing.get_proving_time(self.now(), phase)).await;
+        let Some(index) = self.lottery.find_participant(&self.handles.chain.own_key) else {
+            return;
+        };
+        let now = self.wait_for_steady_time().await;
+        let start_time = now.saturating_sub(self.handles.start_instant.elapsed());
+        if now < timing.window_end {
+            let count = parameters.validator_count;
+            let phase = f64::from(index % count) / f64::from(count);
+            self.sleep_until(timing.get_proving_time(now, phase)).await;
             self.get_verifier().await;
         }
-        // A validator that started too late for this lottery has dropped no ticket.
-        if self.handles.is_generation_enabled && self.handles.start_time < timing.on_time_end() {
+        if !self.handles.is_generation_enabled {
+            return;
+        }
+        if start_time < timing.on_time_end() {
             self.generate_tickets().await;
+        } else {
+            self.fail_unrecorded_tickets().await;
         }
     }
 }

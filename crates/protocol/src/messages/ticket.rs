@@ -107,7 +107,7 @@ pub enum TicketFailure {
     NoQuorum,
     #[error("validators are missing, and fewer than two proxies tried to reach them")]
     Unconfirmed,
-    #[error("the sender was not running at the half-lottery point")]
+    #[error("the sender was not running at the half-lottery point, or has no record of the ticket")]
     SenderDown,
     #[error(
         "reachable validators did not acknowledge the ticket; they may be overloaded, syncing or out of disk space"

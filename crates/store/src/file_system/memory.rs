@@ -23,6 +23,8 @@ const BLOCK_LEN: usize = 4096;
 pub enum FaultKind {
     /// Creating a file fails, and a write fails after storing half of its bytes.
     NoSpace,
+    /// Only a write beyond the end of its file fails, as on a full disk that overwrites in place.
+    NoFreeBlocks,
     /// Syncs fail. As on Linux, the unwritten data stays readable and no later sync writes it.
     SyncError,
     /// Every mutating operation fails without effect, as if the process had been killed.
@@ -180,7 +182,7 @@ impl Disk {
         match fault.kind {
             FaultKind::Halt => Err(ErrorKind::ReadOnlyFilesystem.into()),
             kind if kind != failed_by => Ok(()),
-            FaultKind::NoSpace => Err(ErrorKind::StorageFull.into()),
+            FaultKind::NoSpace | FaultKind::NoFreeBlocks => Err(ErrorKind::StorageFull.into()),
             FaultKind::SyncError => Err(io::Error::other("injected sync error")),
         }
     }
@@ -339,7 +341,13 @@ impl File for MemoryFile {
         self.access(|disk, inode| {
             inode.check_boundary(offset as usize)?;
             inode.check_boundary(offset as usize + data.len())?;
-            let result = disk.begin_operation(FaultKind::NoSpace);
+            let lacks_blocks = offset as usize + data.len() > inode.data.len()
+                && disk.fault.is_some_and(|fault| fault.kind == FaultKind::NoFreeBlocks);
+            let result = disk.begin_operation(if lacks_blocks {
+                FaultKind::NoFreeBlocks
+            } else {
+                FaultKind::NoSpace
+            });
             match result.as_ref().map_err(io::Error::kind) {
                 Ok(()) => inode.write(data, offset as usize),
                 Err(ErrorKind::StorageFull) => {

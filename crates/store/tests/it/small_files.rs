@@ -229,3 +229,27 @@ fn a_failed_append_of_state_keeps_the_previous_value_or_the_new_one() {
         assert!(matches!(&value[..], b"2" | b"3"), "seed {seed}: {value:?}");
     }
 }
+
+#[test]
+fn recycled_log_space_serves_a_full_disk_without_its_old_items() {
+    let disk = MemoryFileSystem::new(1);
+    let store = open_store(&disk);
+    store.files().reserve_log_space(4_096).unwrap();
+    disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
+    store.files().open_reserved_log("first").unwrap().0.append(&[b"old", b"odd"]).unwrap();
+    store.files().recycle_log("first").unwrap();
+    store.files().open_reserved_log("second").unwrap().0.append(&[b"new"]).unwrap();
+    drop(store);
+    disk.crash();
+
+    let store = open_store(&disk);
+    assert_eq!(store.files().list_logs().unwrap(), ["second"]);
+    let (log, items) = store.files().open_reserved_log("second").unwrap();
+    assert_eq!(items, [&b"new"[..]]);
+    disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
+    log.append(&[b"kept"]).unwrap();
+
+    // `log` could still append to the file, which therefore is not reused.
+    store.files().recycle_log("second").unwrap();
+    assert_eq!(disk.list("/data/logs".as_ref()).unwrap(), [""; 0]);
+}

@@ -178,14 +178,17 @@ struct NodeReader<'a> {
     announced: HashSet<TicketId>,
     /// When the node gave each outcome of its own tickets, or refused one.
     outcomes: HashMap<TicketId, Vec<(f64, Outcome)>>,
+    /// The own tickets that a quorum, but not every validator, acknowledged. Their outcomes depend
+    /// on who is reachable until the window's end, and so may follow it.
+    partly_acknowledged: HashSet<TicketId>,
 }
 
 impl<'a> NodeReader<'a> {
     fn new(run: &'a Run<'a>, node: NodeId) -> Self {
         let rates = vec![SlotRate::default(); run.scenario.slots.ceil() as usize];
-        let (delivery_slots, pool, announced, outcomes) = Default::default();
+        let (delivery_slots, pool, announced, outcomes, partly_acknowledged) = Default::default();
         let summary = TicketSummary { rates, ..TicketSummary::default() };
-        Self { run, node, summary, delivery_slots, pool, announced, outcomes }
+        Self { run, node, summary, delivery_slots, pool, announced, outcomes, partly_acknowledged }
     }
 
     fn read(mut self) -> anyhow::Result<TicketSummary> {
@@ -258,6 +261,11 @@ impl<'a> NodeReader<'a> {
                 }
             }
             TicketEvent::Decided(ticket) => {
+                let parameters = self.run.lotteries[0].lottery.parameters();
+                let partial_counts = parameters.quorum()..parameters.validator_count.into();
+                if partial_counts.contains(&ticket.acknowledged_count.into()) {
+                    self.partly_acknowledged.insert(ticket.body.id);
+                }
                 let outcome = match ticket.outcome {
                     Some(TicketOutcome::Failed(failure)) => Err(failure.to_string()),
                     _ => Ok(()),
@@ -302,11 +310,11 @@ impl<'a> NodeReader<'a> {
             [timing.on_time_end(), timing.decision_time(), timing.window_end]
                 .map(|time| run.to_run_slot(time));
         // A sender can only go by its own clock. Deliveries keep their deadline in true time.
-        let lag = run.get_clock_lag(node, decision_slot..half_lottery_slot);
-        if run.is_faulted(node, decision_slot..half_lottery_slot, stops_process) {
+        let decision_slots = decision_slot..run.to_run_slot(timing.outcome_deadline());
+        let lag = run.get_clock_lag(node, decision_slots.clone());
+        if run.is_faulted(node, decision_slots, stops_process) {
             return;
         }
-        let outcome_deadline = run.to_run_slot(timing.window_end + lag);
         let is_claimed =
             |ticket: &&PlannedTicket| ticket.sender == node && ticket.submit_slot < on_time_end;
         for ticket in planned.tickets.iter().filter(is_claimed) {
@@ -314,6 +322,12 @@ impl<'a> NodeReader<'a> {
                 run.plan.get_holder(planned.lottery.get_proxies(ticket.id)[0], planned.end_slot);
             let is_faulted =
                 |node| run.is_faulted(node, planned.start_slot..half_lottery_slot, |_| true);
+            let deadline = match self.partly_acknowledged.contains(&ticket.id) {
+                // The margin is for storing an outcome that is decided at the deadline.
+                true => timing.outcome_deadline() + (timing.window_end - timing.decision_time()),
+                false => timing.window_end,
+            };
+            let outcome_deadline = run.to_run_slot(deadline + lag);
             // A sender that lost its disk may give two answers, and a success is the one to check.
             let outcomes = self.outcomes.remove(&ticket.id).into_iter().flatten();
             let outcome =

@@ -51,11 +51,12 @@ impl Faults {
         Self { outages: vec![(Vec::from_iter(validators), times)], ..Self::default() }
     }
 
+    /// The state at the window's end lasts beyond it.
     fn is_up(&self, validator: ValIndex, percent: u32) -> bool {
         !self
             .outages
             .iter()
-            .any(|(set, times)| times.contains(&percent) && set.contains(&validator))
+            .any(|(set, times)| times.contains(&percent.min(99)) && set.contains(&validator))
     }
 }
 
@@ -105,7 +106,16 @@ fn simulate(faults: &Faults) -> Run {
     let mut forward_counts = [0; 100];
     loop {
         if let Some(outcome) = sender.get_outcome(now) {
-            assert!(now < timing.window_end);
+            // Only the whole window shows that a validator is unreachable.
+            match &outcome {
+                TicketOutcome::Delivered { missing } if !missing.is_empty() => {
+                    assert!((timing.window_end..=timing.outcome_deadline()).contains(&now));
+                }
+                TicketOutcome::Failed(TicketFailure::Unconfirmed) if faults.isolation.end > 100 => {
+                    assert_eq!(now, timing.outcome_deadline());
+                }
+                _ => assert!(now < timing.window_end),
+            }
             return Run { outcome, forward_counts, proxy_count: forwarders.len() };
         }
         let percent = get_percent(now);
@@ -197,6 +207,12 @@ fn late_crash_of_the_second_proxy_does_not_fail_the_ticket() {
         faults.outages.push((vec![PROXIES[1]], crash_time..100));
         simulate(&faults).assert_delivered_except(dead.clone());
     }
+}
+
+#[test]
+fn missing_validators_are_unconfirmed_without_a_report_on_the_whole_window() {
+    let faults = Faults { isolation: 98..200, ..Faults::from_outage(list_non_proxies(1), 0..100) };
+    assert_eq!(simulate(&faults).outcome, TicketOutcome::Failed(TicketFailure::Unconfirmed));
 }
 
 #[test]

@@ -42,6 +42,10 @@ async fn assert_delivered(cluster: &Cluster, id: TicketId, missing: &[ValIndex])
     let holders: BTreeSet<_> =
         (0..VALIDATOR_COUNT).filter(|index| !missing.contains(index)).collect();
     assert_eq!(cluster.list_announcers(id), holders);
+    if !missing.is_empty() {
+        assert_eq!(cluster.get_outcome(SENDER).await, None, "a missing validator may still return");
+        cluster.advance_to(101).await;
+    }
     assert_eq!(cluster.get_outcome(SENDER).await, Some(TicketOutcome::Delivered { missing }));
 }
 
@@ -103,6 +107,7 @@ async fn fallback_replaces_a_proxy_that_dies_after_accepting() {
     assert!((2..5).contains(&announcers.len()));
     cluster.advance_to(100).await;
     assert_eq!(cluster.list_announcers(id).iter().filter(|&&index| index != proxy).count(), 8);
+    cluster.advance_to(101).await;
     let Some(TicketOutcome::Delivered { missing }) = cluster.get_outcome(SENDER).await else {
         panic!("the ticket is not delivered");
     };

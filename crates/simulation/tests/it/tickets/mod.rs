@@ -2,4 +2,5 @@
 
 mod cluster;
 mod delivery;
+mod local_faults;
 mod refusals;
