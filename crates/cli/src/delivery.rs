@@ -1,10 +1,15 @@
 //! Saves the cursor of `follow` only behind the lines that have left the pipe of standard output.
 //! The kernel discards the others when the reader exits.
 
-use std::{collections::VecDeque, io, thread, time::Duration};
+use std::{
+    collections::VecDeque,
+    io, mem, thread,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
     fs::{FileType, fstat},
     io::ioctl_fionread,
 };
@@ -13,8 +18,8 @@ use crate::cursor_file::CursorFile;
 
 /// The kernel has no event for a pipe that was drained.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A parent often reads the output only after it has sent SIGTERM. It gets a second for that.
-const FINAL_POLL_COUNT: usize = 20;
+/// How long an exit waits for a reader that reads nothing. Supervisors often kill after 10 s.
+const READER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A cursor file, and the cursors that wait for the reader of standard output.
 pub struct Delivery {
@@ -52,15 +57,33 @@ impl Delivery {
         }
     }
 
-    /// Gives the reader a short time for the remaining lines, and saves its position.
+    /// Waits while the reader takes the remaining lines, and saves its position. It fails if the
+    /// reader pauses, since that may still read lines which the next run repeats.
     pub fn finish(mut self) -> Result<()> {
-        for _ in 0..FINAL_POLL_COUNT {
-            if self.pending.is_empty() {
-                break;
-            }
-            thread::sleep(POLL_INTERVAL);
+        let (mut unread_len, mut deadline) = (u64::MAX, Instant::now());
+        loop {
+            let is_closed = is_stdout_closed()?;
             self.save_delivered()?;
+            if is_closed || self.pending.is_empty() {
+                return Ok(());
+            }
+            if mem::replace(&mut unread_len, ioctl_fionread(io::stdout())?) > unread_len {
+                deadline = Instant::now() + READER_TIMEOUT;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the pipe of standard output has {unread_len} unread bytes, whose packages the next \
+                 run with this --cursor prints again"
+            );
+            thread::sleep(POLL_INTERVAL);
         }
-        Ok(())
     }
+}
+
+/// Returns whether standard output is a pipe without a reader.
+fn is_stdout_closed() -> Result<bool> {
+    let stdout = io::stdout();
+    let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
+    poll(&mut descriptors, Some(&Timespec::default()))?;
+    Ok(descriptors[0].revents().contains(PollFlags::ERR))
 }

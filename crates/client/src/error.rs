@@ -6,7 +6,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::ReportError;
 
-use crate::ClockOffset;
+use crate::{ClockOffset, Cursor};
 
 /// Why a call of the client failed.
 #[derive(Debug, thiserror::Error)]
@@ -69,9 +69,17 @@ pub enum Error {
     ForeignCursor,
     #[error(
         "the cursor is at anchor slot {first_slot}, but retention starts at slot {oldest_retained}, \
-         so packages may have expired unseen; to accept that, start without the cursor"
+         so packages may have expired unseen; to accept that, {}",
+        next_cursor.as_ref().map_or("start without the cursor".into(), |cursor| {
+            format!("replace the cursor with {cursor}")
+        })
     )]
-    ExpiredCursor { first_slot: Slot, oldest_retained: Slot },
+    ExpiredCursor {
+        first_slot: Slot,
+        oldest_retained: Slot,
+        /// If only unconfirmed reports have expired, the cursor that continues without them.
+        next_cursor: Option<Box<Cursor>>,
+    },
     #[error("the package is invalid: {0}")]
     InvalidPackage(Reason),
     #[error("cannot recompute the report: {0}")]

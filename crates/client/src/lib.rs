@@ -60,7 +60,7 @@ pub use error::Error;
 pub use follow::{Cursor, Follower, PackageFilter};
 pub use local_run::LocalRun;
 pub use program_input::{is_program_input, may_have_program_input};
-pub use read::is_published_file;
+pub use read::{compute_file_root, is_published_file};
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{
     AttemptError, Cause, ClockOffset, EventHandler, EventKind, Evidence, Journal, JournalEntry,

@@ -126,7 +126,7 @@ impl Client {
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.sync_clock().await;
         self.check_core(core)?;
-        let mut first_slot = self.skip_expired_anchors(anchor_slots.start).await;
+        let mut first_slot = self.find_first_retained_anchor(anchor_slots.start).await?;
         let (parameters, slot) = (self.parameters(), self.recovery.get_retention_slot());
         let (settled_end, mut guarantees) = (parameters.get_settled_anchor_end(slot), Vec::new());
         loop {

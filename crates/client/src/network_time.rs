@@ -2,7 +2,7 @@
 //!
 //! Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, slice, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Reason, Slot, Validator,
@@ -30,26 +30,78 @@ impl Client {
     /// Advances the client's clock to a time that more than a third of the validators have reached,
     /// and returns whether it moved. It usually takes one round trip.
     ///
-    /// Submitting, listing, following and the network's status call it when they need to.
+    /// Submitting, reading, listing, following and the network's status call it when they need to.
     pub async fn sync_clock(&self) -> bool {
         let epoch = self.fetch_latest_epoch().await;
         let epoch = epoch.unwrap_or_else(|_| self.schedule.get_latest_epoch(EpochIndex::MAX));
         let is_ahead = |reading: &Reading| {
             reading.has_floor && reading.floor.now() > self.clock.now() + MAX_CLOCK_SKEW
         };
-        if !self.fetch_readings(&epoch, SAMPLE_SIZE).await.iter().any(is_ahead) {
+        let mut claims = self.fetch_readings(&epoch, SAMPLE_SIZE).await;
+        if claims.is_empty() {
+            claims = self.ask_for_readings(self.bootstrap_peers.to_vec(), SAMPLE_SIZE).await;
+        }
+        claims.retain(is_ahead);
+        if claims.is_empty() {
             return false;
         }
-        let Ok(mut readings) = self.fetch_quorum_readings().await else { return false };
-        readings.retain(is_ahead);
-        let threshold = self.parameters().confirmation_threshold();
-        let Some(floor) = select_reached(&readings, threshold, |each| each.floor) else {
-            return false;
+        let Ok(mut epoch) = self.fetch_confirmed_epoch().await else { return false };
+        let (parameters, mut claims) = (self.parameters(), claims.iter());
+        let floor = loop {
+            let mut readings = self.fetch_readings(&epoch, parameters.quorum()).await;
+            readings.retain(is_ahead);
+            let threshold = parameters.confirmation_threshold();
+            if let Some(floor) = select_reached(&readings, threshold, |each| each.floor) {
+                break floor;
+            }
+            let Some(later) = self.find_claimed_roster(&epoch, &mut claims).await else {
+                return false;
+            };
+            epoch = later;
         };
         self.clock.set_floor(floor);
         let offset = self.clock.get_offset();
         tracing::warn!(?offset, "following the network's time, which is ahead of the local clock");
         true
+    }
+
+    /// Returns the epoch of the next of `claims` that has other validators than `asked`. Most of
+    /// a slow clock's validators may have been replaced and stopped.
+    async fn find_claimed_roster(
+        &self,
+        asked: &Epoch,
+        claims: &mut slice::Iter<'_, Reading>,
+    ) -> Option<Arc<Epoch>> {
+        for claim in claims {
+            let slot = self.parameters().get_slot(claim.floor.now());
+            let index = self.parameters().get_epoch_index(slot);
+            self.fetch_epochs(index..index.saturating_add(1)).await.ok()?;
+            let epoch = self.schedule.get_latest_epoch(index);
+            if epoch.index() >= self.get_current_epoch_index()
+                && epoch.roster().validators != asked.roster().validators
+            {
+                return Some(epoch);
+            }
+        }
+        None
+    }
+
+    /// Repeats a failed `read` if a slow clock has made it ask the validators of a past epoch.
+    pub(crate) async fn run_with_clock_sync<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let (epoch_index, offset) = (self.get_current_epoch_index(), self.clock.get_offset());
+        let result = Box::pin(read()).await;
+        if result.is_err() {
+            Box::pin(self.sync_clock()).await;
+            // A concurrent call may have moved the clock first.
+            let has_moved = self.clock.get_offset() > offset + MAX_CLOCK_SKEW;
+            if has_moved && self.get_current_epoch_index() > epoch_index {
+                return Box::pin(read()).await;
+            }
+        }
+        result
     }
 
     /// Returns the first retained anchor slot from `anchor_slot` on. If the local clock calls
@@ -81,7 +133,17 @@ impl Client {
     ///
     /// A result below `slot` needs a quorum's answers, or faulty validators could choose it.
     pub(crate) async fn limit_to_floors(&self, slot: Slot) -> Result<Slot, Error> {
-        let (parameters, readings) = (self.parameters(), self.fetch_quorum_readings().await?);
+        self.limit_to_floors_of(&*self.fetch_confirmed_epoch().await?, slot).await
+    }
+
+    /// As [`Self::limit_to_floors`], for validators that may have been replaced.
+    pub(crate) async fn limit_to_floors_of(
+        &self,
+        epoch: &Epoch,
+        slot: Slot,
+    ) -> Result<Slot, Error> {
+        let parameters = self.parameters();
+        let readings = self.fetch_readings(epoch, parameters.quorum()).await;
         let floor =
             select_reached(&readings, parameters.confirmation_threshold(), |each| each.floor);
         let (quorum, actual) = (parameters.quorum(), readings.len());
@@ -110,13 +172,11 @@ impl Client {
         (nearest.abs_diff(time) > MAX_CLOCK_SKEW).then_some(ClockOffset { validators_ahead_ms })
     }
 
-    /// Returns the readings of a quorum of the current validators, or of as many as answer.
-    async fn fetch_quorum_readings(&self) -> Result<Vec<Reading>, Error> {
-        let epoch = self.fetch_confirmed_epoch().await?;
-        Ok(self.fetch_readings(&epoch, self.parameters().quorum()).await)
+    async fn fetch_readings(&self, epoch: &Epoch, answer_count: usize) -> Vec<Reading> {
+        self.ask_for_readings(list_peers(epoch), answer_count).await
     }
 
-    async fn fetch_readings(&self, epoch: &Epoch, answer_count: usize) -> Vec<Reading> {
+    async fn ask_for_readings(&self, peers: Vec<PeerDetails>, answer_count: usize) -> Vec<Reading> {
         let fetch_reading = |peer: PeerDetails| async move {
             let (times_ms, has_floor) = match self.call::<GetNetworkTime>(peer.clone(), &()).await {
                 Ok(reply) => ([reply.time_ms, reply.floor_ms], true),
@@ -128,7 +188,7 @@ impl Client {
             let [time, floor] = times_ms.map(Duration::from_millis).map(TokioClock::new);
             Some(Reading { time, floor, has_floor })
         };
-        self.recovery.ask_sample(list_peers(epoch), answer_count, fetch_reading).await
+        self.recovery.ask_sample(peers, answer_count, fetch_reading).await
     }
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Package, Refusal, SEGMENT_LEN, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
-    messages::GuaranteeKey,
+    Package, Refusal, SEGMENT_LEN, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee,
+    VerifiedReceipt, messages::GuaranteeKey,
 };
 use coreguard_recovery::{
     Error::{RootUnavailable, Unavailable},
@@ -48,12 +48,15 @@ impl Client {
 
     /// Returns the one or more guarantees that `key` names.
     async fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let guarantees = self.look_up_keys(&[key]).await?.concat();
-        match (key, guarantees.len()) {
-            (_, 0) => Err(Error::NotFound(key)),
-            (GuaranteeKey::Package(package_hash), 2..) => Err(Error::Disputed(package_hash)),
-            _ => Ok(guarantees),
-        }
+        let look_up = || async move {
+            let guarantees = self.look_up_keys(&[key]).await?.concat();
+            match (key, guarantees.len()) {
+                (_, 0) => Err(Error::NotFound(key)),
+                (GuaranteeKey::Package(package_hash), 2..) => Err(Error::Disputed(package_hash)),
+                _ => Ok(guarantees),
+            }
+        };
+        self.run_with_clock_sync(look_up).await
     }
 
     /// Returns the guarantees that match each of `keys`. Only the current validators can deny a key.
@@ -102,8 +105,11 @@ impl Client {
         guarantee: &VerifiedGuarantee,
         source: Source,
     ) -> Result<VerifiedBundle, Error> {
-        let options = self.prepare_read([guarantee], source).await?;
-        let encoded = self.recovery.fetch_bundle(guarantee, options).await?;
+        let fetch = || async move {
+            let options = self.prepare_read([guarantee], source).await?;
+            Ok(self.recovery.fetch_bundle(guarantee, options).await?)
+        };
+        let encoded = self.run_with_clock_sync(fetch).await?;
         let (package_hash, mappings) =
             (guarantee.package_hash(), guarantee.report().sr_lookup.clone());
         run_blocking(Pool::Long, move || {
@@ -148,8 +154,12 @@ impl Client {
         selection: SegmentSelection,
         source: Source,
     ) -> Result<Bytes, Error> {
-        let options = self.prepare_read(&selection.guarantees, source).await?;
-        let segments = self.recovery.fetch_segments(&[selection], options).await?;
+        let selections = &[selection];
+        let fetch = || async move {
+            let options = self.prepare_read(&selections[0].guarantees, source).await?;
+            Ok(self.recovery.fetch_segments(selections, options).await?)
+        };
+        let segments = self.run_with_clock_sync(fetch).await?;
         let parts: Vec<&[u8]> =
             segments.iter().flatten().map(|segment| &segment.data()[..]).collect();
         Ok(parts.concat().into())
@@ -178,11 +188,14 @@ impl Client {
         &self,
         guarantee: &VerifiedGuarantee,
     ) -> Result<VerifiedReceipt, Error> {
-        // Validators sign no assurance once the schedule has ended.
-        self.fetch_epoch(self.get_current_epoch_index()).await?;
-        self.fetch_epochs_since(guarantee.slot()).await?;
-        self.skip_expired_anchors(guarantee.anchor_slot()).await;
-        let certificate = self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?;
+        let collect = || async move {
+            // Validators sign no assurance once the schedule has ended.
+            self.fetch_epoch(self.get_current_epoch_index()).await?;
+            self.fetch_epochs_since(guarantee.slot()).await?;
+            self.skip_expired_anchors(guarantee.anchor_slot()).await;
+            Ok(self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?)
+        };
+        let certificate = self.run_with_clock_sync(collect).await?;
         let (schedule, guarantee) = (self.schedule.clone(), guarantee.clone());
         Ok(run_blocking(Pool::Short, move || {
             VerifiedReceipt::new(&schedule, guarantee, certificate)
@@ -218,12 +231,15 @@ impl Client {
 
 /// Returns whether the package of `guarantee` published exactly `file`.
 pub fn is_published_file(guarantee: &VerifiedGuarantee, file: &[u8]) -> bool {
-    get_file_len(guarantee) == Some(file.len()) && {
-        let mut segments = file.to_vec();
-        segments.resize(file.len().next_multiple_of(SEGMENT_LEN), 0);
-        Exports::new(segments.into())
-            .is_ok_and(|exports| exports.root() == guarantee.segments_root().0)
-    }
+    get_file_len(guarantee) == Some(file.len())
+        && compute_file_root(file) == Some(guarantee.segments_root())
+}
+
+/// Returns the segments root of a package that publishes `file`, unless that is too long for one.
+pub fn compute_file_root(file: &[u8]) -> Option<SegmentTreeRoot> {
+    let mut segments = file.to_vec();
+    segments.resize(file.len().next_multiple_of(SEGMENT_LEN), 0);
+    Exports::new(segments.into()).ok().map(|exports| exports.root().into())
 }
 
 /// Returns the output of the package's only work item, if that is a successful `publish`.

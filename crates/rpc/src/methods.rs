@@ -266,12 +266,18 @@ impl Backend {
             let submission =
                 self.submissions.find(hash).filter(|states| !states.borrow().is_final());
             let submission_kind = submission.as_ref().map(|states| discriminant(&*states.borrow()));
-            state = match (&state, &submission) {
+            let result = match (&state, &submission) {
                 // A lookup may no longer find a guarantee that is excluded.
-                (PackageState::Guaranteed(_), None) => self.check_expiry(state).await?,
-                _ => self.fetch_progress(hash).await?,
+                (PackageState::Guaranteed(_), None) => self.check_expiry(state.clone()).await,
+                _ => self.fetch_progress(hash).await,
             };
-            send_change(&state).await?;
+            match result {
+                Ok(fetched) => {
+                    state = fetched;
+                    send_change(&state).await?;
+                }
+                Err(error) => tracing::debug!(%error, "retrying the lookup of a subscription"),
+            }
             if let (PackageState::Guaranteed(guarantee), None) = (&state, &submission)
                 && let Ok(receipt) = self.collect_receipt(guarantee).await
             {

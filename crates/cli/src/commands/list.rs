@@ -54,7 +54,11 @@ async fn print_packages(
     slots: Range<Slot>,
     is_json: bool,
 ) -> Result<()> {
-    let mut first_slot = client.skip_expired_anchors(slots.start).await;
+    let mut first_slot = match client.find_first_retained_anchor(slots.start).await {
+        // The first window fails alike, and is then listed as possibly incomplete.
+        Err(Error::UnknownEpoch { .. }) => slots.start,
+        result => result?,
+    };
     let slot = client.get_current_slot();
     let mut text = if is_json { r#"{"packages":["#.into() } else { format!("{TABLE_HEADER}\n") };
     let (mut separator, mut completeness) = ("", Ok(()));

@@ -1,7 +1,7 @@
 //! Reads an input by its commitment. A rollup's node can halt on "not found", so that needs proof.
 
 use bytes::Bytes;
-use coreguard_client::{Client, Error};
+use coreguard_client::{Client, Error, compute_file_root};
 use coreguard_protocol::messages::GuaranteeKey;
 use coreguard_recovery::Error::{Expired, SegmentIndexOutOfRange};
 use coreguard_runtime::{Pool, run_blocking};
@@ -15,7 +15,11 @@ pub async fn fetch_input(client: &Client, commitment: Commitment) -> Result<Opti
     match client.fetch_segments_by_key(key, &indices).await {
         Ok(segments) => {
             let input = segments.slice(..commitment.input_len as usize);
-            let is_committed = move |input: &Bytes| blake3::hash(input) == commitment.input_hash;
+            let is_committed = move |input: &Bytes| {
+                // The hash alone would also match a prefix of the root's input.
+                blake3::hash(input) == commitment.input_hash
+                    && compute_file_root(input) == Some(commitment.segments_root)
+            };
             Ok(run_blocking(Pool::Short, move || Some(input).filter(is_committed)).await)
         }
         Err(Error::NotFound(_) | Error::Recovery(Expired { .. })) => {

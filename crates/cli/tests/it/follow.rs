@@ -1,6 +1,10 @@
 //! `follow`, and what a follower then does with a package.
 
-use std::io::{BufRead, BufReader};
+use std::{
+    io::{BufRead, BufReader, Read},
+    thread,
+    time::Duration,
+};
 
 use rustix::{
     io::ioctl_fionread,
@@ -111,4 +115,35 @@ fn unread_pipe_neither_moves_the_cursor_nor_blocks_signals() {
 
     let package_hash = get_text(&submitted, "package_hash");
     stop_unread(&format!("fetch file {NETWORK} --package {package_hash} --output -"));
+}
+
+#[test]
+fn exit_waits_for_a_slow_reader_and_fails_if_lines_stay_unread() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let arguments = "--key net/builder.key --file file --receipt receipt --core 0";
+    workspace.generate_file("file", 1);
+    workspace.run_json(&format!("submit {NETWORK} {arguments}"));
+    let start_follower = || {
+        let mut process =
+            workspace.spawn_command(&format!("follow {NETWORK} --cursor cursor --json --core 0"));
+        let stdout = process.0.stdout.take().unwrap();
+        wait_until(|| ioctl_fionread(&stdout).unwrap() > 0);
+        (process, stdout)
+    };
+    let (process, _stdout) = start_follower();
+    assert!(!process.stop(Signal::TERM));
+
+    let (mut process, mut stdout) = start_follower();
+    kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+    // The line takes longer than any single timeout of the exit.
+    let mut line = vec![0; 120];
+    for byte in line.chunks_mut(1) {
+        stdout.read_exact(byte).unwrap();
+        thread::sleep(Duration::from_millis(50));
+    }
+    stdout.read_to_end(&mut line).unwrap();
+    assert!(process.0.wait().unwrap().success());
+    let followed: Value = serde_json::from_slice(&line).unwrap();
+    assert!(workspace.read_text("cursor").contains(get_text(&followed, "cursor")));
 }

@@ -99,6 +99,10 @@ fn any_gateway_reads_an_input_and_only_absent_ones_are_not_found() {
     for index in [LEN_OFFSET, LEN_OFFSET + 1, ROOT_OFFSET, HASH_OFFSET] {
         reader.send_get(&flip_bit(commitment, index)).assert_status(404, "no input");
     }
+    let mut prefix_commitment = commitments[2].clone();
+    prefix_commitment[LEN_OFFSET..ROOT_OFFSET].copy_from_slice(&100u32.to_le_bytes());
+    prefix_commitment[HASH_OFFSET..].copy_from_slice(blake3::hash(&inputs[2][..100]).as_bytes());
+    reader.send_get(&prefix_commitment).assert_status(404, "no input");
     reader.send_get(&flip_bit(commitment, 0)).assert_status(400, "must start with 0x014a00");
     reader.send_get(&flip_bit(commitment, NETWORK_OFFSET)).assert_status(400, "--network");
     reader.send_get(&flip_bit(commitment, LEN_OFFSET + 3)).assert_status(400, "input length");
@@ -107,7 +111,7 @@ fn any_gateway_reads_an_input_and_only_absent_ones_are_not_found() {
     get_path(reader.address, "/prefix/get/0x01").assert_status(400, "GET /get/");
     reader.send_put(b"").assert_status(403, "read-only");
     let name = "coreguard_gateway_get_responses_total{status=\"404\"}";
-    assert_eq!(get_metric(reader.address, name), 4.0);
+    assert_eq!(get_metric(reader.address, name), 5.0);
     assert!(reader.process.stop(Signal::TERM));
 }
 

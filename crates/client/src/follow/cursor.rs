@@ -85,6 +85,13 @@ impl Cursor {
         position.map(|position| position.anchor_slot)
     }
 
+    /// Returns the cursor without its expired undecided reports, unless it has expired too.
+    pub(super) fn skip_expired_reports(&self, oldest_retained: Slot) -> Option<Self> {
+        let mut cursor = self.clone();
+        cursor.undecided.retain(|position| position.anchor_slot >= oldest_retained);
+        self.get_required_slot().is_none_or(|slot| slot >= oldest_retained).then_some(cursor)
+    }
+
     pub(super) fn mark_finished(&mut self, position: ListPosition) {
         self.undecided.remove(&position);
         self.finished.extend((position >= self.boundary).then_some(position));

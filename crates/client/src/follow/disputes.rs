@@ -118,14 +118,14 @@ impl Selection {
         let mut accepted = BTreeSet::new();
         for guarantee in &group {
             match client.audit(guarantee, Arc::new(BuiltinRefiner)).await {
-                Ok(_) => {
+                Ok(audit) if audit.find_unverified_mapping().is_none() => {
                     accepted = [ListPosition::from(guarantee)].into();
                     break;
                 }
                 Err(error) if error.is_guarantor_fault() => {}
                 Err(error) if client.is_audit_retriable(guarantee, &error) => return Err(error),
                 // It may be the correct report.
-                Err(_) => _ = accepted.insert(guarantee.into()),
+                Ok(_) | Err(_) => _ = accepted.insert(guarantee.into()),
             }
         }
         for guarantee in group {

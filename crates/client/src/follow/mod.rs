@@ -166,11 +166,15 @@ impl Follower {
                 Err(error) => {
                     tracing::warn!("{error}; retrying");
                     self.max_scope_slots = (self.max_scope_slots / 2).max(MIN_SLOTS_PER_POLL);
-                    if matches!(error, Error::UnknownEpoch { .. }) {
-                        // Its error adds nothing to the one above.
-                        let _ = self.run_unconfirmed_poll().boxed().await;
+                    // Its other errors add nothing to the one above.
+                    if matches!(error, Error::UnknownEpoch { .. })
+                        && let Err(error @ Error::ExpiredCursor { .. }) =
+                            self.run_unconfirmed_poll().boxed().await
+                    {
+                        return Err(error);
                     }
-                    sleep(slot_duration).await;
+                    // By a slow clock, the poll may have asked replaced validators.
+                    tokio::join!(self.client.sync_clock().boxed(), sleep(slot_duration));
                 }
             }
         }
@@ -190,11 +194,32 @@ impl Follower {
         guarantee
     }
 
+    /// Fails if a package that the cursor has not passed may have expired by `slot`.
+    fn check_expiry(&self, slot: Slot) -> Result<(), Error> {
+        let oldest_retained = self.client.parameters().get_oldest_retained_anchor(slot);
+        let unconfirmed = self.cursor.undecided.difference(&self.uncertified).next();
+        let required_slots = unconfirmed.map(|position| position.anchor_slot).into_iter();
+        match required_slots.chain(self.cursor.get_required_slot()).min() {
+            Some(first_slot) if first_slot < oldest_retained => {
+                let next_cursor = self.cursor.skip_expired_reports(oldest_retained).map(Box::new);
+                Err(Error::ExpiredCursor { first_slot, oldest_retained, next_cursor })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Finds the packages that a quorum of the last known validators holds. They may have been
     /// replaced, so their listings move no boundary.
     async fn run_unconfirmed_poll(&mut self) -> Result<(), Error> {
         let (client, slot) = (self.client.clone(), self.client.get_current_slot());
-        let first_slot = self.listed_end.max(client.parameters().get_oldest_retained_anchor(slot));
+        let mut proven_slot = slot;
+        if self.check_expiry(slot).is_err() {
+            let epoch = client.fetch_latest_epoch().await?;
+            proven_slot = client.limit_to_floors_of(&epoch, slot).await?;
+            self.check_expiry(proven_slot)?;
+        }
+        let first_slot =
+            self.listed_end.max(client.parameters().get_oldest_retained_anchor(proven_slot));
         for start in (first_slot..=slot).step_by(MIN_SLOTS_PER_POLL as usize) {
             if self.cursor.finished.len() + self.candidates.len() >= MAX_UNCONFIRMED_FINISHED_COUNT
             {
@@ -208,6 +233,14 @@ impl Follower {
 
     async fn run_sampled_poll(&mut self) -> Result<(), Error> {
         let client = &self.client;
+        if self
+            .check_expiry(client.get_current_slot().saturating_sub(self.clock_lead_slots))
+            .is_err()
+        {
+            // The host may have been suspended. Only a complete poll can tell.
+            self.next_complete_poll = Instant::now();
+            return Ok(());
+        }
         let oldest_slot = client.parameters().get_oldest_retained_anchor(client.get_current_slot());
         let first_slot = self.listed_end.max(self.settled_end).max(oldest_slot);
         self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
@@ -261,13 +294,7 @@ impl Follower {
         }
         let oldest_retained = parameters.get_oldest_retained_anchor(slot);
         self.clock_lead_slots = local_slot.saturating_sub(slot);
-        let unconfirmed = self.cursor.undecided.difference(&self.uncertified).next();
-        let required_slots = unconfirmed.map(|position| position.anchor_slot).into_iter();
-        if let Some(first_slot) = required_slots.chain(self.cursor.get_required_slot()).min()
-            && first_slot < oldest_retained
-        {
-            return Err(Error::ExpiredCursor { first_slot, oldest_retained });
-        }
+        self.check_expiry(slot)?;
         if start > first_slot.max(oldest_retained) {
             // The scope omitted retained slots. The next poll starts at once.
             return Ok(());

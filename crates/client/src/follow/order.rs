@@ -1,24 +1,30 @@
 //! The order of certified packages: by anchor slot, and within a slot each builder's exporters first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use coreguard_protocol::{
-    VerifiedGuarantee,
-    messages::{GuaranteeKey, ListPosition},
+    Slot, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition, SurveyRequest},
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
+use coreguard_request::methods::SurveyKey;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, Source};
+use super::get_slot_positions;
+use crate::{Client, Error, Source, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
 
-/// Certified packages that have not been returned yet, each with the keys that it imports from.
+/// Certified packages that have not been returned yet.
 #[derive(Default)]
-pub(super) struct OrderedPackages(
-    BTreeMap<ListPosition, (VerifiedGuarantee, BTreeSet<GuaranteeKey>)>,
-);
+pub(super) struct OrderedPackages {
+    guarantees: VecDeque<VerifiedGuarantee>,
+    positions: BTreeSet<ListPosition>,
+}
+
+/// Packages that are not ordered yet, each with the keys that it imports from.
+struct PendingPackages(BTreeMap<ListPosition, (VerifiedGuarantee, BTreeSet<GuaranteeKey>)>);
 
 impl OrderedPackages {
     /// A report does not name imported roots, so this fetches each package whose order is in doubt.
@@ -50,42 +56,123 @@ impl OrderedPackages {
             }
         });
         let entries = stream::iter(Vec::from_iter(entries));
-        Self(entries.buffer_unordered(MAX_CONCURRENT_FETCHES).collect().await)
+        let mut pending =
+            PendingPackages(entries.buffer_unordered(MAX_CONCURRENT_FETCHES).collect().await);
+        let mut ordered =
+            Self { positions: pending.0.keys().copied().collect(), ..Self::default() };
+        while let Some(guarantee) = pending.pop_next(client).await {
+            ordered.guarantees.push_back(guarantee);
+        }
+        ordered
     }
 
     pub fn contains(&self, position: &ListPosition) -> bool {
-        self.0.contains_key(position)
+        self.positions.contains(position)
     }
 
     pub fn get_lowest_position(&self) -> Option<ListPosition> {
-        self.0.keys().next().copied()
+        self.positions.first().copied()
     }
 
     pub fn pop_next(&mut self) -> Option<VerifiedGuarantee> {
-        let lowest = self.get_lowest_position()?;
-        let slot_entries =
-            self.0.iter().take_while(|(position, _)| position.anchor_slot == lowest.anchor_slot);
-        let find_exporter = |importer: ListPosition, is_root_counted: bool| {
-            let keys = self.0[&importer].1.iter();
-            let keys =
-                keys.filter(|key| is_root_counted || matches!(key, GuaranteeKey::Package(_)));
-            let mut exporters = keys.flat_map(|&key| {
-                slot_entries.clone().filter(move |(_, (other, keys))| is_origin(key, other, keys))
-            });
-            exporters.find_map(|(&position, _)| (position != importer).then_some(position))
+        let guarantee = self.guarantees.pop_front()?;
+        self.positions.remove(&(&guarantee).into());
+        Some(guarantee)
+    }
+}
+
+impl PendingPackages {
+    async fn pop_next(&mut self, client: &Client) -> Option<VerifiedGuarantee> {
+        let lowest = *self.0.keys().next()?;
+        let first = (self.0.range(get_slot_positions(lowest.anchor_slot)))
+            .map(|(&position, _)| position)
+            .find(|&position| self.list_exporters(position, true).is_empty());
+        let position = match first {
+            Some(position) => position,
+            None => self.break_cycle(client, lowest).boxed().await,
         };
-        let mut positions = slot_entries.clone().map(|(&position, _)| position);
-        let mut position =
-            positions.find(|&each| find_exporter(each, true).is_none()).unwrap_or(lowest);
-        // Packages with equal segments roots can appear to import from each other. Such a cycle is
-        // broken at an import by root, since one by package hash is certain.
-        for is_root_counted in [true, false] {
-            let mut visited = BTreeSet::new();
-            while visited.insert(position) {
-                position = find_exporter(position, is_root_counted).unwrap_or(position);
-            }
-        }
         self.0.remove(&position).map(|(guarantee, _)| guarantee)
+    }
+
+    /// Packages with equal segments roots can appear to import from each other. Such a cycle is broken
+    /// at an import by root, since one by package hash is certain, and preferably at one of a root
+    /// that an earlier package has exported too.
+    async fn break_cycle(&self, client: &Client, start: ListPosition) -> ListPosition {
+        let cycle = self.find_chain_end(start, true);
+        'importers: for &importer in &cycle {
+            for (key, _) in self.list_exporters(importer, true) {
+                if matches!(key, GuaranteeKey::Package(_))
+                    || !self.is_exported_earlier(client, key, importer.anchor_slot).await
+                {
+                    continue 'importers;
+                }
+            }
+            return importer;
+        }
+        self.find_chain_end(cycle[0], false)[0]
+    }
+
+    /// Follows exporters from `position`, and returns the last one, or the cycle that they form.
+    fn find_chain_end(
+        &self,
+        mut position: ListPosition,
+        is_root_counted: bool,
+    ) -> Vec<ListPosition> {
+        let mut chain = Vec::new();
+        loop {
+            if let Some(index) = chain.iter().position(|&each| each == position) {
+                return chain.split_off(index);
+            }
+            chain.push(position);
+            let exporters = self.list_exporters(position, is_root_counted);
+            position = exporters.first().map_or(position, |&(_, exporter)| exporter);
+        }
+    }
+
+    /// Returns the pending packages of its slot that `importer` appears to import from, with their keys.
+    fn list_exporters(
+        &self,
+        importer: ListPosition,
+        is_root_counted: bool,
+    ) -> Vec<(GuaranteeKey, ListPosition)> {
+        let keys = self.0[&importer].1.iter();
+        let keys = keys.filter(|key| is_root_counted || matches!(key, GuaranteeKey::Package(_)));
+        let exporters = keys.flat_map(|&key| {
+            (self.0.range(get_slot_positions(importer.anchor_slot)))
+                .filter(move |(_, (other, keys))| is_origin(key, other, keys))
+                .map(move |(&position, _)| (key, position))
+        });
+        exporters.filter(|&(_, position)| position != importer).collect()
+    }
+
+    /// Returns whether more than a third of the validators hold a package with `key` that is not
+    /// pending, up to `anchor_slot`. It retries until two thirds answer.
+    async fn is_exported_earlier(
+        &self,
+        client: &Client,
+        key: GuaranteeKey,
+        anchor_slot: Slot,
+    ) -> bool {
+        let (parameters, request) =
+            (client.parameters(), SurveyRequest { key, after: ListPosition::from_slot(0) });
+        let is_earlier = |position: &ListPosition| {
+            position.anchor_slot <= anchor_slot && !self.0.contains_key(position)
+        };
+        loop {
+            if let Ok(epoch) = client.fetch_latest_epoch().await {
+                let ask = |_, peer| client.call::<SurveyKey>(peer, &request);
+                let deadline = Instant::now() + REQUEST_TIMEOUT;
+                let pages =
+                    client.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, ask).await;
+                let pages = Vec::from_iter(pages.into_iter().flatten().flatten());
+                let holder_count = pages.iter().filter(|page| page.iter().any(is_earlier)).count();
+                if pages.len() >= parameters.two_thirds() {
+                    return holder_count >= parameters.confirmation_threshold();
+                }
+            }
+            tracing::warn!("too few validators list the packages of {key}; retrying");
+            sleep(parameters.slot_duration()).await;
+        }
     }
 }
 

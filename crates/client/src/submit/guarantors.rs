@@ -132,7 +132,12 @@ impl Client {
     }
 
     async fn measure_pair_offset(&self, core: CoreIndex) -> Option<ClockOffset> {
-        find_clock_offset(self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await?)
+        let statuses = self.ask_pair(core, |guarantor| self.probe_guarantor(guarantor)).await;
+        if statuses.is_none() {
+            // By a slow clock, the guarantors may be replaced validators that have stopped.
+            Box::pin(self.sync_clock()).await;
+        }
+        find_clock_offset(statuses?)
     }
 
     /// Follows the network's time after two guarantors showed `pair_offset`, and returns the offset

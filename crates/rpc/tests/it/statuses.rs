@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coreguard_client::{Client, SignedPackage};
 use coreguard_node::{Environment, Event};
-use coreguard_protocol::Parameters;
+use coreguard_protocol::{Parameters, WorkPackageHash};
 use coreguard_rpc::Server;
 use jsonrpsee::{
     core::{
@@ -126,4 +126,32 @@ async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
         }
     };
     wait_until(async || matches!(client.is_package_excluded(&guarantee).await, Ok(true))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscription_outlasts_lookups_that_fail() {
+    let mut test = TestNetwork::start(build_fast_parameters()).await;
+    test.servers.truncate(3);
+    let mut addresses = Vec::new();
+    for node in test.nodes.drain(3..) {
+        addresses.push(node.local_address());
+        wait_until(async || Arc::strong_count(&node) == 1).await;
+        Arc::into_inner(node).unwrap().shutdown().await;
+    }
+    let socket = connect_websocket(&test.servers[0]).await;
+    let params = || rpc_params![WorkPackageHash::from([7; 32])];
+    let (method, unsubscribe) =
+        ("coreguard_subscribePackageStatus", "coreguard_unsubscribePackageStatus");
+    let mut subscription = socket.subscribe(method, params(), unsubscribe).await.unwrap();
+    // The subscription's first lookup starts earlier than these, and fails alike.
+    for _ in 0..2 {
+        let result = socket.request::<Value, _>("coreguard_packageStatus", params()).await;
+        expect_call_error(result);
+    }
+    for (index, address) in (3..).zip(addresses) {
+        test.nodes.push(test.start_node(index, Environment::bind(address).unwrap()).await);
+    }
+    let item = timeout(TEST_TIMEOUT, subscription.next()).await.unwrap();
+    let item: Value = item.expect("the subscription continues").unwrap();
+    assert_eq!(item["status"], "unknown");
 }

@@ -4,17 +4,17 @@
 
 use std::sync::Arc;
 
-use coreguard_client::{PackageBuilder, SubmitOptions};
+use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
-    Mappings, Package, VerifiedBundle, WorkPackageHash,
+    ChainView, Mappings, Package, VerifiedBundle, WorkPackageHash,
     codec::{self, Encode},
     messages::{GuaranteeKey, GuaranteeLookup, Status, kind},
 };
 use coreguard_refine::{BuiltinRefiner, compute_report};
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage};
 
-use crate::support::*;
+use crate::{follow::collect_hashes, support::*};
 
 /// The limit in `docs/cli.md`.
 const MAX_PARENT_AUDIT_COUNT: usize = 8;
@@ -193,5 +193,32 @@ fn expired_report_that_claims_a_package_hash_does_not_bound_its_exports() {
         certify(cluster, &parent).await;
         assert!(!client.is_beyond_exports(key, 2).await.unwrap());
         assert!(client.is_beyond_exports(key, 3).await.unwrap());
+    });
+}
+
+#[test]
+fn follower_keeps_both_reports_if_no_audit_verifies_their_mappings() {
+    run(async |cluster| {
+        let (parent, false_exports) =
+            (certify_small(cluster, 1).await, prepare_small(cluster, 1).exports.clone());
+        let child = cluster.prepare(0, PackageBuilder::compute(1).import(parent.hash(), 0));
+        certify(cluster, &child).await;
+        let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
+        certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        // No lookup finds the parent, as after its expiry.
+        for host in cluster.list_hosts() {
+            let (hash, unknown) = (parent.hash(), codec::encode(&GuaranteeLookup::Unknown));
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let is_parent = context.kind == kind::FIND_GUARANTEES
+                        && matches!(codec::decode(&message), Ok(GuaranteeLookup::Found(found))
+                        if found[0].report.package_spec.hash == hash);
+                    Some(if is_parent { unknown.clone() } else { message })
+                }));
+        }
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = cluster.create_client().follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [child.hash(); 2]);
     });
 }

@@ -4,10 +4,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{Client, ClientConfig, Cursor, Error, Follower, PackageFilter};
+use coreguard_client::{
+    Client, ClientConfig, Cursor, Error, Follower, PackageBuilder, PackageFilter,
+};
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
-    ChainView, Public, SegmentTreeRoot, Slot, WorkPackageHash, codec, messages::kind,
+    ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
+    messages::kind,
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
@@ -248,8 +251,15 @@ fn package_that_expires_unconfirmed_is_an_error() {
         }
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         let deadline = Instant::now() + cluster.parameters().slot_duration() * 45;
-        let result = timeout_at(deadline, follower.next_package()).await;
-        assert!(matches!(result, Ok(Err(Error::ExpiredCursor { .. }))));
+        let error = timeout_at(deadline, follower.next_package()).await.unwrap().unwrap_err();
+        let Error::ExpiredCursor { next_cursor: Some(next_cursor), .. } = &error else {
+            panic!("{error}")
+        };
+        assert!(error.to_string().ends_with(&next_cursor.to_string()));
+        (0..2).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        let package = certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, next_cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
     });
 }
 
@@ -372,5 +382,55 @@ fn follower_returns_packages_after_the_schedule_has_ended_with_a_validator_down(
         cluster.kill([0]);
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         assert_eq!(collect_hashes(cluster, &mut follower, 20).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn cursor_expires_after_the_schedule_has_ended_with_a_validator_down() {
+    let mut config = ClusterConfig { epoch_count: 4, ..ClusterConfig::new(1, 6) };
+    config.parameters.retention_slots = config.parameters.epoch_slots;
+    run_with(config, async |cluster| {
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        collect_hashes(cluster, &mut follower, 2).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4) - 2).await;
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(4).await;
+        cluster.kill([0]);
+        let result = resume_from(cluster, follower.cursor()).next_package().await;
+        assert!(matches!(result, Err(Error::ExpiredCursor { .. })), "{result:?}");
+    });
+}
+
+/// Certifies a package of core 0 that exports `state`, and imports segment 0 of `parent`.
+async fn certify_state(
+    cluster: &mut Cluster,
+    state: u8,
+    parent: Option<RootIdentifier>,
+) -> Arc<TestPackage> {
+    let work = PackageBuilder::publish(vec![state].into());
+    let package =
+        cluster.prepare(0, parent.into_iter().fold(work, |work, root| work.import(root, 0)));
+    certify(cluster, &package).await;
+    package
+}
+
+#[test]
+fn importer_follows_its_exporter_if_it_keeps_or_restores_an_earlier_state() {
+    run(async |cluster| {
+        let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root()).into();
+        let mut packages = vec![certify_state(cluster, 0, None).await];
+        let initial_root = Some(get_root(&packages[0]));
+        for round in 1..=16 {
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            let is_unchanged = round % 2 == 0;
+            let exporter =
+                certify_state(cluster, if is_unchanged { 0 } else { round }, initial_root).await;
+            let parent = if is_unchanged { exporter.hash().into() } else { get_root(&exporter) };
+            packages.extend([exporter, certify_state(cluster, 0, Some(parent)).await]);
+        }
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        for package in packages {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
     });
 }

@@ -130,6 +130,8 @@ fn fast_client_clock_hides_nothing_while_a_third_is_down() {
         client.fetch_segments_by_key(GuaranteeKey::Package(package.hash()), &[0]).await.unwrap();
         let result = client.find_first_retained_anchor(0).await;
         assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
+        let result = client.list_guarantees(0, 0..Slot::MAX).await;
+        assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
     });
 }
 

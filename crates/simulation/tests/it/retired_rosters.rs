@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{Client, ClientConfig, Error};
+use coreguard_client::{Client, ClientConfig, Cursor, Error, PackageFilter};
 use coreguard_protocol::{ChainView, Schedule, Slot, messages::GuaranteeKey};
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
@@ -144,5 +144,40 @@ fn replaced_validators_that_confirm_a_wrong_clock_expire_no_shard() {
         let time_ms = cluster.get_host(REMAINING_HOST).get_status().unwrap().sync.time_ms;
         let slot = cluster.parameters().get_slot(Duration::from_millis(time_ms));
         assert_eq!(slot, cluster.get_slot());
+    });
+}
+
+#[test]
+fn client_with_a_slow_clock_works_after_most_validators_of_its_epoch_have_stopped() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..4).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(9)).await;
+        let package = prepare_small(cluster, 0);
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        cluster.kill(0..4);
+        let mut clients = (0..5).map(|index| {
+            let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
+            let config = ClientConfig {
+                clock: Arc::new(TokioClock::new(cluster.parameters().get_slot_start(0))),
+                seed: [1 + index as u8; 32].into(),
+                ..ClientConfig::new(schedule, cluster.network.bind(1_000 + index, cluster.link))
+            };
+            Client::new(config).unwrap()
+        });
+        let mut create_client = || clients.next().unwrap();
+        create_client().find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        create_client().collect_receipt(&guarantee).await.unwrap();
+        assert_eq!(create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap().len(), 1);
+        let timeout = cluster.parameters().slot_duration() * 10;
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = create_client().follow(cursor).unwrap();
+        tokio::time::timeout(timeout, follower.next_package()).await.unwrap().unwrap();
+        let client = create_client();
+        let slot = tokio::time::timeout(timeout, client.wait_for_signable_slot(0)).await.unwrap();
+        assert!(slot.unwrap() + 1 >= cluster.get_slot());
     });
 }
