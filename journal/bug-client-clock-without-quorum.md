@@ -4,6 +4,6 @@ An independent tester of the known issues found it, with `known/client_clock_wit
 
 **Cause.** Without a quorum of floors, and after any refusal, the client believed its own clock.
 
-**Fix.** Reads are always tried, and `Expired` needs more than a third of the floors. `find_first_retained_anchor` fails without that evidence. Falling back to slot 0 was rejected, because listings would skip the seals.
+**Fix.** Reads are always tried, and `Expired` needs more than a third of the floors. `find_first_retained_anchor` fails without that evidence, and so do the listings of both clients. Falling back to slot 0 was rejected, because listings would skip the seals.
 
 **Test.** `fast_client_clock_hides_nothing_while_a_third_is_down`.

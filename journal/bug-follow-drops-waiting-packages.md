@@ -8,4 +8,4 @@ Found by an independent tester of the clients' recorded histories, with `history
 
 **Test.** `package_that_expires_unconfirmed_is_an_error` and `test_cursor_with_an_expired_position_expires`.
 
-**Cost and limits.** A report that stays undecided with more than a third holding it ends followers when it expires, although it may never have been certified. So does any undecided position that expires while the follower is stopped.
+**Cost and limits.** A report that stays undecided with more than a third holding it ends followers when it expires, although it may never have been certified. So does any undecided position that expires while the follower is stopped. Starting without the cursor would then repeat every retained package, so the error carries `next_cursor`, which lacks only the expired reports. The follower does not take it by itself, since a package may be lost.

@@ -6,6 +6,6 @@ Found by an independent tester of the clients, with `clients/follow_order_with_e
 
 **Fix.** A package that has imported its own root is not that root's origin. A remaining cycle is broken inside the cycle, at an import by root.
 
-**Test.** Only the script covers it.
+**Test.** Those of `bug-follow-order-with-reverted-state.md`.
 
 **Cost and limits.** Packages that differ in nothing but equal roots have no defined order.

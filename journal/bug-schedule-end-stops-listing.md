@@ -8,6 +8,6 @@ Found by an independent tester of the known issues, with `known/schedule_end_sto
 
 **Attempt.** `list` prints what two thirds list, and then fails as possibly incomplete. Both followers return what a quorum holds, without moving the boundary. Accepting a quorum's word for completeness was rejected: five retired keys of six would then hide packages, as `retired_rosters.rs` shows.
 
-**Test.** `follower_returns_packages_after_the_schedule_has_ended_with_a_validator_down`. The script still fails on Python.
+**Test.** `follower_returns_packages_after_the_schedule_has_ended_with_a_validator_down`. `test_listing_beyond_the_known_schedule_needs_every_validator` covers Python. The script still fails, because it needs `list_packages` to succeed.
 
-**What remains.** Python's `list_packages` and Rust's `list_guarantees` promise a complete list, so they still fail. The Rust follower stops after about 4,096 packages, because each enlarges its cursor.
+**What remains.** Python's `list_packages` and Rust's `list_guarantees` promise a complete list, so they still fail. Python's `IncompleteListingError` has the listed packages, and Rust has `list_known_guarantees`. Success is impossible: to a new client, the script's network is the same as five retired keys that hide a later record and its packages, with the sixth stopped. That holds for old slots too, whose shards have moved to the successors. The Rust follower stops after about 4,096 packages, because each enlarges its cursor.

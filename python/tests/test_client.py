@@ -1,6 +1,8 @@
 """Submission, reads and failover, against the devnet and mock validators."""
 
+import asyncio
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -14,12 +16,14 @@ from coreguard import (
     InvalidDataError,
     Network,
     Reason,
+    Receipt,
     RefusedError,
     UnavailableError,
     build_package,
     load_key,
 )
 from coreguard.codec import encode_int
+from coreguard.network import Validator
 from coreguard.transport import Connection
 
 
@@ -153,3 +157,24 @@ def test_files_saved_with_a_byte_order_mark_and_crlf_are_read(devnet, tmp_path):
         (tmp_path / path.name).write_text(path.read_text(), "utf-8-sig", newline="\r\n")
     assert Network.load(tmp_path / "network.json") == devnet.network
     assert load_key(tmp_path / "builder.key").public_key() == devnet.key.public_key()
+
+
+async def test_shards_are_read_while_a_guarantor_is_still_dialed(
+    client: Client, receipt: Receipt, published_data: bytes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    guarantors = client.network.get_guarantors(receipt.report.core, receipt.guarantee.slot).values()
+    dial = client._peers._dialer.dial
+
+    async def dial_without_timeout(validator: Validator) -> Connection:
+        if validator in guarantors:
+            await asyncio.Event().wait()
+        return await dial(validator)
+
+    monkeypatch.setattr(client._peers._dialer, "dial", dial_without_timeout)
+    query_validator = client._peers.query_validator
+    monkeypatch.setattr(
+        client._peers, "query_validator", partial(query_validator, timeout_secs=600)
+    )
+    async with asyncio.timeout(120):
+        assert await client.fetch_file(receipt.guarantee) == published_data
+        await client.describe_package(receipt.guarantee)

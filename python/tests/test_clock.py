@@ -9,7 +9,15 @@ from types import SimpleNamespace
 import pytest
 from harness import Deployment, assert_idle_until, start_devnet
 
-from coreguard import Client, Cursor, Journal, OutcomeUnknownError, Receipt, UnavailableError
+from coreguard import (
+    Client,
+    Cursor,
+    IncompleteListingError,
+    Journal,
+    OutcomeUnknownError,
+    Receipt,
+    UnavailableError,
+)
 from coreguard.codec import encode_int
 from coreguard.network import get_monotonic_ms, get_time_ms
 
@@ -83,8 +91,9 @@ async def test_listing_beyond_the_known_schedule_needs_every_validator(
             monkeypatch.setattr("coreguard.network.time", clock)
             assert [each.guarantee.report for each in await client.list_packages(0)] == [report]
             devnet.kill_validators([0])
-            with pytest.raises(UnavailableError, match="no known schedule record"):
+            with pytest.raises(IncompleteListingError, match="no known schedule record") as raised:
                 await client.list_packages(0)
+            assert [each.guarantee.report for each in raised.value.packages] == [report]
 
 
 async def test_fast_clock_journals_no_future_anchor(
@@ -120,3 +129,32 @@ async def test_resubmission_after_retention_names_its_end() -> None:
             await asyncio.sleep(slot_count * parameters.slot_ms / 1000)
             with pytest.raises(OutcomeUnknownError, match="its retention ended"):
                 await client.submit_package(package, timeout_secs=20)
+
+
+async def test_network_older_than_its_retention_is_listed_with_a_third_down() -> None:
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6, retention_slots=24) as devnet:
+        async with Client(devnet.network) as client:
+            await devnet.wait_for_slot(devnet.network.parameters.get_retention_end_slot(1))
+            devnet.kill_validators([0, 1])
+            assert await client.list_packages(0) == []
+
+
+async def test_slow_clock_reads_after_most_validators_of_its_epoch_have_stopped(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6, epoch_slots=6) as devnet:
+        await devnet.wait_for_slot(12)
+        async with Client(devnet.network) as client:
+            report = (await client.submit_package(devnet.build_package(0, b"slow"))).report
+        # In epoch 0, four indices have keys that no validator holds.
+        [record] = devnet.network.records
+        validators = record.roster.validators
+        stopped = (replace(each, ed25519=each.ed25519[::-1]) for each in validators[:4])
+        roster = replace(record.roster, validators=(*stopped, *validators[4:]))
+        records = (
+            replace(record, epoch_count=1, roster=roster),
+            replace(record, first_epoch=1, epoch_count=record.epoch_count - 1),
+        )
+        set_clock_behind(monkeypatch)
+        async with Client(replace(devnet.network, records=records)) as client:
+            assert (await client.find_guarantee(report.package_hash)).report == report

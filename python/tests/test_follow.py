@@ -2,16 +2,19 @@
 
 import asyncio
 import json
+from collections.abc import Sequence
 from dataclasses import replace
 
 import pytest
-from harness import assert_idle_until, run_cli, start_cli, start_devnet
+from harness import Deployment, assert_idle_until, run_cli, start_cli, start_devnet
 
-from coreguard import Client, Cursor, ExpiredCursorError, InvalidDataError, UnavailableError
+from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
 from coreguard.listing import _request_page
+from coreguard.order import sort_by_imports
 from coreguard.report import Position
 from coreguard.search import fetch_header
+from coreguard.transport import Connection
 
 
 async def submit_blocks(devnet, client, cores, label):
@@ -82,8 +85,8 @@ async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_p
 
 @pytest.mark.parametrize("page_length", [2, 4096])
 async def test_listing_equals_that_of_the_cli(devnet, client, monkeypatch, page_length):
-    async def request_short_page(*arguments):
-        return (await _request_page(*arguments))[:page_length]
+    async def request_short_page(*arguments, **options):
+        return (await _request_page(*arguments, **options))[:page_length]
 
     monkeypatch.setattr("coreguard.listing._PAGE_LENGTH", page_length)
     monkeypatch.setattr("coreguard.listing._request_page", request_short_page)
@@ -189,7 +192,7 @@ async def test_first_request_after_a_restart_replaces_the_stale_connections():
 
 
 async def test_follower_and_listing_keep_a_sealed_report_that_every_lister_omits(monkeypatch):
-    async def request_empty_page(*_):
+    async def request_empty_page(*_, **__):
         return ()
 
     with start_devnet(validators=6, slot_ms=250, rotation_slots=6) as devnet:
@@ -243,5 +246,71 @@ async def test_cursor_with_an_expired_position_expires(devnet, client, monkeypat
         cursor = replace(cursor, finished=positions)
     else:
         cursor = replace(cursor.advance_boundary(1), undecided=positions)
-    with pytest.raises(ExpiredCursorError, match="slot 0"):
+    with pytest.raises(ExpiredCursorError, match="slot 0") as raised:
         await read_hashes(client.follow_packages(cursor), 1)
+    next_cursor = raised.value.next_cursor
+    assert next_cursor == (None if field == "finished" else replace(cursor, undecided=frozenset()))
+    if next_cursor:
+        assert await read_hashes(client.follow_packages(next_cursor), 1)
+
+
+async def test_first_read_of_shards_after_restarts_succeeds() -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
+        async with Client(devnet.network) as client, Client(devnet.network) as other_client:
+            guarantee = (await client.submit_package(devnet.build_package(0, b"block"))).guarantee
+            # Five validators cannot give a quorum unless the client connects to each of them.
+            devnet.kill_validators([5])
+            await client.collect_receipt(guarantee)
+            devnet.kill_validators(range(4))
+            with devnet.start_nodes(range(4)):
+                cursor = Cursor.create(devnet.network, [0])
+                await read_hashes(other_client.follow_packages(cursor), 1)
+                assert await client.fetch_file(guarantee, from_shards=True) == b"block"
+
+
+@pytest.mark.parametrize("first_state", [b"unchanged", b"reverted"])
+async def test_importer_follows_its_exporter_if_it_exports_an_earlier_state(
+    devnet: Deployment, client: Client, first_state: bytes
+) -> None:
+    state = (await client.submit_package(devnet.build_package(1, b"unchanged"))).report
+    slot = devnet.network.parameters.get_current_slot() + 1
+    await devnet.wait_for_slot(slot)
+    guarantees, imports = [], [Import(state.segments_root, 0)]
+    for data in (first_state, b"unchanged"):
+        package = devnet.build_package(1, data, imports=imports, anchor_slot=slot)
+        guarantees.append((await client.submit_package(package)).guarantee)
+        imports = [Import(guarantees[0].report.segments_root, 0)]
+        if data == b"unchanged":
+            imports = [Import(package.hash, 0, is_by_package=True)]
+    for listed in (guarantees, guarantees[::-1]):
+        assert await sort_by_imports(client._peers, listed) == guarantees
+
+
+async def test_closed_slots_need_no_synced_page_and_lose_their_excluded_reports(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def request_page(
+        connection: Connection, core: int, slots: range, after: Position, *, needs_sync: bool = True
+    ) -> Sequence[Position]:
+        if needs_sync and slot in slots:
+            raise UnavailableError("the validator is unsure of a report")
+        return await _request_page(connection, core, slots, after, needs_sync=needs_sync)
+
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6) as devnet:
+        async with Client(devnet.network) as client:
+            report = (await client.submit_package(devnet.build_package(0, b"closed"))).report
+            slot, excluded = report.anchor_slot, Position(report.anchor_slot, b"\1" * 32)
+            follower = client.follow_packages(Cursor.create(devnet.network, [0]))
+            await read_hashes(follower, 1)
+            await assert_idle_until(follower, lambda each: each.boundary.anchor_slot > slot + 2)
+
+            other = client.follow_packages(follower.cursor.mark_undecided(excluded))
+            await assert_idle_until(other, lambda cursor: not cursor.undecided)
+
+            monkeypatch.setattr("coreguard.listing._request_page", request_page)
+            for indices in ([], [0, 1]):
+                devnet.kill_validators(indices)
+                assert [
+                    each.guarantee.report
+                    for each in await client.list_packages(0, end_slot=slot + 2)
+                ] == [report]

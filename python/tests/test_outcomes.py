@@ -7,15 +7,17 @@ import sys
 import time
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from harness import start_devnet
+from harness import Deployment, start_devnet
 
 from coreguard import (
     Client,
     ClockError,
     ExpiredError,
+    Import,
     InvalidDataError,
     Journal,
     OutcomeUnknownError,
@@ -142,12 +144,15 @@ async def test_false_refusals_do_not_reject_a_package(devnet, published_package,
 async def test_defects_that_the_client_can_verify_are_rejected(devnet, client):
     package = devnet.build_package(0, b"data")
     other_network = replace(devnet.network, id=bytes(32))
+    parents = [Import(bytes([index]) * 32, 0, is_by_package=True) for index in range(9)]
     cases = [
         (Reason.MALFORMED, replace(package, encoding=package.encoding[:-1])),
         (Reason.UNAUTHORIZED, replace(package, encoding=b"\1" + package.encoding[1:])),
         (Reason.UNAUTHORIZED, build_package(devnet.network, Ed25519PrivateKey.generate(), 0, b"")),
         (Reason.WRONG_NETWORK, build_package(other_network, devnet.key, 0, b"")),
         (Reason.OVERSIZE, devnet.build_package(0, b"", imports=[(bytes(32), 0)] * 3073)),
+        (Reason.OVERSIZE, devnet.build_package(0, bytes(4200), imports=[(bytes(32), 0)] * 3072)),
+        (Reason.OVERSIZE, devnet.build_package(0, b"", imports=parents)),
     ]
     for expected, invalid_package in cases:
         with pytest.raises(RejectedError) as raised:
@@ -190,3 +195,22 @@ def test_other_file_is_not_used_as_a_journal(tmp_path, contents):
     with pytest.raises(InvalidDataError, match="not a journal"):
         Journal(path)
     assert path.read_bytes() == contents
+
+
+async def test_receipt_is_found_if_the_current_guarantors_never_had_the_package(
+    devnet: Deployment, receipt: Receipt
+) -> None:
+    core = receipt.report.core
+    async with (
+        devnet.mock_validators(devnet.get_guarantor_indices(core)[:2], {}) as (network, _),
+        Client(network) as client,
+    ):
+        # As after a rotation, no guarantor sends a status.
+        with pytest.MonkeyPatch.context() as patch:
+            mocks = set(network.records[0].roster.validators)
+            mocks -= set(devnet.network.records[0].roster.validators)
+            patch.setattr(client._peers, "fetch_guarantors", AsyncMock(return_value=list(mocks)))
+            found = await client.wait_for_receipt(
+                receipt.report.package_hash, core, timeout_secs=30
+            )
+    assert found.report == receipt.report

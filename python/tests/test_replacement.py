@@ -3,9 +3,12 @@
 import asyncio
 from dataclasses import replace
 
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from harness import Deployment, generate_data, run_cli, start_cli, write_desired_state
 
-from coreguard import Client, Journal
+from coreguard import Client, Journal, Receipt, UnavailableError
+from coreguard.codec import encode_list
 from coreguard.network import Parameters
 from coreguard.peers import Peers
 
@@ -57,3 +60,35 @@ async def test_holders_include_every_key_of_an_index_since_the_first_slot(devnet
     keys = [(each.validator.ed25519[0], each.is_current) for each in holders if each.index == 0]
     assert keys == [(3, True), (2, False), (1, False)]
     assert len(holders) == len(others) + 3
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+async def test_predecessors_complete_a_receipt_only_if_their_successors_list_the_report(
+    devnet: Deployment, receipt: Receipt, monkeypatch: pytest.MonkeyPatch, is_listed: bool
+) -> None:
+    """Mocks without shards take over indices 0 to 2 after the epoch of `receipt`."""
+    keys = [Ed25519PrivateKey.generate() for _ in range(3)]
+    monkeypatch.setattr(devnet, "load_validator_key", keys.__getitem__)
+    page = b"\1" + encode_list([receipt.report.position.encode()] * is_listed)
+    async with devnet.mock_validators(range(3), {206: [], 208: [page]}) as (network, _):
+        [first], [record] = devnet.network.records, network.records
+        validators = list(record.roster.validators)
+        for index, key in enumerate(keys):
+            public_key = key.public_key().public_bytes_raw()
+            validators[index] = replace(validators[index], ed25519=public_key)
+        roster = replace(record.roster, validators=tuple(validators))
+        parameters = network.parameters
+        epoch = parameters.get_epoch(receipt.guarantee.slot) + 1
+        records = (
+            replace(first, epoch_count=epoch),
+            replace(record, first_epoch=epoch, epoch_count=9, roster=roster),
+        )
+        slot = (epoch + 2) * parameters.epoch_slots
+        monkeypatch.setattr(Parameters, "get_current_slot", lambda _: slot)
+        async with Client(replace(network, records=records)) as client:
+            if is_listed:
+                collected = await client.collect_receipt(receipt.guarantee)
+                assert collected.certificate.epoch == epoch - 1
+            else:
+                with pytest.raises(UnavailableError, match="6 validators assure"):
+                    await client.collect_receipt(receipt.guarantee)

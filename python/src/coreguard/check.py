@@ -127,7 +127,9 @@ class ReportChecker:
         return await asyncio.to_thread(compute_report, self._peers.network.parameters, *inputs)
 
     async def _fetch_mappings(self) -> dict[bytes, bytes]:
-        return {
-            package_hash: (await find_guarantee(self._peers, package_hash)).report.segments_root
-            for package_hash in {each.source for each in self._header.imports if each.is_by_package}
-        }
+        async def fetch_mapping(package_hash: bytes) -> tuple[bytes, bytes]:
+            guarantee = await find_guarantee(self._peers, package_hash)
+            return package_hash, guarantee.report.segments_root
+
+        hashes = list({each.source for each in self._header.imports if each.is_by_package})
+        return dict(await run_hedged(hashes, fetch_mapping, len(hashes)))

@@ -9,18 +9,19 @@ from typing import Self
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .bundle import Bundle, fetch_bundle, verify_bundle
+from .certificate import collect_receipt
 from .check import ReportCheck, ReportChecker
-from .clock import sync_clock
+from .clock import run_with_clock_sync, sync_clock
 from .cursor import Cursor
 from .description import Description, describe_package
 from .errors import ExpiredError, InvalidDataError, RejectedError, UnavailableError
-from .failover import Failover, GuaranteeCallback, wait_for_signable_slot
+from .failover import GuaranteeCallback, wait_for_signable_slot
 from .follower import Follower
 from .journal import Journal, JournalEntry
 from .listing import ListedPackage, list_packages
-from .lookup import collect_receipt
 from .merkle import Segment
 from .network import Network
+from .outcome import wait_for_receipt
 from .package import PUBLISH_CODE_HASH, Imports, Package, Program, build_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt, decode_receipt, verify_receipt
@@ -135,14 +136,8 @@ class Client:
     async def wait_for_receipt(
         self, package_hash: bytes, core: int, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
     ) -> Receipt:
-        """Watches (CE 201) a package that was just submitted to the guarantors of `core`."""
-        deadline = _get_deadline(timeout_secs)
-        failover = Failover(self._peers, package_hash, core, deadline)
-        with suppress(TimeoutError):
-            async with asyncio.timeout_at(deadline):
-                if receipt := await failover.request_receipt(201, [package_hash]):
-                    return receipt
-        raise failover.build_unknown_error()
+        """Returns the receipt of a package that was just submitted to `core`."""
+        return await wait_for_receipt(self._peers, package_hash, core, _get_deadline(timeout_secs))
 
     async def find_guarantee(
         self, package_hash: bytes, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
@@ -154,7 +149,7 @@ class Client:
         """
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_secs):
-                return await find_guarantee(self._peers, package_hash)
+                return await run_with_clock_sync(find_guarantee, self._peers, package_hash)
         raise UnavailableError(
             f"no guarantee of package 0x{package_hash.hex()} within {timeout_secs:.1f} s"
         )
@@ -162,7 +157,7 @@ class Client:
     async def collect_receipt(self, guarantee: Guarantee) -> Receipt:
         """Collects new assurances (CE 206). Raises `UnavailableError` without a quorum."""
         await self._peers.verify_guarantee(guarantee, guarantee.report.package_hash)
-        return await collect_receipt(self._peers, guarantee)
+        return await run_with_clock_sync(collect_receipt, self._peers, guarantee)
 
     async def verify_receipt(self, contents: bytes) -> Receipt:
         """Verifies a receipt file against the records that validators hold (CE 233).
@@ -177,14 +172,15 @@ class Client:
 
     async def describe_package(self, guarantee: Guarantee) -> Description:
         """Fetches the package of `guarantee` from a guarantor (CE 247), or else from shards."""
-        return await describe_package(self._peers, guarantee)
+        return await run_with_clock_sync(describe_package, self._peers, guarantee)
 
     async def list_packages(
         self, core: int, *, from_slot: int = 0, end_slot: int | None = None
     ) -> list[ListedPackage]:
         """Returns the retained packages of `core` anchored before `end_slot`, oldest first.
 
-        Raises `UnavailableError` if too few synced validators answer for a complete list.
+        Raises `UnavailableError` if too few synced validators answer for a complete list. If only
+        the end of the schedule is unconfirmed, that is an `IncompleteListingError` with packages.
         """
         self.network.parameters.check_core(core)
         await self.sync_clock()
@@ -200,7 +196,9 @@ class Client:
         self, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False
     ) -> list[Segment]:
         """Returns proven exports from a signer, or else from any R validators' shards."""
-        return await fetch_segments(self._peers, guarantee, indices, from_shards=from_shards)
+        return await run_with_clock_sync(
+            fetch_segments, self._peers, guarantee, indices, from_shards=from_shards
+        )
 
     async def fetch_bundle(self, guarantee: Guarantee) -> Bundle:
         """Rebuilds the bundle from shards (CE 138), and verifies it against the package hash.
@@ -209,8 +207,11 @@ class Client:
         """
         report = guarantee.report
         await self._peers.verify_guarantee(guarantee, report.package_hash)
-        holders = await self._peers.fetch_holders(report.anchor_slot)
-        encoding = await fetch_bundle(self._peers, holders, report)
+
+        async def fetch_encoding(peers: Peers) -> bytes:
+            return await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
+
+        encoding = await run_with_clock_sync(fetch_encoding, self._peers)
         segments = await self.fetch_segments(guarantee, range(report.export_count))
         inputs = (self.network.parameters, encoding, [each.data for each in segments], self._binary)
         erasure_root, _ = await asyncio.to_thread(compute_roots, *inputs)

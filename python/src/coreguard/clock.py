@@ -3,8 +3,9 @@
 Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 """
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
+from typing import Concatenate, ParamSpec, TypeVar
 
 from .codec import decode_exact
 from .errors import ClockError, Reason, RefusedError, UnavailableError
@@ -12,6 +13,9 @@ from .lookup import NodeStatus, fetch_confirmed_validators, request_node_status
 from .network import MAX_CLOCK_SKEW_MS, Validator, get_monotonic_ms, get_time_ms
 from .peers import Peers
 from .transport import Connection
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 # The poll ends once the floors that are not ahead outnumber the others by this many.
 _DECISIVE_MARGIN = 3
@@ -21,8 +25,46 @@ _NETWORK_TIME_SIZE = 16
 async def sync_clock(peers: Peers) -> bool:
     """Advances the network's time to a floor (CE 234) that more than a third of the validators
     have reached, and returns whether it moved."""
+    parameters, validators = peers.network.parameters, await peers.fetch_current_validators()
+    offsets_ms = await _poll_later_offsets(peers, validators)
+    if not offsets_ms or not await _is_roster_confirmed(peers, validators):
+        return False
+    # Most of the local epoch's validators may have been replaced by the time that the rest state.
+    claimed_offsets_ms, polled_rosters = sorted(offsets_ms), [validators]
+    while len(offsets_ms) <= parameters.max_faulty_count:
+        if not claimed_offsets_ms:
+            return False
+        slot = parameters.get_slot(get_monotonic_ms() + claimed_offsets_ms.pop())
+        epoch = await peers.fetch_latest_epoch(parameters.get_epoch(slot))
+        validators = peers.network.get_record(epoch).roster.validators
+        if validators not in polled_rosters:
+            polled_rosters.append(validators)
+            offsets_ms = await _poll_later_offsets(peers, validators)
+    parameters.set_floor_offset(min(offsets_ms))
+    return True
+
+
+async def run_with_clock_sync(
+    read: Callable[Concatenate[Peers, P], Awaitable[T]],
+    peers: Peers,
+    *arguments: P.args,
+    **options: P.kwargs,
+) -> T:
+    """Repeats a failed `read` if a slow clock has made it ask the validators of a past epoch."""
+    parameters = peers.network.parameters
+    epoch = parameters.get_epoch(parameters.get_current_slot())
+    try:
+        return await read(peers, *arguments, **options)
+    except UnavailableError:
+        await sync_clock(peers)
+        if parameters.get_epoch(parameters.get_current_slot()) <= epoch:
+            raise
+    return await read(peers, *arguments, **options)
+
+
+async def _poll_later_offsets(peers: Peers, validators: Sequence[Validator]) -> list[int]:
+    """Returns the offsets of the floors that are ahead, as soon as those exceed a third."""
     parameters, later_offsets_ms, other_count = peers.network.parameters, [], 0
-    validators = await peers.fetch_current_validators()
     replies = peers.poll_validators(peers.sort_validators(validators), _request_floor_offset)
     async with aclosing(replies):
         async for offset_ms in replies:
@@ -32,33 +74,38 @@ async def sync_clock(peers: Peers) -> bool:
             else:
                 other_count += 1
             if len(later_offsets_ms) > parameters.max_faulty_count:
-                if not await _is_roster_confirmed(peers, validators):
-                    break
-                parameters.set_floor_offset(min(later_offsets_ms))
-                return True
-            if other_count >= len(later_offsets_ms) + _DECISIVE_MARGIN:
                 break
-    return False
+            if other_count >= len(later_offsets_ms) + _DECISIVE_MARGIN:
+                return []
+    return later_offsets_ms
 
 
-async def fetch_confirmed_slot(peers: Peers) -> int:
+async def fetch_confirmed_slot(peers: Peers, *, needs_quorum: bool = False) -> int:
     """Returns a slot that an honest validator's floor and the local clock have both reached.
 
     Unlike a wall clock, a floor needs the agreement of two thirds, so it decides what has expired.
+    A result below the local slot always needs a quorum, or faulty validators could choose it.
     """
-    parameters, times_ms = peers.network.parameters, []
-    validators = await fetch_confirmed_validators(peers)
+    parameters, validators = peers.network.parameters, await fetch_confirmed_validators(peers)
+    offsets_ms: list[int] = []
+
+    def get_confirmed_time_ms() -> int:
+        return get_monotonic_ms() + sorted(offsets_ms, reverse=True)[parameters.max_faulty_count]
+
     replies = peers.poll_pooled(validators, _request_confirmed_time, parameters.quorum)
     async with aclosing(replies):
         async for time_ms in replies:
-            times_ms.append(time_ms)
-            if len(times_ms) == parameters.quorum:
-                times_ms.sort(reverse=True)
-                slot = parameters.get_slot(times_ms[parameters.max_faulty_count])
+            offsets_ms.append(time_ms - get_monotonic_ms())
+            if len(offsets_ms) == parameters.quorum:
+                slot = parameters.get_slot(get_confirmed_time_ms())
                 if slot > parameters.get_current_slot():
                     await sync_clock(peers)
                 return min(slot, parameters.get_current_slot())
-    raise UnavailableError(f"{len(times_ms)} validators answer, expected {parameters.quorum}")
+    if not needs_quorum and len(offsets_ms) > parameters.max_faulty_count:
+        slot = parameters.get_current_slot()
+        if parameters.get_slot(get_confirmed_time_ms() + MAX_CLOCK_SKEW_MS) >= slot:
+            return slot
+    raise UnavailableError(f"{len(offsets_ms)} validators answer, expected {parameters.quorum}")
 
 
 async def check_retention(peers: Peers, anchor_slot: int) -> None:

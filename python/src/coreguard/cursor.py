@@ -107,6 +107,13 @@ class Cursor:
         position = self.boundary if self.has_advanced else min(self.finished, default=None)
         return position.anchor_slot if position else None
 
+    def skip_expired_reports(self, first_retained_slot: int) -> Self | None:
+        """Returns the cursor without its expired undecided reports, unless it has expired too."""
+        if (slot := self.get_required_slot()) is not None and slot < first_retained_slot:
+            return None
+        undecided = (each for each in self.undecided if each.anchor_slot >= first_retained_slot)
+        return replace(self, undecided=frozenset(undecided))
+
     def mark_done(self, position: Position) -> Self:
         finished = self.finished | {position} if position >= self.boundary else self.finished
         return replace(self, finished=finished, undecided=self.undecided - {position})

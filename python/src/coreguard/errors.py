@@ -4,6 +4,8 @@ from enum import IntEnum
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from .cursor import Cursor
+    from .listing import ListedPackage
     from .receipt import Receipt
     from .report import Report
 
@@ -69,6 +71,15 @@ class BusyError(UnavailableError):
 
 class UnconfirmedReceiptError(UnavailableError):
     """Only a receipt's own records name its validators, so a retired key may have forged it."""
+
+
+class IncompleteListingError(UnavailableError):
+    """Not every validator of the last known record confirms that the schedule has ended."""
+
+    def __init__(self, packages: "list[ListedPackage]", cause: CoreguardError) -> None:
+        self.packages = packages
+        """What those validators list, oldest first. If they were replaced, more may exist."""
+        super().__init__(f"the listing of {len(packages)} packages may be incomplete: {cause}")
 
 
 class RefusedError(CoreguardError):
@@ -140,5 +151,10 @@ class ReportMismatchError(CoreguardError):
 class ExpiredCursorError(CoreguardError):
     """Packages that a follower has not returned may have left retention."""
 
-    def __init__(self, slot: int) -> None:
-        super().__init__(f"the cursor is at slot {slot}, which is no longer retained")
+    def __init__(self, slot: int, next_cursor: "Cursor | None" = None) -> None:
+        self.next_cursor = next_cursor
+        """If only unconfirmed reports have expired, the cursor that continues without them."""
+        advice = "start with a new cursor" if next_cursor is None else "continue from next_cursor"
+        super().__init__(
+            f"the cursor is at slot {slot}, which is no longer retained; to accept that, {advice}"
+        )

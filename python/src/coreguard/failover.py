@@ -140,7 +140,7 @@ class Failover:
 
         retry_secs = _MIN_RETRY_SECS
         try:
-            return await self._peers.query_validator(
+            return await self._peers.query_once(
                 validator, read_statuses, self._attempt_timeout_secs
             )
         except CoreguardError as error:
@@ -196,7 +196,8 @@ async def _correct_clock(peers: Peers, statuses: Sequence[NodeStatus]) -> ClockE
     """Follows the network's time if `statuses` differ from the client's, and returns the error
     that two thirds of the validators then show."""
     leads_ms = [get_lead_ms(peers, status) for status in statuses]
-    if min(leads_ms, default=0) < -MAX_CLOCK_SKEW_MS and await sync_clock(peers):
+    # By a slow clock, the guarantors may be replaced validators that have stopped.
+    if (not statuses or min(leads_ms) < -MAX_CLOCK_SKEW_MS) and await sync_clock(peers):
         return None
     if sum(abs(lead_ms) > MAX_CLOCK_SKEW_MS for lead_ms in leads_ms) < 2:
         return None

@@ -9,7 +9,7 @@ from dataclasses import replace
 from itertools import groupby
 from typing import Self
 
-from .clock import fetch_confirmed_slot
+from .clock import fetch_confirmed_slot, sync_clock
 from .cursor import Cursor
 from .disputes import ReturnedPackages
 from .errors import ExpiredCursorError, UnavailableError
@@ -48,6 +48,7 @@ class Follower:
         self._uncertified: set[Position] = set()
         # A new cursor has no claim to the packages before this slot, which expire while it starts.
         self._first_required_slot = 0
+        self._next_revisited_slot = 0
         self._guarantees = self._run_passes()
 
     @property
@@ -103,6 +104,7 @@ class Follower:
                     confirmed_slot = await self._apply_retention()
                 except UnavailableError as error:
                     _logger.warning("the follower will retry: %s", error)
+                    await sync_clock(self._peers)
             current_slot = (
                 parameters.get_current_slot() if confirmed_slot is None else confirmed_slot
             )
@@ -149,9 +151,10 @@ class Follower:
 
     async def _apply_retention(self) -> int:
         """Drops what has expired by a quorum's floors, and returns the slot of those floors."""
-        confirmed_slot = await fetch_confirmed_slot(self._peers)
+        confirmed_slot = await fetch_confirmed_slot(self._peers, needs_quorum=True)
         if (expired_slot := self._find_expired_slot(confirmed_slot)) is not None:
-            raise ExpiredCursorError(expired_slot)
+            first_slot = self._parameters.get_first_retained_slot(confirmed_slot)
+            raise ExpiredCursorError(expired_slot, self._cursor.skip_expired_reports(first_slot))
         if not self._cursor.has_advanced:
             parameters = self._parameters
             self._first_required_slot = skip_expiring_slots(
@@ -176,9 +179,31 @@ class Follower:
         get_end_slot = self._parameters.get_retention_end_slot
         return min((each for each in slots if get_end_slot(each) <= slot), default=None)
 
+    async def _drop_excluded(self, confirmed_slot: int) -> None:
+        """Drops the undecided reports that a quorum has excluded, one scope per call."""
+        parameters, cores = self._parameters, self._cursor.cores
+        first_slot = skip_expiring_slots(parameters, range(0), confirmed_slot).start
+        slots = {
+            each.anchor_slot for each in self._cursor.undecided if each.anchor_slot >= first_slot
+        }
+        if not slots:
+            return
+        start = min(
+            (slot for slot in slots if slot >= self._next_revisited_slot), default=min(slots)
+        )
+        # A request for a single slot would ask the validators for an outcome.
+        scope = range(start, max(slots) + 2)[: get_max_scope_slots(parameters, cores)]
+        closed = await fetch_closed_slots(self._peers, cores, scope)
+        self._next_revisited_slot = max(closed.end_slot, start + 1)
+        for position in self._cursor.undecided - closed.positions:
+            if start <= position.anchor_slot < closed.end_slot:
+                self._cursor = self._cursor.mark_done(position)
+
     async def _resolve_undecided(self, confirmed_slot: int) -> AsyncIterator[Guarantee]:
         peers, parameters, guarantees = self._peers, self._parameters, []
         start_slot = parameters.get_current_slot()
+        with suppress(UnavailableError):
+            await self._drop_excluded(confirmed_slot)
         counts = await count_holders(peers, sorted(self._cursor.undecided))
         # Validators deny what has expired meanwhile, so the earlier result stands for that.
         confirmed_slot += parameters.get_current_slot() - start_slot

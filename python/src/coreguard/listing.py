@@ -1,7 +1,7 @@
 """Lists the guarantees of cores (CE 208), and counts the validators that hold them (CE 232)."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Collection, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -9,7 +9,7 @@ from itertools import compress, pairwise
 
 from .clock import fetch_confirmed_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
-from .errors import CoreguardError, InvalidDataError, UnavailableError
+from .errors import CoreguardError, IncompleteListingError, InvalidDataError, UnavailableError
 from .lookup import KeyKind, fetch_confirmed_validators, request_lookups
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .peers import Peers
@@ -52,7 +52,31 @@ class HolderCount:
 
 
 async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPackage]:
-    """Merges the seals of a quorum, as far as they reach, with the CE 208 pages."""
+    """Returns the complete listing of `slots`, or raises `UnavailableError`."""
+    try:
+        await fetch_confirmed_validators(peers)
+    except UnavailableError as error:
+        parameters, listing = peers.network.parameters, Listing(peers, [core], is_final=False)
+        first_slot = parameters.get_first_retained_slot(parameters.get_current_slot())
+        end_slot = (await peers.fetch_current_epoch() + 1) * parameters.epoch_slots
+        packages = []
+        with suppress(UnavailableError):
+            known_slots = range(max(slots.start, first_slot), min(slots.stop, end_slot))
+            async for guarantees, _ in listing.fetch_batches(known_slots, 0):
+                packages += await _check_certified(peers, guarantees)
+        raise IncompleteListingError(packages, error) from error
+    return await _list_confirmed(peers, core, slots)
+
+
+async def _check_certified(
+    peers: Peers, guarantees: dict[Position, Guarantee]
+) -> list[ListedPackage]:
+    parameters, counts = peers.network.parameters, await count_holders(peers, list(guarantees))
+    return [ListedPackage(guarantees[p], c.decide_certified(parameters)) for p, c in counts.items()]
+
+
+async def _list_confirmed(peers: Peers, core: int, slots: range) -> list[ListedPackage]:
+    """Merges the seals of two thirds, as far as they reach, with the CE 208 pages."""
     parameters = peers.network.parameters
     current_slot, sealed_end_slot, sealed = parameters.get_current_slot(), 0, set[Position]()
     # The local clock alone must not skip any of `slots` as expired.
@@ -70,16 +94,12 @@ async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPac
             if sealed_end_slot < scope.stop:
                 break
 
-    async def append_packages(guarantees: dict[Position, Guarantee]) -> None:
-        for position, count in (await count_holders(peers, list(guarantees))).items():
-            packages.append(ListedPackage(guarantees[position], count.decide_certified(parameters)))
-
     packages: list[ListedPackage] = []
     slots = range(max(slots.start, parameters.get_first_retained_slot(current_slot)), slots.stop)
     async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots, sealed_end_slot):
         sealed.difference_update(guarantees)
-        await append_packages(guarantees)
-    await append_packages(await fetch_sealed_guarantees(peers, core, sealed))
+        packages += await _check_certified(peers, guarantees)
+    packages += await _check_certified(peers, await fetch_sealed_guarantees(peers, core, sealed))
     return sorted(packages, key=lambda each: each.guarantee.report.position)
 
 
@@ -127,7 +147,7 @@ async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Pos
             if successors[holder.index] == validator and len(held) < len(counts):
                 # Retired keys must not confirm a report that their successors have excluded.
                 with suppress(CoreguardError):
-                    listed = await _select_listed(connection, sorted(counts.keys() - held))
+                    listed = await select_listed(connection, sorted(counts.keys() - held))
                     if listed:
                         request = partial(_request_held, listed)
                         held |= await peers.query_validator(
@@ -168,7 +188,7 @@ async def _request_held(
     return held
 
 
-async def _select_listed(connection: Connection, positions: list[Position]) -> list[Position]:
+async def select_listed(connection: Connection, positions: list[Position]) -> list[Position]:
     """Returns those of the ascending `positions` that a validator lists."""
     listed: list[Position] = []
     while positions:
@@ -185,7 +205,7 @@ class Listing:
 
     A validator's page counts only once each selected entry has a verified guarantee, so neither a
     false entry nor a crash between the two requests can hide a package. With `is_complete` false,
-    one validator's page suffices.
+    one validator's page suffices. With either flag false, the validators may have been replaced.
     """
 
     def __init__(
@@ -195,12 +215,14 @@ class Listing:
         is_selected: Callable[[Position], bool] = lambda _: True,
         *,
         is_complete: bool = True,
+        is_final: bool = True,
     ) -> None:
         self._peers = peers
         self._parameters = peers.network.parameters
         self._cores = cores
         self._is_selected = is_selected
         self._is_complete = is_complete
+        self._is_final = is_complete and is_final
         self._excluded_validators: set[Validator] = set()
 
     async def fetch_batches(
@@ -211,10 +233,13 @@ class Listing:
         The caller must complete the slots before `sealed_end_slot` from seals.
         """
         for part, lister_count in self._split_slots(slots, sealed_end_slot):
+            # One unsure report of any core makes a page unsynced, which seals make up for.
+            needs_sync = part.stop > sealed_end_slot
+            fetch_pages = partial(self._fetch_pages, part, lister_count, needs_sync=needs_sync)
             guarantees: dict[Position, Guarantee] = {}
             last_position = None
             while True:
-                last_position = await self._add_page(guarantees, part, last_position, lister_count)
+                last_position = await self._add_page(guarantees, fetch_pages, last_position)
                 end_slot = last_position.anchor_slot if last_position else part.stop
                 positions = sorted(each for each in guarantees if each.anchor_slot < end_slot)
                 yield {position: guarantees.pop(position) for position in positions}, end_slot
@@ -238,13 +263,12 @@ class Listing:
     async def _add_page(
         self,
         guarantees: dict[Position, Guarantee],
-        slots: range,
+        fetch_pages: Callable[[Position | None], Awaitable[dict[Validator, list[Position]]]],
         after: Position | None,
-        lister_count: int,
     ) -> Position | None:
         """Extends `guarantees`, and returns the position to continue after, if more may follow."""
         while True:
-            pages = await self._fetch_pages(slots, after, lister_count)
+            pages = await fetch_pages(after)
             full_pages = (page for page in pages.values() if len(page) == _PAGE_LENGTH)
             last = min((page[-1] for page in full_pages), default=None)
             for validator, page in pages.items():
@@ -258,19 +282,22 @@ class Listing:
                 return last
 
     async def _fetch_pages(
-        self, slots: range, after: Position | None, lister_count: int
+        self, slots: range, lister_count: int, after: Position | None, *, needs_sync: bool
     ) -> dict[Validator, list[Position]]:
         async def request_pages(
             connection: Connection, validator: Validator
         ) -> tuple[Validator, list[Position]]:
-            pages = [await _request_page(connection, core, slots, after) for core in self._cores]
+            pages = [
+                await _request_page(connection, core, slots, after, needs_sync=needs_sync)
+                for core in self._cores
+            ]
             return validator, sorted({each for page in pages for each in page})[:_PAGE_LENGTH]
 
         peers, pages = self._peers, {}
         # An incomplete listing denies nothing, so it may come from replaced validators.
         validators = await (
             fetch_confirmed_validators(peers)
-            if self._is_complete
+            if self._is_final
             else peers.fetch_current_validators()
         )
         validators = [each for each in validators if each not in self._excluded_validators]

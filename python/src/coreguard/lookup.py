@@ -1,7 +1,6 @@
-"""What validators know outside a submission: their status, guarantees and assurances."""
+"""What validators know outside a submission: their status and guarantees."""
 
 from collections.abc import Iterable, Sequence
-from contextlib import aclosing
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -9,12 +8,11 @@ from .codec import Reader, decode_exact
 from .errors import InvalidDataError, UnavailableError
 from .network import Validator, get_time_ms
 from .peers import Peers
-from .receipt import Certificate, Guarantee, Receipt, read_signature, verify_assurance
+from .receipt import Guarantee
 from .transport import Connection
 
 _MAX_LOOKUP_SIZE = 1 << 20
 _MAX_NODE_STATUS_SIZE = 21
-_ASSURANCE_SIZE = 66
 _MAX_GUARANTEE_SIZE = 64 << 10
 # Verifying a batch blocks the event loop.
 _LOOKUP_BATCH_LENGTH = 256
@@ -116,30 +114,6 @@ async def fetch_guarantee(
         return found[0]
 
     return await peers.query_validators(peers.sort_validators(validators), request_guarantee)
-
-
-async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:
-    """Collects a quorum of the current validators' assurances (CE 206)."""
-    parameters, report = peers.network.parameters, guarantee.report
-    epoch = max(await peers.fetch_current_epoch(), parameters.get_epoch(guarantee.slot))
-
-    async def request_assurance(connection: Connection, _: Validator) -> tuple[int, bytes]:
-        [reply] = await connection.send_request(206, [report.hash], 1, _ASSURANCE_SIZE)
-        index, signature = decode_exact(reply, read_signature)
-        verify_assurance(peers.network, epoch, report, index, signature)
-        return index, signature
-
-    signatures: dict[int, bytes] = {}
-    validators = peers.network.get_record(epoch).roster.validators
-    async with aclosing(peers.poll_pooled(validators, request_assurance)) as assurances:
-        async for index, signature in assurances:
-            signatures[index] = signature
-            if len(signatures) == parameters.quorum:
-                certificate = Certificate(epoch, tuple(sorted(signatures.items())))
-                return await peers.verify_certificate(certificate, guarantee)
-    raise UnavailableError(
-        f"{len(signatures)} validators assure the guaranteed report, expected {parameters.quorum}"
-    )
 
 
 def _read_lookup(reader: Reader) -> tuple[Guarantee, ...]:

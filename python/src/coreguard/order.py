@@ -1,13 +1,15 @@
 """The order of the packages of one anchor slot: each builder's exporters first."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from .clock import fetch_confirmed_slot
 from .errors import InvalidDataError, UnavailableError
+from .lookup import KeyKind
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Report
 from .search import fetch_header
+from .survey import Survey
 
 
 async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
@@ -20,29 +22,60 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
         for each in guarantees
     ]
 
-    def find_exporter(importer: int, *, is_root_counted: bool) -> int:
-        """Returns the index of a pending package that `importer` imports from, or `importer`."""
+    def list_exporters(importer: int, *, is_root_counted: bool = True) -> list[int]:
+        """Returns the indices of the pending packages that `importer` appears to import from."""
+        exporters = []
         for index, report in pending.items():
             keys, root = {report.package_hash}, report.segments_root
             # A package that has imported its own root is not the origin of that root.
             if is_root_counted and root not in {*sources[index], *dict(report.mappings).values()}:
                 keys.add(root)
             if index != importer and keys & sources[importer]:
-                return index
-        return importer
+                exporters.append(index)
+        return exporters
+
+    def find_chain_end(index: int, *, is_root_counted: bool) -> list[int]:
+        """Follows exporters from `index`, and returns the last one, or the cycle that they form."""
+        chain: list[int] = []
+        while index not in chain:
+            chain.append(index)
+            if sources[index]:
+                index, *_ = list_exporters(index, is_root_counted=is_root_counted) or [index]
+        return chain[chain.index(index) :]
+
+    async def has_other_exporters(importer: int) -> bool:
+        if list_exporters(importer, is_root_counted=False):
+            return False
+        roots = {pending[index].segments_root for index in list_exporters(importer)}
+        return all([await _is_exported_earlier(peers, root, pending.values()) for root in roots])
 
     ordered = []
     while pending:
-        index = next(iter(pending))
-        # Equal roots can form a cycle. It is broken at an import by root, which is not certain.
-        for is_root_counted in (True, False):
-            visited = set()
-            while sources[index] and index not in visited:
-                visited.add(index)
-                index = find_exporter(index, is_root_counted=is_root_counted)
+        cycle = find_chain_end(next(iter(pending)), is_root_counted=True)
+        # Equal roots can form a cycle. It is broken at an import by root, which is not certain,
+        # and preferably at one of a root that an earlier package has exported too.
+        for index in cycle:
+            if len(cycle) == 1 or await has_other_exporters(index):
+                break
+        else:
+            index = find_chain_end(cycle[0], is_root_counted=False)[0]
         del pending[index]
         ordered.append(guarantees[index])
     return ordered
+
+
+async def _is_exported_earlier(peers: Peers, root: bytes, pending: Collection[Report]) -> bool:
+    """Returns whether over a third hold another exporter of `root`, up to the slot of `pending`."""
+    parameters, positions = peers.network.parameters, {each.position for each in pending}
+    holders = await peers.fetch_holders(parameters.get_current_slot())
+    survey = Survey(peers, holders, root, KeyKind.SEGMENTS_ROOT)
+    await survey.fetch_pages()
+    slot = min(positions).anchor_slot
+    if any(p.anchor_slot <= slot and p not in positions for p in survey.list_candidates()):
+        return True
+    if len(survey.get_pending_indices(0)) > parameters.max_faulty_count:
+        raise UnavailableError(f"too few validators list the exporters of root 0x{root.hex()}")
+    return False
 
 
 def _may_import(report: Report, other: Report) -> bool:

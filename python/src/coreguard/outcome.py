@@ -3,12 +3,14 @@
 import asyncio
 from contextlib import aclosing, suppress
 
+from .certificate import collect_receipt
 from .clock import check_retention
 from .codec import encode_int
 from .errors import ExpiredError, OutcomeUnknownError, Reason, RejectedError, UnavailableError
 from .failover import Failover, GuaranteeCallback
+from .hedging import cancel_tasks
 from .imports import find_import_beyond_exports
-from .lookup import collect_receipt, fetch_guarantee, request_guarantees
+from .lookup import fetch_guarantee, request_guarantees
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .package import Package, PackageHeader, verify_package
 from .peers import Peers
@@ -19,6 +21,8 @@ from .transport import Connection
 
 # How long after the signing window a validator may still accept a pushed shard.
 _DISTRIBUTION_SLOTS = 7
+# A watch usually ends sooner, and spares the other validators a lookup.
+_LOOKUP_DELAY_SECS = 0.5
 
 
 async def submit_package(
@@ -35,6 +39,35 @@ async def submit_package(
             return (
                 receipt or await _Resolver(peers, package.hash, header, failover).resolve_outcome()
             )
+    raise failover.build_unknown_error()
+
+
+async def wait_for_receipt(
+    peers: Peers, package_hash: bytes, core: int, deadline: float
+) -> Receipt:
+    """Watches (CE 201) the current guarantors. They do not know a package of an earlier rotation,
+    so it also looks the package up."""
+    failover = Failover(peers, package_hash, core, deadline)
+
+    async def look_up_receipt() -> Receipt:
+        await asyncio.sleep(_LOOKUP_DELAY_SECS)
+        while True:
+            with suppress(UnavailableError):
+                guarantee = await find_guarantee(peers, package_hash)
+                if failover.is_expected(guarantee):
+                    return await collect_receipt(peers, guarantee)
+            await asyncio.sleep(peers.network.parameters.slot_ms / 1000)
+
+    watch = failover.request_receipt(201, [package_hash])
+    tasks = [asyncio.create_task(watch), asyncio.create_task(look_up_receipt())]
+    try:
+        with suppress(TimeoutError):
+            async with asyncio.timeout_at(deadline):
+                for task in asyncio.as_completed(tasks):
+                    if receipt := await task:
+                        return receipt
+    finally:
+        await cancel_tasks(tasks)
     raise failover.build_unknown_error()
 
 

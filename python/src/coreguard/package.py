@@ -21,6 +21,8 @@ _PROGRAM_NAMES = {
     PUBLISH_CODE_HASH: "publish",
     compute_hash(b"coreguard/program/compute/1"): "compute",
 }
+# The token and the authorizer's configuration, which count as input.
+_AUTHORIZATION_SIZE = 64 + 2 + 32
 _BY_PACKAGE_FLAG = 1 << 15
 _AUTH_CODE_HASH = compute_hash(b"coreguard/authorizer/builder-key/1")
 _REFINE_GAS = limits.MAX_REFINE_GAS
@@ -238,6 +240,9 @@ def verify_package(network: Network, package: Package) -> PackageHeader:
         header = decode_exact(package.encoding, partial(PackageHeader.read, network=network))
     except InvalidDataError as error:
         raise RejectedError(Reason.MALFORMED, str(error)) from error
+    if not 1 <= len(header.items) <= limits.MAX_ITEMS:
+        detail = f"it has {len(header.items)} work items, expected 1 to {limits.MAX_ITEMS}"
+        raise RejectedError(Reason.MALFORMED, detail)
     _check_size(package, header)
     if header.context.anchor != network.id:
         raise RejectedError(Reason.WRONG_NETWORK, f"its anchor is 0x{header.context.anchor.hex()}")
@@ -293,12 +298,18 @@ def _build_item(data: bytes, program: Program | None, imports: tuple[Import, ...
 
 
 def _check_size(package: Package, header: PackageHeader) -> None:
+    items, parents = header.items, {each.source for each in header.imports if each.is_by_package}
+    input_size = _AUTHORIZATION_SIZE + sum(item.input_size for item in items)
+    dependency_count = len(parents) + len(header.context.prerequisites)
     for name, value, maximum in [
         ("encoded size", len(package.encoding), limits.MAX_PACKAGE_SIZE),
         ("import count", len(header.imports), limits.MAX_IMPORTS),
         ("export count", header.export_count, limits.MAX_EXPORTS),
-        ("refine gas", sum(item.refine_gas for item in header.items), limits.MAX_REFINE_GAS),
-        ("input size", sum(item.input_size for item in header.items), limits.MAX_INPUT_SIZE),
+        ("refine gas", sum(item.refine_gas for item in items), limits.MAX_REFINE_GAS),
+        ("accumulate gas", sum(item.accumulate_gas for item in items), limits.MAX_ACCUMULATE_GAS),
+        ("extrinsic count", sum(len(item.extrinsics) for item in items), limits.MAX_EXTRINSICS),
+        ("input size", input_size, limits.MAX_INPUT_SIZE),
+        ("count of prerequisites and imported packages", dependency_count, limits.MAX_DEPENDENCIES),
     ]:
         if value > maximum:
             raise RejectedError(Reason.OVERSIZE, f"its {name} is {value}, the maximum is {maximum}")

@@ -62,13 +62,26 @@ class Peers:
     def __init__(self, network: Network) -> None:
         self.network = network
         self._dialer = Dialer(lambda: self.network)
-        self._pool = ConnectionPool(self._dialer.dial)
+        self._pool = ConnectionPool(self._dial_validator)
+        self._unreachable: set[Validator] = set()
         self._failure_times: dict[Validator, float] = {}
         self._poll_reply_times: dict[Validator, float] = {}
 
     def close(self) -> None:
         self._pool.close()
         self._dialer.close()
+
+    async def _dial_validator(self, validator: Validator) -> Connection:
+        start_time = time.monotonic()
+        try:
+            connection = await self._dialer.dial(validator)
+        except BaseException:
+            # A hedge that succeeds cancels the dial before its timeout.
+            if time.monotonic() - start_time > _POLL_HEDGE_DELAY_SECS:
+                self._unreachable.add(validator)
+            raise
+        self._unreachable.discard(validator)
+        return connection
 
     async def verify_guarantee(self, guarantee: Guarantee, package_hash: bytes) -> None:
         if guarantee.report.package_hash != package_hash:
@@ -95,7 +108,10 @@ class Peers:
     async def fetch_current_epoch(self) -> int:
         """Returns the current epoch, or the last one if the schedule has ended."""
         parameters = self.network.parameters
-        epoch = parameters.get_epoch(parameters.get_current_slot())
+        return await self.fetch_latest_epoch(parameters.get_epoch(parameters.get_current_slot()))
+
+    async def fetch_latest_epoch(self, epoch: int) -> int:
+        """Returns `epoch`, or the last one before it if the schedule has ended."""
         with suppress(UnavailableError):
             await self.fetch_schedule(epoch)
         return min(epoch, self.network.get_gap_start(epoch) - 1)
@@ -141,8 +157,11 @@ class Peers:
             await self.query_validators(validators, request_records)
 
     def sort_validators(self, validators: Iterable[Validator]) -> list[Validator]:
-        """Orders `validators` randomly, with those that failed most recently last."""
-        return sorted(validators, key=lambda v: (self._failure_times.get(v, 0), random.random()))
+        """Orders `validators` randomly, with those that are unreachable or failed recently last."""
+        return sorted(
+            validators,
+            key=lambda v: (v in self._unreachable, self._failure_times.get(v, 0), random.random()),
+        )
 
     async def query_validator(
         self,
@@ -150,7 +169,21 @@ class Peers:
         request: Request[T],
         timeout_secs: float = _READ_TIMEOUT_SECS,
     ) -> T:
+        """As `query_once`, but repeats `request` on a new connection if the pooled one is stale."""
+        connection = self._pool.find_open(validator)
+        try:
+            return await self.query_once(validator, request, timeout_secs)
+        except UnavailableError:
+            if connection is None or self._pool.find_open(validator) is connection:
+                raise
+        return await self.query_once(validator, request, timeout_secs)
+
+    async def query_once(self, validator: Validator, request: Request[T], timeout_secs: float) -> T:
+        has_replied = False
+
         def extend_timeout(size: int) -> None:
+            nonlocal has_replied
+            has_replied = True
             if (deadline := timeout.when()) and not timeout.expired():
                 timeout.reschedule(deadline + size / _MIN_BYTES_PER_SEC)
 
@@ -165,10 +198,38 @@ class Peers:
         except CoreguardError as error:
             _logger.info("validator %s: %s", validator, error)
             self._failure_times[validator] = time.monotonic()
-            if isinstance(error, UnavailableError):
+            if isinstance(error, UnavailableError) and not has_replied:
                 # After a restart, the validator ignores the old connection.
                 self._pool.close_if_idle(validator)
             raise
+
+    async def query_or_rebuild(
+        self,
+        validators: Iterable[Validator],
+        request: Request[T],
+        rebuild: Callable[[], Awaitable[T]],
+    ) -> T:
+        """Returns the first result of `request` or of `rebuild`, which reads shards. A failure or
+        a delay starts the next source, and unreachable `validators` come after `rebuild`."""
+        rebuild_error: CoreguardError | None = None
+
+        async def fetch_result(validator: Validator | None) -> T:
+            nonlocal rebuild_error
+            if validator:
+                return await self.query_validator(validator, request)
+            try:
+                return await rebuild()
+            except CoreguardError as error:
+                rebuild_error = error
+                raise
+
+        sources = [*self.sort_validators(validators), None]
+        sources.sort(key=self._unreachable.__contains__)
+        try:
+            [result] = await run_hedged(sources, fetch_result)
+        except UnavailableError as error:
+            raise rebuild_error or error from None
+        return result
 
     async def query_validators(self, validators: Sequence[Validator], request: Request[T]) -> T:
         """Returns the first result. Each failure or delay starts the next validator."""
@@ -203,6 +264,7 @@ class Peers:
 
         # The first R shards need no decoding.
         order = sorted(shard_indices, key=lambda each: (not each.is_current, shard_indices[each]))
+        order.sort(key=lambda each: each.validator in self._unreachable)
         try:
             return dict(await run_hedged(order, fetch_shard, parameters.recovery_threshold))
         except UnavailableError as error:
@@ -233,7 +295,7 @@ class Peers:
 
         async def poll_validator(validator: Validator) -> T:
             async with semaphore, asyncio.timeout(_POLL_TIMEOUT_SECS):
-                connection = await self._dialer.dial(validator)
+                connection = await self._dial_validator(validator)
                 try:
                     return await request(connection, validator)
                 finally:
@@ -261,7 +323,6 @@ class Peers:
         order = self.sort_validators(validators)
         queue = deque(sorted(order, key=lambda each: -self._poll_reply_times.get(each, 0)))
         tasks: dict[asyncio.Task[T], Validator] = {}
-        connected_validators = {each for each in queue if each in self._pool}
         request_count = expected_count or len(queue)
         try:
             while queue or tasks:
@@ -279,8 +340,5 @@ class Peers:
                         self._poll_reply_times[validator] = time.monotonic()
                         request_count -= 1
                         yield task.result()
-                    elif validator in connected_validators and validator not in self._pool:
-                        connected_validators.remove(validator)
-                        queue.append(validator)  # Its connection was stale.
         finally:
             await cancel_tasks(tasks)

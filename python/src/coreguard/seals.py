@@ -60,7 +60,8 @@ async def fetch_closed_slots(
 ) -> ClosedSlots:
     """Asks the current validators until further answers would exclude nothing more.
 
-    With `include_sealed`, a sealed slot counts as closed, which suffices for a listing only.
+    With `include_sealed`, a sealed slot counts as closed, and two thirds as a quorum. They include
+    an honest holder of every certified report, which suffices for a listing only.
     """
     parameters = peers.network.parameters
     tally, answer_count = _Tally(parameters, cores, slots, include_sealed), 0
@@ -81,12 +82,13 @@ async def fetch_closed_slots(
     ]:
         raise UnavailableError("validators were replaced while their seals were read")
     end_slot, positions = slots.start, set()
+    required_count = parameters.quorum - include_sealed
     for slot, closed_count, _, lister_counts in tally.count_slots():
-        if closed_count < parameters.quorum:
+        if closed_count < required_count:
             break
         end_slot = slot + 1
         for report_hash, lister_count in lister_counts.items():
-            if closed_count - lister_count < parameters.quorum:
+            if closed_count - lister_count < required_count:
                 positions.add(Position(slot, report_hash))
     return ClosedSlots(end_slot, frozenset(positions))
 

@@ -6,6 +6,7 @@ therefore list it, and any two thirds include one of those. See "Repeated keys" 
 
 from collections.abc import Iterable, Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 
 from .bundle import fetch_bundle
 from .errors import InvalidDataError, UnavailableError
@@ -80,9 +81,8 @@ async def fetch_header(
         return decode_bundle_header(peers.network, package, report.package_hash)
 
     guarantors = peers.network.get_guarantors(report.core, guarantee.slot).values()
-    with suppress(UnavailableError):
-        return await peers.query_validators(peers.sort_validators(guarantors), request_header)
-    return await _rebuild_header(peers, holders, report)
+    rebuild = partial(_rebuild_header, peers, list(holders), report)
+    return await peers.query_or_rebuild(guarantors, request_header, rebuild)
 
 
 async def _rebuild_header(peers: Peers, holders: Iterable[Holder], report: Report) -> PackageHeader:

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from .codec import decode_exact, encode_int, encode_list, split_chunks
 from .erasure import recover_data_shards
-from .errors import InvalidDataError, UnavailableError
+from .errors import InvalidDataError
 from .merkle import (
     SEGMENT_SIZE,
     SEGMENTS_PER_PAGE,
@@ -33,17 +33,21 @@ async def fetch_segments(
     await peers.verify_guarantee(guarantee, report.package_hash)
     if not indices:
         return []
-    if not from_shards:
-        guarantors = peers.network.get_guarantors(report.core, guarantee.slot)
-        signers = peers.sort_validators([guarantors[i] for i, _ in guarantee.signatures])
-        with suppress(UnavailableError):
-            return await peers.query_validators(
-                signers, lambda connection, _: request_segments(connection, report, indices)
-            )
-    with suppress(InvalidDataError):
-        return await _fetch_from_shards(peers, guarantee, indices, is_justified=False)
-    # Some shard was wrong. Justifications identify it.
-    return await _fetch_from_shards(peers, guarantee, indices, is_justified=True)
+
+    async def rebuild_from_shards() -> list[Segment]:
+        with suppress(InvalidDataError):
+            return await _fetch_from_shards(peers, guarantee, indices, is_justified=False)
+        # Some shard was wrong. Justifications identify it.
+        return await _fetch_from_shards(peers, guarantee, indices, is_justified=True)
+
+    if from_shards:
+        return await rebuild_from_shards()
+    guarantors = peers.network.get_guarantors(report.core, guarantee.slot)
+    return await peers.query_or_rebuild(
+        [guarantors[index] for index, _ in guarantee.signatures],
+        lambda connection, _: request_segments(connection, report, indices),
+        rebuild_from_shards,
+    )
 
 
 async def request_segments(

@@ -1,9 +1,10 @@
-"""A survey (CE 225): which validators hold shards of which reports of one package hash."""
+"""A survey (CE 225): which validators hold shards of which reports of one key."""
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from .codec import decode_exact
+from .lookup import KeyKind
 from .network import Validator
 from .peers import Holder, Peers
 from .report import Position
@@ -19,9 +20,15 @@ class Survey:
     Each validator has its own cursor, so a false page cannot hide another validator's entries.
     """
 
-    def __init__(self, peers: Peers, holders: Iterable[Holder], package_hash: bytes) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        holders: Iterable[Holder],
+        key: bytes,
+        kind: KeyKind = KeyKind.PACKAGE_HASH,
+    ) -> None:
         self._peers = peers
-        self._key = b"\1" + package_hash
+        self._key = bytes([kind]) + key
         self._holders_by_validator: dict[Validator, list[Holder]] = defaultdict(list)
         for holder in holders:
             self._holders_by_validator[holder.validator].append(holder)

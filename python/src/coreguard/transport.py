@@ -235,8 +235,9 @@ class ConnectionPool:
         self._connections: dict[Validator, Connection] = {}
         self._locks: dict[Validator, asyncio.Lock] = {}
 
-    def __contains__(self, validator: Validator) -> bool:
-        return validator in self._connections
+    def find_open(self, validator: Validator) -> Connection | None:
+        connection = self._connections.get(validator)
+        return None if connection is None or connection.quic_connection.is_closing() else connection
 
     async def get_connection(self, validator: Validator) -> Connection:
         async with self._locks.setdefault(validator, asyncio.Lock()):
