@@ -210,6 +210,8 @@ impl Server {
             GetNetworkTime: Anyone => floor_keeper.serve_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
+            FinishHandover: Anyone => synchronizer.handle_handover_end,
+            GetFormerHolders: Anyone => synchronizer.serve_former_holders,
             GetProcessInfo: Anyone => self.serve_process_info,
             GetCoreQueue: Anyone => guarantor.serve_queue,
             GetGuarantorLoad: Anyone => guarantor.serve_load,

@@ -1,6 +1,6 @@
 //! Which keys have held a validator index, and so may hold its shards.
 
-use crate::{ChainView, MAX_CLOCK_SKEW, Parameters, Slot, ValIndex, Validator};
+use crate::{ChainView, MAX_CLOCK_SKEW, Parameters, Slot, ValIndex, Validator, messages::TenureId};
 
 /// One key's time at a validator index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +12,11 @@ pub struct Tenure {
 }
 
 impl Tenure {
+    /// Returns what names this tenure in messages.
+    pub fn get_id(&self) -> TenureId {
+        TenureId { key: self.holder.ed25519, end_slot: self.end_slot }
+    }
+
     /// Returns the first anchor slot of which `holder` can store no shard. It accepts pushes and
     /// repairs shards for one epoch after `end_slot`, also from signers whose clocks are ahead.
     pub fn get_stored_anchor_end(&self, parameters: &Parameters) -> Slot {

@@ -93,6 +93,8 @@ define_methods! {
     ConfirmHandover = CONFIRM_HANDOVER:
         Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<HandoverReply>;
     CheckMayStop = CHECK_MAY_STOP: () => Small<bool>;
+    FinishHandover = FINISH_HANDOVER: ReadRequests<TenureId> => Small<bool>;
+    GetFormerHolders = GET_FORMER_HOLDERS: () => Encoded<FormerHolders, MAX_READ_REQUEST_LEN>;
     GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
     GetCoreQueue = GET_CORE_QUEUE: Small<CoreIndex> => Small<CoreQueue>;
     GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;

@@ -352,7 +352,8 @@ impl Synchronizer {
         let (bounds, lists) =
             run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
         let reader = SealReader::new(endpoint, TrafficClass::Background, chain.parameters(), scope)
-            .with_own_seal(bounds, &lists);
+            .with_own_seal(bounds, &lists)
+            .with_lost_predecessors(self.settings.is_predecessor_lost);
 
         let mut validators = Vec::from_iter(0..chain.parameters().validator_count);
         validators.shuffle(&mut chain.create_rng("seals"));

@@ -10,6 +10,7 @@
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
+//! | `release` | Records which of its own predecessors have stopped or are lost |
 //! | `progress` | Records how far those tasks have come |
 
 mod admission;
@@ -31,6 +32,7 @@ mod quota;
 mod recent;
 mod record;
 mod recoverability;
+mod release;
 mod repair;
 mod restoration;
 mod retirement;
@@ -50,7 +52,7 @@ use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
-use self::{cache::PackageCache, ingest::Ingest, seals::Closure};
+use self::{cache::PackageCache, ingest::Ingest, release::Releases, seals::Closure};
 pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
@@ -92,6 +94,7 @@ pub struct Custody {
     pub seals: Arc<Seals>,
     pub cache: PackageCache,
     pub progress: Arc<SyncProgress>,
+    releases: Releases,
     chain: Arc<Chain>,
     load: Arc<LoadMonitor>,
 }
@@ -116,6 +119,7 @@ impl Custody {
                 events,
                 supervisor,
             ),
+            releases: Releases::load(catalog.store.files().clone()),
             catalog,
             seals,
             cache: PackageCache::new(cache_bytes),

@@ -232,7 +232,8 @@ impl Synchronizer {
         slot: Slot,
     ) -> Vec<Presence> {
         let mut presences = vec![Presence::No; positions.len()];
-        for tenure in list_tenures(&*self.chain, validator, slot) {
+        let tenures = list_tenures(&*self.chain, validator, slot);
+        for tenure in &tenures {
             if tenure.holder.ed25519 == self.chain.own_key {
                 continue;
             }
@@ -241,6 +242,10 @@ impl Synchronizer {
             let anchor_end = tenure.get_stored_anchor_end(self.chain.parameters());
             let may_have_stopped = tenure.end_slot <= slot
                 && !self.peers.endpoint.get_peer_state(&peer.id).is_connected;
+            if reply.is_err() && may_have_stopped && self.is_dispensable(&tenures[0], tenure).await
+            {
+                continue;
+            }
             for (column, presence) in presences.iter_mut().enumerate() {
                 *presence = (*presence).max(match &reply {
                     Ok(is_held) if is_held.get(column) == Some(&true) => Presence::Yes,

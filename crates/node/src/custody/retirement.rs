@@ -14,7 +14,7 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::{
-    methods::{CheckMayStop, ConfirmHandover, GetProcessInfo},
+    methods::{CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetProcessInfo},
     seals::{SealReader, SealTally, SlotVotes},
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Catalog, catalog::to_list_position, seals::Seals};
+use super::{Catalog, catalog::to_list_position, release::Releases, seals::Seals};
 use crate::{
     chain::{Chain, Peers},
     request::{Call, RequestError},
@@ -33,7 +33,7 @@ use crate::{
 
 /// CE 236 waits this long for the result of a new pass, and then answers with the last one,
 /// provided that the running pass has obtained a signature of every successor meanwhile, and that
-/// none has restarted.
+/// none has restarted or lost a shard.
 const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pass fails after this many unanswered requests in a row.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -96,8 +96,8 @@ impl Catalog {
 struct Successor {
     index: ValIndex,
     holder: Validator,
-    /// The end of this validator's tenure. After another tenure, it may hold further shards.
-    tenure_end_slot: Slot,
+    /// The end of this validator's shards. After another tenure, it may hold further ones.
+    stored_anchor_end: Slot,
 }
 
 pub struct Retirement {
@@ -143,16 +143,24 @@ impl Retirement {
         let (start_time, confirmed) = last_pass.borrow().clone();
         let mut may_stop = is_current && confirmed.is_some() && confirmed == self.list_successors();
         for successor in confirmed.iter().flatten().filter(|_| !is_finished) {
-            may_stop = may_stop && self.has_run_since(&successor.holder, start_time).await;
+            may_stop = may_stop && self.has_kept_shards(successor, start_time).await;
         }
         call.reply(&may_stop).await
     }
 
-    /// An earlier pass says nothing about a successor that has restarted, perhaps on another disk.
-    async fn has_run_since(&self, successor: &Validator, time: Instant) -> bool {
-        let elapsed = time.elapsed();
-        let info = self.peers.call::<GetProcessInfo>(&successor.to_peer(), &()).await;
+    /// A pass that started at `time` says nothing about a successor that has since restarted, perhaps
+    /// on another disk, or found a damaged shard.
+    async fn has_kept_shards(&self, successor: &Successor, time: Instant) -> bool {
+        let (peer, elapsed) = (successor.holder.to_peer(), time.elapsed());
+        let (info, status) = tokio::join!(
+            self.peers.call::<GetProcessInfo>(&peer, &()),
+            self.peers.call::<GetCustodyStatus>(&peer, &())
+        );
         info.is_ok_and(|info| Duration::from_millis(info.uptime_ms) >= elapsed)
+            && status.is_ok_and(|status| {
+                status.missing_shard_count == 0
+                    || status.is_complete_before(successor.stored_anchor_end)
+            })
     }
 
     async fn run_passes(self: Arc<Self>) {
@@ -184,6 +192,16 @@ impl Retirement {
                 }
             }
             *self.last_round_time.lock() = first_signature_time;
+        }
+        let files = self.catalog.store.files().clone();
+        let released =
+            run_blocking(Pool::Short, move || Releases::load(files).list_tenures()).await;
+        for successor in &successors {
+            match self.peers.call::<FinishHandover>(&successor.holder.to_peer(), &released).await {
+                // An earlier release has no such record, and its peers keep waiting for this key.
+                Err(error) if error.0.reason != Reason::Unsupported => return Err(error),
+                _ => {}
+            }
         }
         Ok(successors)
     }
@@ -219,7 +237,7 @@ impl Retirement {
                 Some(Successor {
                     index,
                     holder: tenures[0].holder.clone(),
-                    tenure_end_slot: own_tenure.end_slot,
+                    stored_anchor_end: own_tenure.get_stored_anchor_end(chain.parameters()),
                 })
             }));
         let is_retired = chain.get_own_index().is_none()

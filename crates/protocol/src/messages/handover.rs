@@ -2,7 +2,7 @@
 
 use super::ListPosition;
 use crate::{
-    Network, Public, Signature, SigningKey, ValIndex,
+    Network, Public, Signature, SigningKey, Slot, ValIndex,
     codec::{Decode, Encode},
     crypto::SignedMessage,
 };
@@ -26,6 +26,23 @@ pub enum HandoverReply {
     ShardMissing,
     /// The first shard that it lacks is of this report, which it may have excluded.
     GuaranteeMissing(ListPosition),
+}
+
+/// Identifies a [`Tenure`](crate::Tenure) of one index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct TenureId {
+    pub key: Public,
+    pub end_slot: Slot,
+}
+
+/// What the current holder of an index says about the earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct FormerHolders {
+    /// Whether its operator has declared that those that do not answer never return.
+    pub are_lost: bool,
+    /// The tenures of which it stores every shard.
+    pub released: Vec<TenureId>,
 }
 
 impl HandoverStatement {

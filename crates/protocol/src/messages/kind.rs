@@ -102,6 +102,11 @@ pub const GET_NETWORK_TIME: u8 = 234;
 pub const CONFIRM_HANDOVER: u8 = 235;
 /// `-> FIN`, `<- Bool`: whether the acceptor is a replaced validator that may stop.
 pub const CHECK_MAY_STOP: u8 = 236;
+/// `-> [TenureId]`, `<- true`, from a replaced validator whose successor has all its shards. The
+/// tenures are those that the initiator has released.
+pub const FINISH_HANDOVER: u8 = 237;
+/// `-> FIN`, `<- FormerHolders`.
+pub const GET_FORMER_HOLDERS: u8 = 238;
 
 /// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;

@@ -20,7 +20,7 @@ use self::tally::{IndexSeal, KeySeal};
 pub use self::tally::{SealTally, SlotVotes};
 use crate::{
     Decision, Fanout, Method, ReplyOf, RequestOf, call,
-    methods::{GetSeal, GetSlotLists},
+    methods::{GetFormerHolders, GetSeal, GetSlotLists},
 };
 
 /// The queries in flight. It doubles at each `HEDGE_DELAY`.
@@ -41,6 +41,7 @@ pub struct SealReader<'a> {
     parameters: &'a Parameters,
     scope: SealScope,
     own_seal: Option<KeySeal>,
+    has_lost_predecessors: bool,
     state: watch::Sender<State>,
 }
 
@@ -60,7 +61,15 @@ impl<'a> SealReader<'a> {
     ) -> Self {
         let tally = SealTally::new(parameters.clone(), scope.anchor_slots.clone());
         let state = watch::Sender::new(State { tally, claims: BTreeMap::new() });
-        Self { endpoint, class, parameters, scope, own_seal: None, state }
+        Self {
+            endpoint,
+            class,
+            parameters,
+            scope,
+            own_seal: None,
+            has_lost_predecessors: false,
+            state,
+        }
     }
 
     /// Sets the seal with which a validator answers for its own key.
@@ -71,6 +80,11 @@ impl<'a> SealReader<'a> {
         });
         self.own_seal = Some(KeySeal { bounds, digest });
         self
+    }
+
+    /// Sets whether the operator of the reading validator has declared its silent predecessors lost.
+    pub fn with_lost_predecessors(self, has_lost_predecessors: bool) -> Self {
+        Self { has_lost_predecessors, ..self }
     }
 
     /// Runs `queries`, which call [`Self::query_index`], until at least `min_count` indices have
@@ -100,10 +114,10 @@ impl<'a> SealReader<'a> {
         self.state.send_replace(State { tally, claims: BTreeMap::new() }).tally
     }
 
-    /// Asks the `current` holder of an index, and then those of its `predecessors`, newest first,
-    /// that hold slots which no later holder has decided.
-    pub async fn query_index(&self, current: PeerDetails, predecessors: &[Tenure]) {
-        let Some(current) = self.query_key(current).await else { return };
+    /// Asks `current_peer`, who holds an index, and then those of its `predecessors`, newest first,
+    /// that hold slots which no later holder has decided. A lost predecessor counts as an empty disk.
+    pub async fn query_index(&self, current_peer: PeerDetails, predecessors: &[Tenure]) {
+        let Some(current) = self.query_key(current_peer.clone()).await else { return };
         let mut seal = IndexSeal { current, predecessors: Vec::new() };
         let mut answer = Some(current);
         for Tenure { holder, end_slot } in predecessors {
@@ -114,9 +128,18 @@ impl<'a> SealReader<'a> {
                 break;
             }
             answer = self.query_key(holder.to_peer()).await;
-            seal.predecessors.push((*end_slot, answer));
+            if answer.is_some() || !self.are_predecessors_lost(&current_peer).await {
+                seal.predecessors.push((*end_slot, answer));
+            }
         }
         self.update(|state| state.tally.add_index(seal));
+    }
+
+    async fn are_predecessors_lost(&self, peer: &PeerDetails) -> bool {
+        if peer.id == self.endpoint.local_id() {
+            return self.has_lost_predecessors;
+        }
+        self.call::<GetFormerHolders>(peer, &()).await.is_some_and(|former| former.are_lost)
     }
 
     async fn query_key(&self, peer: PeerDetails) -> Option<KeySeal> {

@@ -8,7 +8,7 @@ use coreguard_client::{SubmitError, SubmitOptions};
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Slot, codec,
-    messages::{GuaranteeKey, kind},
+    messages::{GuaranteeKey, MAX_REQUESTED_POSITIONS, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Route, TestPackage,
@@ -55,8 +55,8 @@ fn validator_that_excluded_a_package_gets_its_shard_after_repair_has_certified_i
     let mut config = ClusterConfig { epoch_count: 1_000_000, ..ClusterConfig::new(1, 6) };
     config.parameters.retention_slots = 10_000_000;
     run_with(config, async |cluster| {
-        // A sweep then takes hundreds of slots.
-        cluster.set_clocks_ahead(4_000_000);
+        // A sweep then takes longer than this test waits.
+        cluster.set_clocks_ahead(600_000);
         assert!(cluster.wait_until_signing(100).await);
         cluster.wait_slots(20).await;
         cluster.wait_for_rotation().await;
@@ -172,5 +172,132 @@ fn empty_disks_sync_after_the_schedule_has_ended_if_a_peer_kept_its_disk() {
         cluster.restart(0..3).await;
         cluster.wait_slots(20).await;
         assert!(cluster.create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn earlier_pass_does_not_release_a_validator_whose_successor_has_lost_a_shard() {
+    for is_restarted in [false, true] {
+        run_with(create_config(300), async |cluster| {
+            let mut packages = Vec::new();
+            while packages.len() <= MAX_REQUESTED_POSITIONS + 2 {
+                cluster.wait_for_slot(cluster.get_slot() + 1).await;
+                for core in [0, 1] {
+                    packages.push(certify_small(cluster, core).await);
+                }
+            }
+            let (package, successor) = (packages.pop().unwrap(), cluster.replace_validator(2, 100));
+            cluster.publish_schedule().await;
+            cluster.restart([successor]).await;
+            cluster.wait_for_slot(330).await;
+            let client = cluster.create_client();
+            let fetch_may_stop = async || {
+                client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop
+            };
+            assert!(fetch_may_stop().await);
+
+            // From now on, only the first page of a pass is signed, which lacks `package`.
+            cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_last_page = message.len() < MAX_REQUESTED_POSITIONS;
+                (context.kind != kind::CONFIRM_HANDOVER || !is_last_page).then_some(message)
+            }));
+            cluster.get_host(successor).behavior.lock().rewrite =
+                Some(Box::new(|context, message| {
+                    let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
+                    (!is_shard_request).then_some(message)
+                }));
+            cluster.damage_shard(successor, &package);
+            if is_restarted {
+                cluster.restart([successor]).await;
+                cluster.wait_slots(1).await;
+            } else {
+                assert!(!is_assured_by(cluster, successor, &package).await);
+            }
+            cluster.wait_slots(2).await;
+            assert!(!fetch_may_stop().await);
+        });
+    }
+}
+
+#[test]
+fn uncertified_guarantee_leaves_no_successor_incomplete_after_a_release() {
+    run_with(create_config(24), async |cluster| {
+        let (pair, others) = (cluster.get_pair(0), list_non_guarantors(cluster, 0));
+        let package = prepare_small(cluster, 0);
+        let guarantee = sign_guarantee(cluster, package.report.clone());
+        let (code, bundle) = (cluster.parameters().code(), package.bundle.encoded());
+        let shards = Some(Arc::new(EncodedPackage::encode(code, bundle, &package.exports)));
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        cluster.wait_slots(2).await;
+        let forgery = Forgery { guarantee, shards };
+        for &host in &others[..2] {
+            peer.push_shard(host, &forgery).await.unwrap();
+        }
+        peer.distribute(Route::Announcement, &[Forgery { shards: None, ..forgery }]).await;
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+
+        // The second successor must learn from the first that the first predecessor was released.
+        let mut predecessor = others[2];
+        for _ in 0..2 {
+            let successor = cluster.replace_validator(others[2], 8);
+            cluster.publish_schedule().await;
+            cluster.restart([successor]).await;
+            let first_epoch = cluster.schedule.get_last_record().first_epoch;
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(first_epoch + 3)).await;
+            let status = cluster.create_client().fetch_network_status().await.unwrap();
+            assert!(status.replaced_validators.iter().any(|replaced| replaced.may_stop));
+            cluster.kill([predecessor]);
+            cluster.restart([successor]).await;
+            cluster.wait_slots(48).await;
+            for host in cluster.list_running_hosts() {
+                let status = cluster.get_host(host).get_status().unwrap().custody;
+                assert!(status.is_complete_before(24), "host {host}: {status:?}");
+            }
+            predecessor = successor;
+        }
+    });
+}
+
+#[test]
+fn slots_close_after_the_loss_of_half_the_keys_only_once_operators_declare_it() {
+    run_with(create_config(24), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(2).await;
+        let successors = Vec::from_iter((0..3).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.kill(0..3);
+        cluster.restart(successors.clone()).await;
+        cluster.wait_for_slot(100).await;
+        let unsent_package = prepare_small(cluster, 0);
+        cluster.wait_slots(40).await;
+        assert!(!cluster.get_host(3).get_status().unwrap().custody.is_complete_before(100));
+
+        for &host in &successors {
+            cluster.hosts[usize::from(host)].settings.is_predecessor_lost = true;
+        }
+        cluster.restart(successors.clone()).await;
+        expect_expiry(cluster, &unsent_package).await;
+        for host in successors {
+            wait_for_shards(cluster, host, from_ref(&package), 40).await;
+        }
+    });
+}
+
+#[test]
+fn package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lost() {
+    run_with(create_config(60), async |cluster| {
+        let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let others = [&group[2..], &list_non_guarantors(cluster, 0)].concat();
+        cluster.kill(others.clone());
+        submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap_err();
+        cluster.wait_slots(30).await;
+        let successor = cluster.replace_validator(others[0], 100);
+        cluster.hosts[usize::from(successor)].settings.is_predecessor_lost = true;
+        cluster.restart(others[1..].iter().copied().chain([successor])).await;
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(60).await;
+        expect_expiry(cluster, &package).await;
     });
 }
