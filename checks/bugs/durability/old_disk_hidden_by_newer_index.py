@@ -7,7 +7,8 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path[:0] = [str(Path(__file__).parents[1] / name) for name in ("", "procedures")]
+sys.path.insert(0, str(Path(__file__).parents[1]))
+sys.path.insert(0, str(Path(__file__).parents[1] / "procedures"))
 from coreguard import Network, verify_receipt
 from harness import IS_CONTROL, require, run_script, send_http_request, wait_until
 from shard_probe import list_unserved
