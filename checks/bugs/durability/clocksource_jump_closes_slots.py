@@ -24,7 +24,9 @@ def build_clocksource_environment(**variables):
 
 
 def read_closed_end(node):
-    return int.from_bytes((node.data_directory / "state/closed-slots").read_bytes()[20:24], "little")
+    return int.from_bytes(
+        (node.data_directory / "state/closed-slots").read_bytes()[20:24], "little"
+    )
 
 
 def is_whole(node):
