@@ -22,6 +22,12 @@ fn documented_example_runs() {
 }
 
 #[test]
+fn jump_table_with_a_constant_index_is_linked_correctly() {
+    let output = run_item(Item { payload: b"abcdefgh".into(), ..load_program("jump-table") });
+    assert_eq!(output.result.unwrap(), b"hgfedcba");
+}
+
+#[test]
 fn publish_exports_its_extrinsic() {
     for len in [0, 1, 16 * SEGMENT_LEN, 200_000] {
         let mut file = Vec::from_iter((0..len).map(|index| (index % 251) as u8));
