@@ -12,4 +12,8 @@ Independent testers of the operator's tools and of custody found it: `operator/l
 
 **Cost.** Two more syncs for each change of the closure and each expiry. One sweep after the upgrade. A validator that reopens forgets the exclusions of reports that it never stored, as an empty disk does.
 
-**Remaining.** If a copy has a hole inside a section, a later run that covers the hole, and the section's bytes up to that run's end, only a read or the scrub finds the hole.
+**Holes.** A slow copy can read the prefilled zeros of the active section, and continue after appends have overwritten them. A later run then names entries that the copy lacks, although the file is long enough. Only the last section of a copy can have such a hole, so every start compares that section's heads with the index and queues the missing ones for repair. That reads up to 2 GiB. Dropping the prefill would also prevent holes, but would slow every commit and leave existing backups unchecked. The test is `records_in_a_hole_under_a_later_run_are_missing_at_once_and_after_a_restart`.
+
+**A regression of this fix.** A run that covered a torn record named more bytes than its section had, and was rebuilt at every start. Byte counts now end with the file's content: `a_run_with_a_torn_record_is_not_rebuilt_at_each_start`.
+
+**On 5c6e8ca,** all 11 tests of the store's `restore` and the simulation's `restores` failed. The seeded `a_mixture_of_old_missing_and_unreadable_files_holds_exactly_its_intact_records` also failed with each kind of fault alone (files of different moments, another salt, unreadable blocks), and passed with none. `compatibility.rs` opens the directories of all three releases, and repairs one of each that lacks a section.

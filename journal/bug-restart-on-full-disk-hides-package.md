@@ -6,8 +6,8 @@ An independent tester of custody found it (`custody/restart_on_full_disk_hides_p
 
 **Fix:** until `Store::is_recovered`, a validator refuses seals and shard checks, runs no round, calls no key unknown and no listing synced. No digest is cached meanwhile. Listing such reports as unsure is unsafe: `model_detects_an_unreadable_report_that_is_stated_as_unsure`.
 
-**Test:** `restart_on_full_disks_denies_no_certified_package`.
+Recovery then stopped rewriting a batch that the device has. It syncs the section, drops the batch from the page cache, and compares it with a direct read. Only records that differ are written, and those were never acknowledged. Marking torn shards and trimming the section follow the indexing, and only appends wait for them.
 
-**Cost:** such a validator counts as down for final answers until its disk accepts writes.
+**Tests:** the simulation's `restart_on_full_disks_denies_no_certified_package`, and the store's `a_store_on_a_full_disk_opens_serves_and_expires`.
 
-**What remains:** the last batch is unreadable until then, so the script still fails at its `fetch`, which is refused. Its other answers are right.
+**Cost:** a validator whose syncs fail hides its last batch, and counts as down for final answers, until one succeeds. Nothing else shows that the batch has left the device's cache.

@@ -79,6 +79,15 @@ impl NetworkStatus {
         self.validators.iter().flatten().count()
     }
 
+    /// Returns the number of validators that answered, are not syncing, and can write to their disks.
+    pub fn count_assuring(&self) -> usize {
+        let can_assure = |status: &&ValidatorStatus| {
+            status.node.first_signable_anchor.is_some()
+                && !status.custody.is_some_and(|custody| custody.is_disk_failing)
+        };
+        self.validators.iter().flatten().filter(can_assure).count()
+    }
+
     /// Returns whether `validator` would sign a package that is anchored at `self.slot`.
     pub fn is_signing(&self, validator: ValIndex) -> bool {
         let status =

@@ -69,6 +69,9 @@ pub struct Status {
     pub validator_index: Option<ValIndex>,
     /// Whether it signs nothing until its clock and history are checked.
     pub is_syncing: bool,
+    /// Whether it compares its closed slots with peers after an upgrade or a restore. Until then, it
+    /// calls no package unknown.
+    pub is_checking_history: bool,
     /// Whether it sheds load, because it is short of CPU time or its disk has stalled.
     pub is_overloaded: bool,
     /// How much longer a ready task waits than on a healthy node.
@@ -309,6 +312,7 @@ impl Node {
             slot: chain.get_current_slot(),
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
+            is_checking_history: custody.is_checking_history(),
             is_overloaded: !self.load.has_capacity(1),
             queueing_delay: self.load.get_queueing_delay(),
             core_queues: self.server.guarantor.list_core_queues(),

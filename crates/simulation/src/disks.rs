@@ -27,6 +27,16 @@ fn has_other_header(disk: &MemoryFileSystem, path: &Path) -> bool {
     })
 }
 
+/// Returns whether `path` has the only readable copy of the closure, without which a node does not start.
+fn is_last_closure(disk: &MemoryFileSystem, path: &Path) -> bool {
+    let paths = ["/data/state/closed-slots", "/data/state/checkpoint"].map(Path::new);
+    let is_readable = |other: &Path| {
+        let file = disk.open(other, false)?;
+        file.read_at(&mut vec![0; file.get_len()? as usize], 0)
+    };
+    paths.contains(&path) && !paths.iter().any(|&other| other != path && is_readable(other).is_ok())
+}
+
 impl Cluster {
     /// Kills host `index`, drops or tears its unsynced writes, and checks its assurances.
     pub fn cut_power(&mut self, index: HostIndex) {
@@ -85,7 +95,7 @@ impl Cluster {
                 (path, self.rng.random_range(0..len))
             }
         };
-        if offset < BLOCK_LEN && !has_other_header(&disk, &path) {
+        if offset < BLOCK_LEN && !has_other_header(&disk, &path) || is_last_closure(&disk, &path) {
             return PathBuf::new();
         }
         tracing::info!(index, ?path, offset, "making a block unreadable");

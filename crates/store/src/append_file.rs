@@ -20,7 +20,7 @@ const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN;
 /// is far cheaper than fresh memory on a virtual machine (`journal/fresh-memory.md`).
 const CACHED_TAIL_LEN: u64 = 64 << 20;
 /// The largest folio. The kernel evicts only folios that lie inside the range.
-const EVICTION_ALIGNMENT: u64 = 2 << 20;
+pub const EVICTION_ALIGNMENT: u64 = 2 << 20;
 
 /// A larger `direct_buffer` is freed after its append.
 const MAX_KEPT_BUFFER_LEN: usize = 32 << 20;
@@ -28,8 +28,10 @@ const MAX_KEPT_BUFFER_LEN: usize = 32 << 20;
 /// A file that grows by durable appends.
 pub struct AppendFile {
     file: NamedFile,
-    /// The end of the acknowledged data.
+    /// The end of the acknowledged data and its padding.
     len: u64,
+    /// Every append starts at a multiple of this.
+    alignment: u64,
     /// The end of the zeros after `len`.
     prefilled_len: u64,
     /// The end of a failed append that may have left bytes after `len`.
@@ -41,7 +43,14 @@ pub struct AppendFile {
 impl AppendFile {
     /// Continues `file`, whose whole content is `len` durable bytes.
     pub fn new(file: NamedFile, len: u64) -> Self {
-        Self { file, len, prefilled_len: len, failed_end: None, direct_buffer: Vec::new() }
+        let (alignment, direct_buffer) = (1, Vec::new());
+        Self { file, len, alignment, prefilled_len: len, failed_end: None, direct_buffer }
+    }
+
+    /// Starts the empty `file`. No write will touch a block with acknowledged data, which a power
+    /// loss during that write could destroy. Readers skip the padding as they skip damage.
+    pub fn new_aligned(file: NamedFile) -> Self {
+        Self { alignment: DIRECT_ALIGNMENT as u64, ..Self::new(file, 0) }
     }
 
     /// As [`Self::new`], for a file that continues with durable zeros up to `prefilled_len`.
@@ -73,29 +82,22 @@ impl AppendFile {
             // Growing with the file keeps short logs and sections small.
             data.resize(data.len() + prefill_len.min(end as usize + (16 << 10)), 0);
         }
+        data.resize(data.len().next_multiple_of(self.alignment as usize), 0);
         let write = self.file.write(&data, self.len);
         self.sync_append(write, end, self.len + data.len() as u64)
     }
 
-    /// As [`Self::append`], but bypasses the page cache.
-    ///
-    /// The write covers whole aligned blocks: it repeats the acknowledged start of the first one,
-    /// as a write-back of that page would, and pads the last one with zeros.
+    /// As [`Self::append`], but bypasses the page cache. It requires [`Self::new_aligned`].
     pub fn append_direct(
         &mut self,
         max_len: usize,
         encode: impl FnOnce(&mut Vec<u8>, u64),
     ) -> Result<(), Error> {
         self.trim_after_failure()?;
-        // A copy from memory would hide damage to these bytes from readers, even if the sync fails.
-        let mut tail = self.read_or_skip_tail();
-        let offset = self.len - tail.len() as u64;
-
-        let buffer = &mut self.direct_buffer;
-        reset_aligned(buffer, max_len + 2 * DIRECT_ALIGNMENT);
+        let (offset, buffer) = (self.len, &mut self.direct_buffer);
+        reset_aligned(buffer, max_len + DIRECT_ALIGNMENT);
         let start = buffer.len();
-        buffer.append(&mut tail);
-        encode(buffer, self.len);
+        encode(buffer, offset);
         let data_len = buffer.len() - start;
         let padded_len = data_len.next_multiple_of(DIRECT_ALIGNMENT);
         buffer.resize(start + padded_len, 0);
@@ -107,37 +109,26 @@ impl AppendFile {
         self.sync_append(write, offset + data_len as u64, offset + padded_len as u64)
     }
 
-    /// Returns the acknowledged start of the last block. If that block is unreadable, a partial
-    /// write or truncation of it would fail too, so `len` moves to the next one. Readers skip the
-    /// gap as they skip damage.
+    /// If the last block is unreadable, a partial write or truncation of it would fail too, so `len`
+    /// moves to the next one. Readers skip the gap as they skip damage.
     ///
-    /// The block may also have the head of a failed append's record, and may become readable again.
-    /// A scan then jumps to the end of that record, so no later data may precede `failed_end`.
-    fn read_or_skip_tail(&mut self) -> Vec<u8> {
+    /// The block may also have the start of a failed append's frame, and may become readable again.
+    /// A reader then jumps to the end of that frame, so no later data may precede `failed_end`.
+    fn skip_unreadable_tail(&mut self) {
         let tail_len = get_misalignment(self.len);
-        let Ok(tail) = self.file.read_direct(self.len - tail_len as u64, tail_len) else {
+        if tail_len > 0 && self.file.read_direct(self.len - tail_len as u64, tail_len).is_err() {
             let end = self.len.max(self.failed_end.unwrap_or(0));
             self.len = end.next_multiple_of(DIRECT_ALIGNMENT as u64);
-            return Vec::new();
-        };
-        let mut tail = tail.to_vec();
-        // The read is short if the file was truncated from outside, which must not shift new data.
-        tail.resize(tail_len, 0);
-        tail
+        }
     }
 
-    /// Tests whether an append of `len` bytes succeeds, and removes it again.
+    /// Tests whether a direct append of `len` bytes succeeds, and removes it again.
     pub fn probe_append(&mut self, len: usize) -> Result<(), Error> {
-        let mut start = self.len;
-        let result = self.append_direct(len, |data, offset| {
-            start = offset;
-            // A file system that compresses stores zeros as a hole, which needs no space.
-            data.resize(data.len() + len, 0xff);
-        });
-        result.and_then(|()| {
-            (self.len, self.failed_end) = (start, Some(start));
-            self.trim()
-        })
+        let start = self.len;
+        // A file system that compresses stores zeros as a hole, which needs no space.
+        self.append_direct(len, |data, _| data.resize(data.len() + len, 0xff))?;
+        (self.len, self.failed_end) = (start, Some(start));
+        self.trim()
     }
 
     /// Acknowledges the data up to `end`, if `write`, which ends at `padded_end`, becomes durable.
@@ -155,7 +146,7 @@ impl AppendFile {
             return Err(error);
         }
         self.prefilled_len = self.prefilled_len.max(padded_end);
-        self.len = end;
+        self.len = end.next_multiple_of(self.alignment);
         Ok(())
     }
 
@@ -165,7 +156,7 @@ impl AppendFile {
 
     /// Durably removes everything after the acknowledged data.
     pub fn trim(&mut self) -> Result<(), Error> {
-        self.read_or_skip_tail();
+        self.skip_unreadable_tail();
         self.prefilled_len = self.len;
         self.file.set_len(self.len)?;
         self.file.sync()?;

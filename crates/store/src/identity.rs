@@ -5,8 +5,9 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::directory::{Directory, IDENTITY_FILE, NamedFile, SECTIONS, allow_absent};
+use crate::directory::{Directory, IDENTITY_FILE, NamedFile, allow_absent};
 use crate::frame::{Salt, compute_checksum};
+use crate::sections::{get_section_name, list_sections};
 use crate::{Error, Hash};
 
 const MAGIC: &[u8; 16] = b"coreguard-store\n";
@@ -67,14 +68,15 @@ impl Header {
         if let Some(header) = identity_file.as_ref().map(Self::read).transpose()?.flatten() {
             return Ok(Some(header));
         }
-        let section_names = directory.list(SECTIONS)?;
-        for name in &section_names {
-            let file = directory.open(&format!("{SECTIONS}/{name}"))?;
+        let sections = list_sections(directory)?;
+        // An older section may come from an earlier directory, whose salt no other file has.
+        for &section in sections.iter().rev() {
+            let file = directory.open(&get_section_name(section))?;
             if let Some(header) = Self::read(&file)? {
                 return Ok(Some(header));
             }
         }
-        if identity_file.is_some() || !section_names.is_empty() {
+        if identity_file.is_some() || !sections.is_empty() {
             return Err(Error::DamagedFile { path: directory.get_path(IDENTITY_FILE) });
         }
         Ok(None)

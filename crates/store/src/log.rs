@@ -58,6 +58,31 @@ impl Log {
         Ok(Self::decode_items(salt, &directory.read_file(name)?.unwrap_or_default()))
     }
 
+    /// As [`Self::read`], and also returns whether a read error may have hidden items.
+    pub(crate) fn load(
+        directory: &Directory,
+        salt: Salt,
+        name: &str,
+    ) -> Result<(Vec<Bytes>, bool), Error> {
+        let Some(file) = allow_absent(directory.open(name))? else {
+            return Ok((Vec::new(), false));
+        };
+        match file.read(0, file.get_len()? as usize) {
+            Ok(data) => Ok((Self::decode_items(salt, &data), false)),
+            Err(_) => Ok((Self::read(directory, salt, name)?, true)),
+        }
+    }
+
+    /// Continues the file `name` after its end. A rewrite would destroy the items that a read error
+    /// hides, which may be readable at the next start.
+    pub(crate) fn resume(directory: &Directory, salt: Salt, name: &str) -> Result<Self, Error> {
+        let file = directory.open(name)?;
+        let len = file.get_len()?;
+        let mut file = AppendFile::new(file, len);
+        file.trim()?;
+        Ok(Self { file: Arc::new(Mutex::new(file)), salt })
+    }
+
     /// Returns the intact items of a file's `data`.
     pub(crate) fn decode_items(salt: Salt, data: &Bytes) -> Vec<Bytes> {
         let (mut items, mut offset) = (Vec::new(), 0);
@@ -117,8 +142,9 @@ impl Logs {
             return Err(Error::LogInUse { name: name.to_owned() });
         }
         // Rewriting drops a torn tail, and makes durable what only the page cache held.
-        let items = Log::read(&self.directory, self.salt, &file_name)?;
+        let (items, is_partly_read) = Log::load(&self.directory, self.salt, &file_name)?;
         let log = match is_reserved {
+            _ if is_partly_read => Log::resume(&self.directory, self.salt, &file_name)?,
             true => self.create_reserved(&file_name, &items)?,
             false => Log::create(&self.directory, self.salt, &file_name, &items)?,
         };

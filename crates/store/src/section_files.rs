@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use bytes::{Buf, BufMut};
 
 use crate::aligned::DIRECT_ALIGNMENT;
-use crate::directory::{Directory, NamedFile, SECTIONS, allow_absent};
+use crate::directory::{Directory, NamedFile, allow_absent};
 use crate::frame::Salt;
 use crate::identity::Header;
 use crate::record::CHECKSUM_LEN;
-use crate::sections::get_section_name;
+use crate::sections::{get_section_name, list_sections};
 use crate::{Error, Log};
 
 /// A log of the sections that were indexed with another salt than the directory's.
@@ -26,9 +26,9 @@ pub struct SectionFile {
 }
 
 impl SectionFile {
-    /// Returns whether a record can end at `offset`. Its last checksum may end with zeros.
-    pub fn reaches_offset(&self, offset: u64) -> bool {
-        offset < self.content_len + CHECKSUM_LEN as u64
+    /// Returns the last offset at which a record can end. Its last checksum may end with zeros.
+    pub fn get_max_end(&self) -> u64 {
+        self.content_len + CHECKSUM_LEN as u64 - 1
     }
 }
 
@@ -41,8 +41,7 @@ pub fn examine_sections(directory: &Directory, header: Header) -> Result<Section
         .filter_map(|mut item| Some((item.try_get_u32().ok()?, Salt(item.try_get_u64().ok()?))))
         .collect();
     let mut files = SectionFiles::new();
-    for name in directory.list(SECTIONS)? {
-        let Ok(number) = u32::from_str_radix(&name, 16) else { continue };
+    for number in list_sections(directory)? {
         let Some(file) = allow_absent(directory.open(&get_section_name(number)))? else { continue };
         let salt = header.read_section_salt(&file).map_err(|cause| Error::ForeignSection {
             path: file.path.clone(),

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
+use crate::aligned::{DIRECT_ALIGNMENT, get_misalignment};
 use crate::directory::{Directory, NamedFile, SECTIONS};
 use crate::frame::Salt;
 use crate::identity::{HEADER_LEN, Header};
-use crate::section_files::{SectionFiles, examine_sections};
+use crate::section_files::{SectionFile, SectionFiles, examine_sections};
 use crate::{Error, Position, StoredRecord};
 
 const MAX_OPEN_FILES: usize = 32;
@@ -42,15 +43,11 @@ impl Location {
 pub struct SectionTotals {
     pub max_anchor_slot: u32,
     pub record_count: u32,
+    /// Includes the padding and the damage before each record.
     pub byte_count: u32,
 }
 
 impl SectionTotals {
-    pub fn from_record(record: &StoredRecord) -> Self {
-        let byte_count = record.get_encoded_len() as u32;
-        Self { max_anchor_slot: record.entry.anchor_slot, record_count: 1, byte_count }
-    }
-
     pub fn add(&mut self, other: Self) {
         self.max_anchor_slot = self.max_anchor_slot.max(other.max_anchor_slot);
         self.record_count = self.record_count.saturating_add(other.record_count);
@@ -81,6 +78,12 @@ pub fn get_section_name(section: u32) -> String {
     format!("{SECTIONS}/{section:08x}")
 }
 
+/// Returns the ascending numbers of the section files. Other names, such as `lost+found`, are ignored.
+pub fn list_sections(directory: &Directory) -> Result<Vec<u32>, Error> {
+    let names = directory.list(SECTIONS)?.into_iter();
+    Ok(names.filter_map(|name| u32::from_str_radix(&name, 16).ok()).collect())
+}
+
 impl Sections {
     /// Lists the sections. Their totals start at zero.
     pub fn open(directory: Directory, header: Header) -> Result<Self, Error> {
@@ -104,7 +107,17 @@ impl Sections {
 
     /// Returns false if `section` was too short at start-up for a record that ends at `offset`.
     pub fn reaches_offset(&self, section: u32, offset: u64) -> bool {
-        self.initial_files.get(&section).is_none_or(|file| file.reaches_offset(offset))
+        self.initial_files.get(&section).is_none_or(|file| offset <= file.get_max_end())
+    }
+
+    /// Returns the totals of `record`, whose predecessor in the index ends at `previous_end`.
+    pub fn measure_record(&self, record: &StoredRecord, previous_end: Location) -> SectionTotals {
+        let section = record.location.get_section();
+        let start = previous_end.max(Location::new(section, HEADER_LEN as u64)).get_offset();
+        // A run that counted the missing end of a torn record would be rebuilt at every start.
+        let max_end = self.initial_files.get(&section).map_or(u64::MAX, SectionFile::get_max_end);
+        let byte_count = record.get_blocks_range().end.min(max_end).saturating_sub(start) as u32;
+        SectionTotals { max_anchor_slot: record.entry.anchor_slot, record_count: 1, byte_count }
     }
 
     /// Returns whether `section` had anything but readable zeros from `offset` on at start-up.
@@ -209,13 +222,16 @@ fn find_next_marker(
     salt: Salt,
     mut offset: u64,
 ) -> Result<u64, Error> {
+    // After the padding of a batch, the marker starts the next block.
+    let mut len = DIRECT_ALIGNMENT - get_misalignment(offset) + size_of::<Salt>();
     loop {
-        let data = read(offset, MARKER_SEARCH_LEN)?;
+        let data = read(offset, len)?;
         match salt.find_marker(&data) {
             Some(index) => return Ok(offset + index as u64),
-            None if data.len() < MARKER_SEARCH_LEN => return Ok(u64::MAX),
+            None if data.len() < len => return Ok(u64::MAX),
             // The reads overlap, because a marker may straddle them.
-            None => offset += (MARKER_SEARCH_LEN - size_of::<Salt>()) as u64,
+            None => offset += (len - size_of::<Salt>()) as u64,
         }
+        len = MARKER_SEARCH_LEN;
     }
 }

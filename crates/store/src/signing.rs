@@ -4,6 +4,7 @@
 //! lone slot, which records that the history before it was pruned.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -24,6 +25,9 @@ pub struct SigningLog {
     /// which makes the loaded history durable.
     writer: Mutex<Option<Writer>>,
     history: RwLock<History>,
+    /// Whether a read error at the start may have hidden items. They stay in the file until it is
+    /// due for compaction.
+    has_unread_items: AtomicBool,
 }
 
 struct Writer {
@@ -74,10 +78,10 @@ impl History {
 impl SigningLog {
     pub(crate) fn open(directory: Directory, salt: Salt) -> Result<Self, Error> {
         let mut history = History::default();
-        for item in Log::read(&directory, salt, SIGNING_FILE)? {
-            history.apply_item(&item);
-        }
-        Ok(Self { directory, salt, writer: Mutex::default(), history: RwLock::new(history) })
+        let (items, is_partly_read) = Log::load(&directory, salt, SIGNING_FILE)?;
+        items.iter().for_each(|item| history.apply_item(item));
+        let (writer, history) = (Mutex::default(), RwLock::new(history));
+        Ok(Self { directory, salt, writer, history, has_unread_items: is_partly_read.into() })
     }
 
     /// Atomically checks and durably records that `report_hash` is signed for `package_hash`.
@@ -143,6 +147,11 @@ impl SigningLog {
         let max_item_count = self.history.read().reports.len() + MAX_OBSOLETE_ITEMS;
         let prepared = match writer.take().filter(|writer| writer.item_count <= max_item_count) {
             Some(writer) => writer,
+            None if self.has_unread_items.load(Ordering::Relaxed) => {
+                let log = Log::resume(&self.directory, self.salt, SIGNING_FILE)?;
+                self.has_unread_items.store(false, Ordering::Relaxed);
+                Writer { log, item_count: self.history.read().reports.len() }
+            }
             None => {
                 let items = self.history.read().encode_items();
                 let log = Log::create(&self.directory, self.salt, SIGNING_FILE, &items)?;

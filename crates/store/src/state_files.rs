@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::aligned::DIRECT_ALIGNMENT;
 use crate::directory::{Directory, STATE, join_name};
-use crate::frame::Salt;
+use crate::frame::{self, Salt};
 use crate::log::Logs;
 use crate::{Error, Log};
 
@@ -33,11 +34,16 @@ impl StateFiles {
         Self { directory, salt, appended_files: Mutex::default(), logs }
     }
 
-    /// Returns the value last written under `name`, or [`Error::DamagedFile`].
+    /// Returns the value last written under `name`. A file without an intact value gives
+    /// [`Error::DamagedFile`], or [`Error::Io`] if a read error may hide one.
     pub fn read_state(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let (directory, name) = (&self.directory, join_name(STATE, name)?);
         let Some(data) = directory.read_file(&name)? else { return Ok(None) };
-        let value = Log::decode_items(self.salt, &data).pop();
+        let mut value = Log::decode_items(self.salt, &data).pop();
+        if value.is_none() {
+            let data = directory.open(&name)?.read(0, data.len())?;
+            value = Log::decode_items(self.salt, &data).pop();
+        }
         value.map(Some).ok_or_else(|| Error::DamagedFile { path: directory.get_path(&name) })
     }
 
@@ -50,17 +56,34 @@ impl StateFiles {
 
     /// As [`Self::write_state`], for a small value that changes often. It usually costs one sync, and
     /// neither creates nor frees a file. Damage may make [`Self::read_state`] return an earlier value.
+    /// It succeeds on a full disk that overwrites in place, if `name` has a value.
     pub fn append_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
         let mut appended_files = self.appended_files.lock();
         let entry = match appended_files.remove(name) {
             Some((log, value_count)) if value_count < MAX_APPENDED_VALUE_COUNT => {
-                log.append(&[value])?;
-                (log, value_count + 1)
+                log.append(&[value]).map(|()| (log, value_count + 1))
             }
-            _ => (self.replace_state(name, value)?, 1),
+            _ => self.replace_state(name, value).map(|log| (log, 1)),
         };
-        appended_files.insert(name.to_owned(), entry);
+        match entry {
+            Ok(entry) => _ = appended_files.insert(name.to_owned(), entry),
+            // The next call replaces the file, so no append lands before the overwritten end.
+            Err(error) => self.overwrite_state(name, value).map_err(|_| error)?,
+        }
         Ok(())
+    }
+
+    /// Writes `value` at the end of the last block of the existing file, which needs no free block.
+    fn overwrite_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+        let file = self.directory.open(&join_name(STATE, name)?)?;
+        let end = file.get_len()?.next_multiple_of(DIRECT_ALIGNMENT as u64);
+        let offset = end.saturating_sub((frame::HEADER_LEN + value.len()) as u64);
+        let mut data = Vec::new();
+        self.salt.encode_frame(&mut data, offset, |body| body.extend_from_slice(value));
+        file.write(&data, offset)?;
+        file.sync()?;
+        // A failed replacement may have left the file's name unsynced.
+        self.directory.sync(STATE)
     }
 
     fn replace_state(&self, name: &str, value: &[u8]) -> Result<Log, Error> {

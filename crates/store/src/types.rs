@@ -1,6 +1,7 @@
 //! The plain data types of the public API.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -25,7 +26,7 @@ pub struct StoreConfig {
     pub retention_slots: u32,
 }
 
-/// Size thresholds. Tests lower them to reach flushes and merges with few records.
+/// Thresholds. Tests lower them to reach flushes and merges with few records.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// The mean number of records that are indexed in memory before a flush.
@@ -36,6 +37,8 @@ pub struct Tuning {
     pub section_bytes: u32,
     /// The length from which a record is written and scrubbed without the page cache.
     pub direct_record_bytes: usize,
+    /// The disk counts as failing while one write or sync has taken this long.
+    pub max_write_duration: Duration,
 }
 
 impl Default for Tuning {
@@ -45,6 +48,7 @@ impl Default for Tuning {
             max_run_records: 24 << 20,
             section_bytes: 2 << 30,
             direct_record_bytes: 32 << 10,
+            max_write_duration: Duration::from_secs(10),
         }
     }
 }
@@ -160,6 +164,6 @@ pub struct Stats {
     /// Commits, writes, syncs and file creations that failed since the store was opened.
     pub failed_write_count: u64,
     /// Whether one has failed, and [`Store::maintain`](crate::Store::maintain) has not been able to
-    /// commit a probe since.
+    /// commit a probe since. It is also true while a write or sync is stalled.
     pub is_failing: bool,
 }

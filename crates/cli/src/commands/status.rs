@@ -65,8 +65,9 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("epoch", parameters.get_epoch_index(status.slot))
                 .with("validator_count", parameters.validator_count)
                 .with("live_count", status.count_live())
+                .with("assuring_count", status.count_assuring())
                 .with("quorum", parameters.quorum())
-                .with("has_quorum", status.count_live() >= parameters.quorum())
+                .with("has_quorum", status.count_assuring() >= parameters.quorum())
                 .with(
                     "unreachable_validators",
                     select_validators(&status, |status| status.is_none()),

@@ -16,12 +16,12 @@ use coreguard_protocol::{
 use coreguard_runtime::{TokioClock, enable_inline_execution};
 use coreguard_store::{Identity, Key, OsFileSystem, SigningError, Store, StoreConfig};
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::Workspace;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
-const RELEASES: [&str; 2] = ["e1ce96c", "6912f48"];
+const RELEASES: [&str; 3] = ["e1ce96c", "6912f48", "5c6e8ca"];
 /// Host 6 replaced host 5.
 const HOSTS: [u16; 6] = [0, 1, 2, 3, 4, 6];
 const PACKAGES: [&str; 5] = ["small", "segments", "imports", "new-roster", "new-authority"];
@@ -252,5 +252,48 @@ async fn history_is_followed_and_repaired_onto_an_empty_disk() {
         assert_eq!(report_hashes, receipts.map(|receipt| receipt.guarantee().report_hash()).into());
         client.wait_for_slot(client.get_current_slot() + 20).await;
         assert!(nodes[0].get_status().custody.is_complete_before(RESTART_SLOT));
+    }
+}
+
+/// Validator 0 has its state files, and the sections of an earlier moment, as after the restore of a
+/// copy that was taken while it ran. It has closed slots whose packages it lacks.
+#[tokio::test(start_paused = true)]
+async fn directory_that_lost_its_last_section_is_complete_only_once_repaired() {
+    for fixture in RELEASES.into_iter().map(Fixture::extract) {
+        let section = fixture.workspace.get_path("validator-0/data/sections/00000002");
+        std::fs::remove_file(section).unwrap();
+        let mut nodes = Vec::new();
+        for host in HOSTS {
+            nodes.push(fixture.start_node(host).await);
+        }
+        let receipt = fixture.verify_receipt("new-roster");
+        let anchor_end = receipt.guarantee().anchor_slot() + 1;
+        let completion = async {
+            while !nodes[0].get_status().custody.is_complete_before(anchor_end) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(30), completion).await.unwrap();
+        nodes.remove(0).shutdown().await;
+        let store = fixture.open_store(0);
+        let records = store.find(Key::Report(receipt.guarantee().report_hash().0)).unwrap();
+        store.read_shard(records.first().expect(fixture.release)).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_validator_becomes_complete_without_a_repair() {
+    for fixture in RELEASES.into_iter().map(Fixture::extract) {
+        let mut nodes = Vec::new();
+        for host in HOSTS {
+            nodes.push(fixture.start_node(host).await);
+        }
+        let count_records = |node: &Node| node.get_status().store.record_count;
+        let record_counts = Vec::from_iter(nodes.iter().map(count_records));
+        fixture.create_client().wait_for_slot(RESTART_SLOT + 40).await;
+        assert!(
+            nodes.iter().all(|node| node.get_status().custody.is_complete_before(RESTART_SLOT))
+        );
+        assert_eq!(Vec::from_iter(nodes.iter().map(count_records)), record_counts);
     }
 }

@@ -4,10 +4,10 @@
 //! checkpoint of the store, and a start that finds entries missing reopens all slots. Slots that were
 //! closed without a checkpoint are swept before they count as synced.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_protocol::{Slot, codec, messages::ListPosition};
+use coreguard_protocol::{Slot, Statement, codec, messages::ListPosition};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::{Error, Store};
 use tokio::time::{Instant, sleep};
@@ -20,6 +20,8 @@ use super::{
 use crate::request::RequestError;
 
 const CHECKPOINT_STATE: &str = "checkpoint";
+/// Each slot is checked once, so the sample must not miss a report that half of the validators hold.
+const CHECK_SAMPLE_SIZE: usize = 32;
 
 type Positions = BTreeSet<ListPosition>;
 /// The content of [`CLOSURE_STATE`], `unswept_start`, and the store's checkpoint.
@@ -28,7 +30,16 @@ type Checkpoint = ((Slot, Positions, Positions), Option<Slot>, Bytes);
 impl Closure {
     /// Returns the saved closure, as far as the entries of `store` support it.
     pub fn recover(store: &Store) -> Result<Self, Error> {
-        let (files, closure) = (store.files(), Self::load(store.files()));
+        let files = store.files();
+        if let (Err(error @ Error::Io { .. }), Ok(None) | Err(_))
+        | (Ok(None) | Err(_), Err(error @ Error::Io { .. })) =
+            (files.read_state(CLOSURE_STATE), files.read_state(CHECKPOINT_STATE))
+        {
+            // A start would state the withdrawn reports as held, and then overwrite both copies.
+            tracing::error!("the closed slots are unreadable; if the error stays, delete the file");
+            return Err(error);
+        }
+        let closure = Self::load(files);
         let Some(((closed_end, unsure, withdrawn), unswept_start, checkpoint)) =
             load_state::<Checkpoint>(files, CHECKPOINT_STATE)
         else {
@@ -79,18 +90,55 @@ impl Synchronizer {
         while let Some(start) = self.custody.seals.get_closure().unswept_start
             && Instant::now() < deadline
         {
-            let end = self.sweep_step(start).await?;
+            let anchors = self.get_sweep_step(start);
+            let end = self.check_slots(anchors.clone()).await?;
             let (seals, _round) =
                 (self.custody.seals.clone(), self.transfers.round_lock.lock().await);
             let closure = Closure::clone(&seals.get_closure()).require_sweep(end);
             run_blocking(Pool::Short, move || seals.publish(closure)).await?;
             self.publish_progress().await;
+            self.custody.progress.set_check_blocked(end < anchors.end);
+            if end < anchors.end {
+                break;
+            }
         }
         Ok(())
+    }
+
+    /// Restores the reports that `anchors` have lost, and returns the first of those slots that may
+    /// still lack one, or their end.
+    async fn check_slots(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        if anchors.is_empty() || !self.find_difference(anchors.clone(), CHECK_SAMPLE_SIZE).await? {
+            return Ok(anchors.end);
+        }
+        self.run_round(anchors.clone()).await?;
+        let (own, tally) =
+            self.read_seals(anchors.clone(), usize::MAX, usize::MAX, |_, _| false).await?;
+        let (parameters, closure) = (self.chain.parameters(), self.custody.seals.get_closure());
+        let may_lack_report = |&slot: &Slot| {
+            let votes = tally.count_votes(slot);
+            let silent_count = usize::from(parameters.validator_count) - votes.unlisted.count_all();
+            // Two thirds must hold a report to reverse its exclusion, and the silent ones may.
+            let is_restorable = |held_count| held_count + silent_count >= parameters.two_thirds();
+            votes.unlisted.count_all() < parameters.two_thirds()
+                || own.list_absent(slot, votes).into_iter().any(
+                    |(position, votes, has_excluded)| {
+                        has_excluded
+                            && !closure.withdrawn.contains(&position)
+                            && is_restorable(votes.get_count(Statement::Held))
+                    },
+                )
+        };
+        Ok(tally.anchor_slots().find(may_lack_report).unwrap_or(tally.anchor_slots().end))
     }
 }
 
 impl Custody {
+    /// Returns whether the sweep of the slots that no checkpoint covers is in progress.
+    pub fn is_checking_history(&self) -> bool {
+        self.seals.get_closure().unswept_start.is_some() && !self.progress.is_check_blocked()
+    }
+
     /// Returns, which stops the node, once the data directory is not the one that was opened. The
     /// next start examines what is there instead.
     pub(super) async fn watch_directory(self: Arc<Self>) {

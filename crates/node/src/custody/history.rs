@@ -5,6 +5,7 @@
 //! any. Then the *sweep* takes one step through the closed slots, and finds what a disk has lost.
 
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -127,7 +128,11 @@ impl Synchronizer {
     /// Sweeps closed slots from `cursor` on, and returns the next cursor, which survives a restart.
     async fn sweep(&self, cursor: Slot) -> Result<Slot, RequestError> {
         let closed_end = self.custody.seals.get_closure().closed_end;
-        let end = self.sweep_step(cursor).await?;
+        let anchors = self.get_sweep_step(cursor);
+        let end = anchors.end;
+        if !anchors.is_empty() && self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
+            self.run_round(anchors).await?;
+        }
         let next_cursor = if end < closed_end { end } else { 0 };
         if next_cursor != cursor {
             let files = self.custody.catalog.store.files().clone();
@@ -138,19 +143,14 @@ impl Synchronizer {
         Ok(next_cursor)
     }
 
-    /// Compares one step of closed slots from `cursor` on with peers, and returns its end.
-    pub(super) async fn sweep_step(&self, cursor: Slot) -> Result<Slot, RequestError> {
+    /// Returns the closed slots from `cursor` on that one step compares with peers.
+    pub(super) fn get_sweep_step(&self, cursor: Slot) -> Range<Slot> {
         let closed_end = self.custody.seals.get_closure().closed_end;
         let start = cursor.max(self.chain.get_expired_anchor_end());
         let step_slots =
             CORE_SLOTS_PER_SWEEP_STEP / Slot::from(self.chain.parameters().core_count());
         let step = start..closed_end.min(start.saturating_add(step_slots));
-        let anchors = SealScope::new(self.chain.parameters(), step, [].into()).anchor_slots;
-        let end = anchors.end;
-        if !anchors.is_empty() && self.find_difference(anchors.clone(), SWEEP_SAMPLE_SIZE).await? {
-            self.run_round(anchors).await?;
-        }
-        Ok(end.max(start))
+        start..SealScope::new(self.chain.parameters(), step, [].into()).anchor_slots.end.max(start)
     }
 
     /// Repeats `attempt` with backoff until it succeeds.

@@ -35,6 +35,8 @@ struct Progress {
     settled_end: Slot,
     /// Whether a client has waited for a later slot since `settled_end` was last set.
     is_closing_requested: bool,
+    /// Whether the sweep of the slots that no checkpoint covers waits for a silent validator.
+    is_check_blocked: bool,
     /// The newest anchor slots that were compared with peers without a gap.
     recent: Option<Range<Slot>>,
 }
@@ -132,6 +134,14 @@ impl SyncProgress {
 
     pub(super) fn get_settled_end(&self) -> Slot {
         self.progress.borrow().settled_end
+    }
+
+    pub(super) fn is_check_blocked(&self) -> bool {
+        self.progress.borrow().is_check_blocked
+    }
+
+    pub(super) fn set_check_blocked(&self, is_blocked: bool) {
+        self.progress.send_modify(|progress| progress.is_check_blocked = is_blocked);
     }
 
     pub(super) fn set_caught_up(&self) {

@@ -17,6 +17,10 @@ pub enum NotReady {
     NoQuorum { actual: usize, quorum: usize },
     #[error("the validator has just started, and signs packages from slot {0} on")]
     Starting(Slot),
+    #[error(
+        "the validator is comparing its stored history with peers after an upgrade or a restore"
+    )]
+    CheckingHistory,
     #[error("writes to the data directory fail; check the disk and its free space")]
     DiskFailing,
     #[error("overloaded: the validator is short of CPU time, or its disk has stalled")]
@@ -41,6 +45,8 @@ impl Backend {
             Err(NotReady::NoQuorum { actual, quorum })
         } else if first_anchor > status.slot {
             Err(NotReady::Starting(first_anchor))
+        } else if status.is_checking_history {
+            Err(NotReady::CheckingHistory)
         } else if status.is_overloaded {
             Err(NotReady::Overloaded)
         } else {

@@ -59,20 +59,28 @@ fn certified_packages_are_listed_after_old_disks_return_one_at_a_time() {
 
 #[test]
 fn restart_on_full_disks_denies_no_certified_package() {
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        certify_small(cluster, 0).await;
-        cluster.wait_slots(30).await;
-        let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
-        cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
-        cluster.restart(cluster.list_hosts()).await;
-        cluster.wait_slots(8).await;
-        let client = cluster.create_client();
-        let listed = client.list_guarantees(0, 0..20).await;
-        assert!(!listed.is_ok_and(|guarantees| guarantees.is_empty()));
-        cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
-        cluster.wait_slots(20).await;
-        assert_eq!(client.list_guarantees(0, 0..20).await.unwrap().len(), 1);
-    });
+    for kind in [FaultKind::NoSpace, FaultKind::SyncError] {
+        run_with(ClusterConfig::new(1, 6), async |cluster| {
+            let package = certify_small(cluster, 0).await;
+            cluster.wait_slots(30).await;
+            let fault = Fault { kind, after_operations: 0 };
+            cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
+            cluster.restart(cluster.list_hosts()).await;
+            cluster.wait_slots(8).await;
+            let client = cluster.create_client();
+            let listed = client.list_guarantees(0, 0..20).await;
+            assert!(!listed.is_ok_and(|guarantees| guarantees.is_empty()));
+            let status = client.fetch_network_status().await.unwrap();
+            assert_eq!((status.count_live(), status.count_assuring()), (6, 0));
+            // Without a sync, nothing shows that the last batch is durable.
+            if kind == FaultKind::NoSpace {
+                check_readable(cluster, &[package]).await;
+            }
+            cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
+            cluster.wait_slots(20).await;
+            assert_eq!(client.list_guarantees(0, 0..20).await.unwrap().len(), 1);
+        });
+    }
 }
 
 #[test]

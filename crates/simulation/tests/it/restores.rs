@@ -113,3 +113,53 @@ fn half_of_the_validators_lose_their_sections_together_and_exclude_nothing() {
         }
     });
 }
+
+/// Three holders cannot reverse an exclusion, but a fourth may be among the silent validators.
+#[test]
+fn sweep_does_not_pass_a_lost_report_while_a_holder_is_down() {
+    run_with(create_config(), async |cluster| {
+        let (packages, _) = create_history(cluster).await;
+        for host in 0..2 {
+            let disk = cluster.get_host(host).disk.snapshot();
+            for (path, _) in disk.list_files() {
+                if path.starts_with("/data/sections") || path.ends_with("checkpoint") {
+                    disk.remove(&path).unwrap();
+                }
+            }
+            cluster.replace_disk(host, disk);
+        }
+        cluster.kill([5]);
+        cluster.restart(0..2).await;
+        // Readiness waits for the sweep, but not for the validator that is down.
+        assert!(cluster.get_host(1).get_status().unwrap().is_checking_history);
+        cluster.wait_slots(30).await;
+        for host in 0..2 {
+            let status = cluster.get_host(host).get_status().unwrap();
+            assert!(status.custody.unsynced_slot_count > 0, "{:?}", status.custody);
+            assert!(!status.is_checking_history);
+        }
+        cluster.restart([5]).await;
+        cluster.wait_slots(30).await;
+        for host in 0..2 {
+            let custody = cluster.get_host(host).get_status().unwrap().custody;
+            assert!(custody.unsynced_slot_count == 0 && cluster.has_shards(host, &packages));
+        }
+    });
+}
+
+/// The next save would replace the only copies of its withdrawals.
+#[test]
+fn start_fails_while_read_errors_hide_both_copies_of_the_closure() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.wait_slots(30).await;
+        let disk = cluster.get_host(0).disk.snapshot();
+        disk.make_block_unreadable(Path::new("/data/state/closed-slots"), 0);
+        cluster.replace_disk(0, disk.snapshot());
+        cluster.restart([0]).await;
+
+        disk.make_block_unreadable(Path::new("/data/state/checkpoint"), 0);
+        cluster.replace_disk(0, disk);
+        let error = cluster.start_node(0).await.unwrap_err().to_string();
+        assert!(error.contains("/data/state/closed-slots"), "{error}");
+    });
+}

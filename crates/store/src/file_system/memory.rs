@@ -23,7 +23,7 @@ const BLOCK_LEN: usize = 4096;
 pub enum FaultKind {
     /// Creating a file fails, and a write fails after storing half of its bytes.
     NoSpace,
-    /// Only a write beyond the end of its file fails, as on a full disk that overwrites in place.
+    /// Only a write beyond the last block of its file fails, as on a full disk that overwrites in place.
     NoFreeBlocks,
     /// Syncs fail. As on Linux, the unwritten data stays readable and no later sync writes it.
     SyncError,
@@ -63,6 +63,8 @@ struct Inode {
     data: Vec<u8>,
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
+    /// The sectors whose write failed in a sync. Only the page cache has their `data`.
+    failed_sectors: BTreeSet<usize>,
     /// The lowest length that the file was set to since the last successful sync.
     truncated_len: Option<usize>,
     unreadable_blocks: BTreeSet<usize>,
@@ -105,10 +107,23 @@ impl MemoryFileSystem {
             let probability = [0.0, 0.5, 0.9, 1.0][disk.rng.random_range(0..4)];
             inode.write_back(|| disk.rng.random_bool(probability));
             inode.data = inode.durable.clone();
+            inode.failed_sectors.clear();
         }
         disk.locks.clear();
         disk.fault = None;
         disk.crash_count += 1;
+    }
+
+    /// As [`Self::crash`], on a device that destroys each 4 KiB block that it was writing.
+    pub fn crash_with_torn_blocks(&self) {
+        for inode in self.0.lock().files.values() {
+            let inode = &mut *inode.lock();
+            for sector in mem::take(&mut inode.dirty_sectors) {
+                let start = sector * SECTOR_LEN / BLOCK_LEN * BLOCK_LEN;
+                inode.durable.iter_mut().skip(start).take(BLOCK_LEN).for_each(|byte| *byte = 0xa5);
+            }
+        }
+        self.crash();
     }
 
     /// Injects `fault`, or clears the current one.
@@ -229,7 +244,9 @@ impl Inode {
         self.unreadable_blocks.retain(|block| !overwritten.contains(block));
         self.data.resize(end.max(self.data.len()), 0);
         self.data[offset..end].copy_from_slice(data);
-        self.dirty_sectors.extend(offset / SECTOR_LEN..end.div_ceil(SECTOR_LEN));
+        let sectors = offset / SECTOR_LEN..end.div_ceil(SECTOR_LEN);
+        self.failed_sectors.retain(|sector| !sectors.contains(sector));
+        self.dirty_sectors.extend(sectors);
     }
 
     /// Makes each pending change durable if `is_written` says so, and drops it otherwise.
@@ -341,7 +358,8 @@ impl File for MemoryFile {
         self.access(|disk, inode| {
             inode.check_boundary(offset as usize)?;
             inode.check_boundary(offset as usize + data.len())?;
-            let lacks_blocks = offset as usize + data.len() > inode.data.len()
+            let lacks_blocks = offset as usize + data.len()
+                > inode.data.len().next_multiple_of(BLOCK_LEN)
                 && disk.fault.is_some_and(|fault| fault.kind == FaultKind::NoFreeBlocks);
             let result = disk.begin_operation(if lacks_blocks {
                 FaultKind::NoFreeBlocks
@@ -380,10 +398,22 @@ impl File for MemoryFile {
             let result = disk.begin_operation(FaultKind::SyncError);
             match result.as_ref().map_err(io::Error::kind) {
                 Ok(()) => inode.write_back(|| true),
-                Err(ErrorKind::Other) => inode.dirty_sectors.clear(),
+                Err(ErrorKind::Other) => inode.failed_sectors.append(&mut inode.dirty_sectors),
                 Err(_) => {}
             }
             result
         })
+    }
+
+    fn evict_range(&self, range: Range<u64>) {
+        let Inode { data, durable, failed_sectors, .. } = &mut *self.inode.lock();
+        let sectors = range.start as usize / SECTOR_LEN..range.end as usize / SECTOR_LEN;
+        for sector in failed_sectors.extract_if(sectors, |_| true) {
+            for (offset, byte) in
+                data.iter_mut().enumerate().skip(sector * SECTOR_LEN).take(SECTOR_LEN)
+            {
+                *byte = durable.get(offset).copied().unwrap_or(0);
+            }
+        }
     }
 }

@@ -6,6 +6,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{File, FileId, FileLock, FileSystem, PinnedPaths};
 
@@ -16,6 +19,8 @@ pub struct WriteFailures {
     /// The value of `count` before the last successful probe. A small write can succeed on a full
     /// disk, so only a probe shows that it works again.
     resolved_count: AtomicU64,
+    /// The start of each operation that has not returned, in ascending order.
+    pending_starts: Mutex<Vec<Instant>>,
 }
 
 impl WriteFailures {
@@ -44,6 +49,22 @@ impl WriteFailures {
         Ok(())
     }
 
+    /// Returns whether an operation has been blocked for at least `max_duration`.
+    pub fn is_stalled(&self, max_duration: Duration) -> bool {
+        self.pending_starts.lock().first().is_some_and(|start| start.elapsed() >= max_duration)
+    }
+
+    /// Runs `operation`, which changes the disk, and counts its failure.
+    fn monitor<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let mut starts = self.pending_starts.lock();
+        let start = Instant::now();
+        starts.push(start);
+        let result = MutexGuard::unlocked(&mut starts, operation);
+        let index = starts.partition_point(|&other| other < start);
+        starts.remove(index);
+        self.record(result)
+    }
+
     fn record<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|_| _ = self.count.fetch_add(1, Ordering::Relaxed))
     }
@@ -66,8 +87,8 @@ struct MonitoredFile {
 
 impl FileSystem for Monitored {
     fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
-        let result = self.paths.check_layout().and_then(|()| self.inner.open(path, create));
-        let inner = if create { self.failures.record(result) } else { result }?;
+        let open = || self.paths.check_layout().and_then(|()| self.inner.open(path, create));
+        let inner = if create { self.failures.monitor(open) } else { open() }?;
         let (failures, paths) = (self.failures.clone(), self.paths.clone());
         let id = paths.pin_file(path)?;
         Ok(Arc::new(MonitoredFile { inner, failures, paths, path: path.to_owned(), id }))
@@ -77,7 +98,7 @@ impl FileSystem for Monitored {
         self.failures.record(self.paths.check_layout())?;
         self.paths.unpin_file(from);
         self.paths.unpin_file(to);
-        self.failures.record(self.inner.rename(from, to))
+        self.failures.monitor(|| self.inner.rename(from, to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
@@ -92,12 +113,12 @@ impl FileSystem for Monitored {
     }
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
-        self.failures.record(self.inner.create_directory(directory))?;
+        self.failures.monitor(|| self.inner.create_directory(directory))?;
         self.paths.pin_layout(directory)
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.failures.record(self.inner.sync_directory(directory))
+        self.failures.monitor(|| self.inner.sync_directory(directory))
     }
 
     fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
@@ -121,7 +142,7 @@ impl File for MonitoredFile {
     }
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.failures.record(self.inner.write_at(data, offset))
+        self.failures.monitor(|| self.inner.write_at(data, offset))
     }
 
     fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -129,7 +150,7 @@ impl File for MonitoredFile {
     }
 
     fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.failures.record(self.inner.write_direct(data, offset))
+        self.failures.monitor(|| self.inner.write_direct(data, offset))
     }
 
     fn get_len(&self) -> io::Result<u64> {
@@ -137,12 +158,12 @@ impl File for MonitoredFile {
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {
-        self.failures.record(self.inner.set_len(len))
+        self.failures.monitor(|| self.inner.set_len(len))
     }
 
     fn sync(&self) -> io::Result<()> {
         self.failures
-            .record(self.inner.sync().and_then(|()| self.paths.check_file(&self.path, self.id)))
+            .monitor(|| self.inner.sync().and_then(|()| self.paths.check_file(&self.path, self.id)))
     }
 
     fn prefetch_range(&self, range: Range<u64>) {

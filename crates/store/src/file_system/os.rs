@@ -54,7 +54,19 @@ fn reopen_direct(_file: &fs::File) -> Option<fs::File> {
 }
 
 fn open_file(path: &Path, create: bool) -> io::Result<fs::File> {
-    fs::File::options().read(true).write(true).create(create).truncate(false).open(path)
+    let result =
+        fs::File::options().read(true).write(true).create(create).truncate(false).open(path);
+    result.or_else(|error| open_read_only(path, error))
+}
+
+/// Opens `path` if `error` came from a read-only file system, whose data can still be served. Every
+/// write to the file then fails.
+fn open_read_only(path: &Path, error: io::Error) -> io::Result<fs::File> {
+    if error.kind() == io::ErrorKind::ReadOnlyFilesystem {
+        fs::File::open(path)
+    } else {
+        Err(error)
+    }
 }
 
 impl FileSystem for OsFileSystem {
@@ -171,6 +183,22 @@ fn advise_range(file: &fs::File, range: std::ops::Range<u64>, advice: rustix::fs
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn file_of_a_read_only_file_system_is_readable_and_lockable() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("file");
+        fs::write(&path, b"content")?;
+        assert!(open_read_only(&path, io::ErrorKind::PermissionDenied.into()).is_err());
+        let file = open_read_only(&path, io::ErrorKind::ReadOnlyFilesystem.into())?;
+        file.try_lock()?;
+        assert!(OsFileSystem.lock(&path).is_err());
+        let (file, mut buffer) = (OsFile { file, direct_file: OnceLock::new() }, [0; 7]);
+        file.read_at(&mut buffer, 0)?;
+        assert_eq!(&buffer, b"content");
+        assert!(file.write_at(b"new", 0).is_err());
+        Ok(())
+    }
 
     #[test]
     fn lock_is_released_while_a_copy_of_its_descriptor_is_open() -> io::Result<()> {

@@ -4,6 +4,7 @@
 //! replaces are removed, and any range that no run covers is scanned again.
 
 use std::cmp::Reverse;
+use std::io::ErrorKind;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -79,7 +80,12 @@ impl Index {
             };
             match run.filter(|run| run.matches_sections(&self.sections)) {
                 Some(run) => runs.push(run),
-                None => directory.remove(&name)?,
+                None => match directory.remove(&name) {
+                    // A later start rejects the file again.
+                    Err(Error::Io { source, .. })
+                        if source.kind() == ErrorKind::ReadOnlyFilesystem => {}
+                    result => result?,
+                },
             }
         }
         if self.sections.initial_files.values().any(|file| file.is_replaced) {
@@ -115,7 +121,7 @@ impl Index {
                     self.remove_files(&runs.splice(indices, [Arc::new(merged)]).collect_vec())?;
                 }
             }
-            memtable.insert(self.sections.salt, &record);
+            memtable.insert(&self.sections, &record);
             let (section, end) = (record.location.get_section(), record.get_blocks_range().end);
             if record.shard_index().is_some() && !self.sections.reaches_offset(section, end) {
                 let position = (record.entry.anchor_slot, record.entry.report_hash);

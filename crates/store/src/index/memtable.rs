@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use super::rows::{KEY_ROW_LEN, KeyRow, SLOT_ROW_LEN, SlotRow};
 use crate::StoredRecord;
-use crate::frame::Salt;
-use crate::sections::{Location, SectionTable, SectionTotals};
+use crate::sections::{Location, SectionTable, SectionTotals, Sections};
 
 #[derive(Default)]
 pub struct Memtable {
@@ -21,16 +20,18 @@ impl Memtable {
         Self { range: start..start, ..Self::default() }
     }
 
-    /// Adds a record that follows all others.
-    pub fn insert(&mut self, salt: Salt, record: &StoredRecord) {
+    /// Adds a record that follows all others, and returns its totals.
+    pub fn insert(&mut self, sections: &Sections, record: &StoredRecord) -> SectionTotals {
         let (location, anchor_slot) = (record.location, record.entry.anchor_slot);
         for key in record.entry.get_keys() {
-            let fingerprint = key.compute_fingerprint(salt);
+            let fingerprint = key.compute_fingerprint(sections.salt);
             self.keys.insert(KeyRow { fingerprint, location, anchor_slot }.encode());
         }
         self.slots.insert(SlotRow::from_record(record).encode());
         let section = location.get_section();
-        self.sections.entry(section).or_default().add(SectionTotals::from_record(record));
+        let totals = sections.measure_record(record, self.range.end);
+        self.sections.entry(section).or_default().add(totals);
         self.range.end = Location::new(section, record.get_blocks_range().end);
+        totals
     }
 }

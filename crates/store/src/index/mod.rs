@@ -22,7 +22,7 @@ use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;
 use self::table::merge_rows;
-use crate::sections::{Location, SectionTotals, Sections};
+use crate::sections::{Location, Sections};
 use crate::{Error, Key, Position, Stats, StoredRecord, Tuning};
 
 pub struct Index {
@@ -55,13 +55,10 @@ impl State {
 impl Index {
     /// Publishes durable records that follow all others.
     pub fn insert(&self, records: &[StoredRecord]) {
-        for record in records {
-            let totals = SectionTotals::from_record(record);
-            self.sections.add_totals(record.location.get_section(), totals);
-        }
         let mut state = self.state.write();
         for record in records {
-            state.memtable.insert(self.sections.salt, record);
+            let totals = state.memtable.insert(&self.sections, record);
+            self.sections.add_totals(record.location.get_section(), totals);
             state.changed_slots.insert(record.entry.anchor_slot);
         }
     }

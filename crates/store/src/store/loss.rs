@@ -1,11 +1,14 @@
 //! Detects records that have left the directory otherwise than by expiry.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::{Buf, BufMut};
 
 use super::Store;
+use super::damage::Damage;
+use super::read::select_current;
 use crate::Error;
 use crate::directory::SECTIONS;
 use crate::error::WithPath;
@@ -59,7 +62,7 @@ impl Store {
         let mut counts: BTreeMap<_, _> = (self.sections.table.read().iter())
             .map(|(&section, totals)| (section, totals.record_count))
             .collect();
-        // A disk that refuses writes still has its last batch.
+        // A disk that refuses syncs still has its last batch.
         self.sections.scan(
             unconfirmed_batch.unwrap_or(Location::MAX)..Location::MAX,
             |record| {
@@ -73,6 +76,44 @@ impl Store {
             Ok(())
         })?;
         Ok(counts)
+    }
+
+    /// Marks the records of the last section that a run has, and the file lacks. `indexed_end` is the
+    /// end of the runs that the start loaded.
+    ///
+    /// A copy of a running store may have read zeros that appends overwrote later. Only the section
+    /// that was the last when the copy listed them can have such a hole.
+    pub(super) fn find_holes(&self, indexed_end: Location) -> Result<(), Error> {
+        let Some(&section) = self.sections.initial_files.keys().next_back() else { return Ok(()) };
+        let range = Location::new(section, 0)..indexed_end;
+        if range.is_empty() {
+            return Ok(());
+        }
+        let mut locations = Vec::new();
+        self.sections.scan(Location::new(section, 0)..Location::MAX, |record| {
+            locations.push(record.location);
+            Ok(())
+        })?;
+        let totals = self.sections.table.read()[&section];
+        // An unconfirmed batch is not counted yet, and must not offset a hole.
+        let counted_end = self.writer.lock().unconfirmed_batch.unwrap_or(Location::MAX);
+        if locations.partition_point(|&location| location < counted_end)
+            >= totals.record_count as usize
+        {
+            return Ok(());
+        }
+        // A damaged run is rebuilt from the sections, which drops the rows of the hole.
+        let _ = self.index.visit_reports([0; _], [0xff; _], |rows| {
+            for row in select_current(rows).filter(|row| range.contains(&row.location)) {
+                if locations.binary_search(&row.location).is_err() {
+                    self.damage.lock().insert(row.location, row.get_position(), Damage::Head);
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        });
+        // The next start may have a later last section. A full disk creates none.
+        let _ = self.save_scrub_state();
+        Ok(())
     }
 
     /// Tells the next start that sections before `anchor_slot_end` are absent by expiry.

@@ -12,6 +12,7 @@ mod write;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 
@@ -37,6 +38,7 @@ pub struct Store {
     section_slots: u32,
     section_bytes: u32,
     direct_record_bytes: usize,
+    max_write_duration: Duration,
     recent_heads: RwLock<RecentHeads>,
     writer: Mutex<Writer>,
     is_recovered: AtomicBool,
@@ -77,7 +79,8 @@ impl Store {
         let header = Header::load_or_create(&directory, config.identity)?;
         let sections = Arc::new(Sections::open(directory.clone(), header)?);
         let mut index = Index::open(sections.clone(), tuning)?;
-        let last_batch = recovery::find_last_batch(&sections, index.get_end())?;
+        let indexed_end = index.get_end();
+        let last_batch = recovery::find_last_batch(&sections, indexed_end)?;
         index.replay(last_batch)?;
         let store = Self {
             header,
@@ -86,6 +89,7 @@ impl Store {
             section_slots: config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1),
             section_bytes: tuning.section_bytes.min(Tuning::default().section_bytes),
             direct_record_bytes: tuning.direct_record_bytes,
+            max_write_duration: tuning.max_write_duration,
             recent_heads: RwLock::default(),
             writer: Mutex::new(Writer::new(last_batch)),
             is_recovered: false.into(),
@@ -110,6 +114,7 @@ impl Store {
                 store.damage.lock().insert(location, position, Damage::Shard);
             }
         }
+        store.find_holes(indexed_end)?;
         Ok(store)
     }
 
@@ -129,7 +134,7 @@ impl Store {
     }
 
     /// Returns whether every acknowledged record is visible. The last batch before a restart is not
-    /// until the disk accepts writes.
+    /// until a sync succeeds.
     pub fn is_recovered(&self) -> bool {
         self.is_recovered.load(Ordering::SeqCst)
     }
@@ -190,8 +195,9 @@ impl Store {
         let mut stats = self.index.get_stats();
         stats.damaged_count = self.damage.lock().get_count() as u64;
         stats.failed_write_count = self.write_failures.get_count();
-        stats.is_failing =
-            self.write_failures.is_failing() || self.is_unreadable.load(Ordering::Relaxed);
+        stats.is_failing = self.write_failures.is_failing()
+            || self.write_failures.is_stalled(self.max_write_duration)
+            || self.is_unreadable.load(Ordering::Relaxed);
         for totals in self.sections.table.read().values() {
             stats.section_count += 1;
             stats.record_count += u64::from(totals.record_count);

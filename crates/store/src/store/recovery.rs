@@ -1,17 +1,29 @@
 //! Recovery of the last write before a restart.
 //!
 //! A batch is written only after the previous one is durable, so only the last batch of the last
-//! section is in doubt. It may be torn, or present in the page cache alone.
+//! section is in doubt. It may be torn, or present in the page cache alone. If the device has it,
+//! it is indexed without a write, so that a full or read-only disk serves it.
 
 use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
 
 use super::Store;
 use super::damage::Damage;
 use super::write::Writer;
-use crate::Error;
-use crate::append_file::AppendFile;
+use crate::aligned::DIRECT_ALIGNMENT;
+use crate::append_file::EVICTION_ALIGNMENT;
 use crate::directory::{INDEX, NamedFile, SECTIONS};
-use crate::sections::{Location, Sections};
+use crate::sections::{Location, Sections, get_section_name};
+use crate::{Error, StoredRecord};
+
+/// The last section of the previous process. No later start examines it once another follows it.
+pub struct UnfinishedSection {
+    /// The end of its last record.
+    end: Location,
+    /// The records whose heads still name a shard that failed its checksums.
+    torn_records: Vec<StoredRecord>,
+}
 
 /// Returns the start of the last batch, given that everything before `indexed_end` is durable.
 pub fn find_last_batch(sections: &Sections, indexed_end: Location) -> Result<Location, Error> {
@@ -27,59 +39,107 @@ pub fn find_last_batch(sections: &Sections, indexed_end: Location) -> Result<Loc
 }
 
 impl Store {
-    /// Verifies the last batch, makes it durable and only then indexes it. Does nothing once it
-    /// has succeeded.
+    /// Indexes the last batch, and prepares the directory for appends. Does nothing once it has
+    /// succeeded.
     pub(super) fn finish_recovery(&self, writer: &mut Writer) -> Result<(), Error> {
-        let Some(start) = writer.unconfirmed_batch else { return Ok(()) };
-        // The previous process may have died before it synced a creation, rename or removal.
-        let directory = &self.sections.directory;
-        for subdirectory in ["", SECTIONS, INDEX] {
-            directory.sync(subdirectory)?;
-        }
-        if self.sections.is_retained(start) {
-            let file = self.sections.get_file(start.get_section())?;
-            let (mut records, mut end) = (Vec::new(), start.get_offset());
-            let mut unreadable = Vec::new();
-            self.sections.scan(start..Location::MAX, |mut record| {
-                let range = record.get_blocks_range();
-                let len = (range.end - range.start) as usize;
-                end = range.end;
-                let Some(blocks) = directory.read_if_readable(&file, range.start, len)? else {
-                    // Unreadable blocks are not in the page cache, so there is nothing to rewrite.
-                    unreadable.push((
-                        record.location,
-                        (record.entry.anchor_slot, record.entry.report_hash),
-                    ));
-                    records.push(record);
-                    return Ok(());
-                };
-                if record.shard_index().is_some()
-                    && !record.verify_blocks(self.sections.get_salt(record.location), &blocks)
-                {
-                    // Recording the loss in the head keeps the guarantee, and survives restarts.
-                    record.layout.shard_index = None;
-                    self.damage.lock().report(record.entry.report_hash);
-                }
-                // After a failed sync Linux marks the pages clean, and a second sync skips them.
-                let mut data = Vec::new();
-                record.encode_head(&mut data, self.sections.get_salt(record.location));
-                data.extend_from_slice(&blocks);
-                file.write(&data, record.location.get_offset())?;
-                records.push(record);
-                Ok(())
-            })?;
-            // Bytes that the scan could not decode may be acknowledged records.
-            match self.sections.has_content_from(start.get_section(), end) {
-                true => file.sync()?,
-                false => AppendFile::new(NamedFile::clone(&file), end).trim()?,
+        if let Some(start) = writer.unconfirmed_batch {
+            // The previous process may have died before it synced a creation, rename or removal.
+            for subdirectory in ["", SECTIONS, INDEX] {
+                self.sections.directory.sync(subdirectory)?;
             }
-            for (location, position) in unreadable {
-                self.damage.lock().insert(location, position, Damage::Shard);
+            if self.sections.is_retained(start) {
+                writer.unfinished_section = Some(self.index_last_batch(start)?);
             }
-            self.index.insert(&records);
+            writer.unconfirmed_batch = None;
+            self.is_recovered.store(true, Ordering::SeqCst);
         }
-        writer.unconfirmed_batch = None;
-        self.is_recovered.store(true, Ordering::SeqCst);
+        if let Some(section) = &writer.unfinished_section
+            && self.sections.is_retained(section.end)
+        {
+            self.finish_section(section)?;
+        }
+        writer.unfinished_section = None;
         Ok(())
     }
+
+    /// Verifies the batch at `start`, makes it durable and only then indexes it.
+    fn index_last_batch(&self, start: Location) -> Result<UnfinishedSection, Error> {
+        let (section, salt) = (start.get_section(), self.sections.get_salt(start));
+        let file = self.open_for_writing(section)?;
+        let (mut records, mut torn_records, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut contents, mut end) = (Vec::new(), start);
+        self.sections.scan(start..Location::MAX, |mut record| {
+            let range = record.get_blocks_range();
+            let len = (range.end - range.start) as usize;
+            end = Location::new(section, range.end);
+            match self.sections.directory.read_if_readable(&file, range.start, len)? {
+                Some(blocks) => {
+                    let mut data = Vec::new();
+                    record.encode_head(&mut data, salt);
+                    data.extend_from_slice(&blocks);
+                    contents.push((record.location.get_offset(), data.into()));
+                    if record.shard_index().is_some() && !record.verify_blocks(salt, &blocks) {
+                        record.layout.shard_index = None;
+                        torn_records.push(record.clone());
+                    }
+                }
+                // Unreadable blocks are not in the page cache, so there is nothing to rewrite.
+                None => unreadable
+                    .push((record.location, (record.entry.anchor_slot, record.entry.report_hash))),
+            }
+            records.push(record);
+            Ok(())
+        })?;
+        make_durable(&file, &contents)?;
+        for record in &torn_records {
+            self.damage.lock().report(record.entry.report_hash);
+        }
+        for (location, position) in unreadable {
+            self.damage.lock().insert(location, position, Damage::Shard);
+        }
+        self.index.insert(&records);
+        Ok(UnfinishedSection { end, torn_records })
+    }
+
+    /// A cached handle may date from a time when the file system was read-only.
+    fn open_for_writing(&self, section: u32) -> Result<NamedFile, Error> {
+        self.sections.directory.open(&get_section_name(section))
+    }
+
+    /// Marks the torn records, and frees the zeros after the last record.
+    fn finish_section(&self, section: &UnfinishedSection) -> Result<(), Error> {
+        let (number, end) = (section.end.get_section(), section.end.get_offset());
+        let file = self.open_for_writing(number)?;
+        for record in &section.torn_records {
+            // Recording the loss in the head keeps the guarantee, and survives restarts.
+            let mut head = Vec::new();
+            record.encode_head(&mut head, self.sections.get_salt(record.location));
+            file.write(&head, record.location.get_offset())?;
+        }
+        // A truncation inside a block would rewrite it. Bytes that the scan could not decode may be
+        // acknowledged records.
+        let len = end.next_multiple_of(DIRECT_ALIGNMENT as u64);
+        if len < file.get_len()? && !self.sections.has_content_from(number, end) {
+            file.set_len(len)?;
+        }
+        file.sync()
+    }
+}
+
+/// Makes `file` durably hold `contents`, which were read from it at the given offsets.
+///
+/// After a failed sync Linux marks the pages clean, and a second sync skips them. Such a batch was
+/// never acknowledged, and is the only one that is written again.
+fn make_durable(file: &NamedFile, contents: &[(u64, Bytes)]) -> Result<(), Error> {
+    file.sync()?;
+    let Some(&(start, _)) = contents.first() else { return Ok(()) };
+    // A file system without direct I/O would answer from the page cache.
+    let end = file.get_len()?.max(start).next_multiple_of(EVICTION_ALIGNMENT);
+    file.evict_range(start / EVICTION_ALIGNMENT * EVICTION_ALIGNMENT..end);
+    let is_stale = |(offset, data): &&(u64, Bytes)| {
+        !file.read_direct(*offset, data.len()).is_ok_and(|stored| stored == data)
+    };
+    let stale_contents = Vec::from_iter(contents.iter().filter(is_stale));
+    stale_contents.iter().try_for_each(|(offset, data)| file.write(data, *offset))?;
+    if stale_contents.is_empty() { Ok(()) } else { file.sync() }
 }

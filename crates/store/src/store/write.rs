@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Store;
 use super::read::select_current;
+use super::recovery::UnfinishedSection;
 use crate::append_file::AppendFile;
 use crate::directory::{SECTIONS, allow_absent};
 use crate::error::check_max_len;
@@ -13,8 +14,8 @@ use crate::{Error, Record, identity};
 /// With the section size limit, this keeps every offset within 32 bits.
 const MAX_BATCH_LEN: usize = 1 << 30;
 /// A batch with a large record makes this many more batches direct, up to the maximum. A buffered
-/// append between two direct ones would read its first page back, and prefill blocks that the next one
-/// overwrites. But a direct append of small records extends the file, and keeps their heads in memory.
+/// append between two direct ones would prefill blocks that the next one overwrites.
+/// But a direct append of small records extends the file, and keeps their heads in memory.
 const DIRECT_BATCHES_PER_LARGE_BATCH: u32 = 6;
 const MAX_DIRECT_BATCH_COUNT: u32 = 32;
 /// Several shards of the largest package at 1,023 validators.
@@ -24,6 +25,8 @@ const PROBE_LEN: usize = 1 << 20;
 pub struct Writer {
     /// The start of the previous process's last batch, until it is recovered.
     pub unconfirmed_batch: Option<Location>,
+    /// The writes that must follow the recovery of that batch, and precede any other.
+    pub unfinished_section: Option<UnfinishedSection>,
     /// Each process starts a new section, so no write follows a torn one.
     active: Option<ActiveSection>,
     next_section: u32,
@@ -40,7 +43,12 @@ struct ActiveSection {
 impl Writer {
     pub fn new(last_batch: Location) -> Self {
         let next_section = last_batch.get_section().saturating_add(1);
-        Self { unconfirmed_batch: Some(last_batch), active: None, next_section }
+        Self {
+            unconfirmed_batch: Some(last_batch),
+            unfinished_section: None,
+            active: None,
+            next_section,
+        }
     }
 
     /// Keeps new sections from taking the number of `section`, whose file may be absent for a time.
@@ -184,7 +192,7 @@ impl Store {
                 let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
                 ActiveSection {
                     number,
-                    file: AppendFile::new(file, 0),
+                    file: AppendFile::new_aligned(file),
                     anchor_slot_end,
                     remaining_direct_batches: 0,
                 }

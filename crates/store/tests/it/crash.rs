@@ -1,6 +1,7 @@
 //! Faults at every write step, followed by a retry, a process restart or a power loss.
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 
 use coreguard_store::*;
@@ -228,16 +229,55 @@ fn a_batch_that_only_the_page_cache_holds_is_durable_once_it_is_reported() {
 fn a_store_on_a_full_disk_opens_serves_and_expires() {
     let disk = MemoryFileSystem::new(3);
     let records = create_records(90, 3);
-    append_and_maintain(&open_store(&disk), &records);
+    append_and_maintain(&open_store(&disk), &records[..87]);
+    // No run has the last batch.
+    open_store(&disk).append(&records[87..]).unwrap();
     disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
     let store = open_store(&disk);
-    assert_stored(&store, &records[..87]);
+    assert!(store.is_recovered());
+    assert_stored(&store, &records);
     let used_bytes = disk.get_used_bytes();
     store.expire(15).unwrap();
     assert!(disk.get_used_bytes() < used_bytes);
     disk.set_fault(None);
     store.maintain().unwrap();
     assert_stored(&store, &records[45..]);
+}
+
+/// The power fails at each step of an append, and of the next start.
+#[test]
+fn a_power_loss_that_destroys_the_written_blocks_loses_nothing_acknowledged() {
+    let records = create_records(12, 1);
+    for direct_record_bytes in [0, usize::MAX] {
+        let tuning = Tuning { direct_record_bytes, ..TUNING };
+        for after_operations in 0..80 {
+            println!("after {after_operations} operations, {tuning:?}");
+            let disk = MemoryFileSystem::new(after_operations);
+            drop(try_open(&disk, tuning));
+            disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations }));
+            let mut acknowledged = Vec::new();
+            for records in records.chunks(4) {
+                let Some(store) = try_open(&disk, tuning) else { break };
+                let is_stored = |record: &&Record| store.append(slice::from_ref(record)).is_ok();
+                acknowledged.extend(records.iter().take_while(is_stored));
+            }
+            disk.crash_with_torn_blocks();
+            assert_stored(&open_store(&disk), acknowledged);
+        }
+    }
+}
+
+#[test]
+fn a_run_with_a_torn_record_is_not_rebuilt_at_each_start() {
+    let (disk, records) = (MemoryFileSystem::new(5), create_records(40, 40));
+    open_store(&disk).append(&records[..1]).unwrap();
+    let ShardLocation { path, range, .. } = locate_shard(&disk, &records[0]);
+    disk.open(&path, false).unwrap().set_len(range.start).unwrap();
+    append_and_maintain(&open_store(&disk), &records[1..]);
+    // A rebuild would need to write.
+    disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+    let store = open_store(&disk);
+    assert_stored(&store, [&strip_shard(&records[0])].into_iter().chain(&records[1..]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 use std::{slice, thread};
 
 use coreguard_store::*;
@@ -133,4 +134,17 @@ fn appends_proceed_during_the_expiry_of_a_backlog() {
     let run_count = run_during_io(&disk, append, || store.expire(200).unwrap());
     assert!(run_count > 15);
     assert_eq!(store.list(200..201, None, None, 1000).unwrap().len(), run_count as usize);
+}
+
+#[test]
+fn a_disk_is_failing_while_a_sync_is_stalled() {
+    let disk = ObservedFileSystem(MemoryFileSystem::new(6), Arc::default());
+    let tuning = Tuning { max_write_duration: Duration::ZERO, ..TUNING };
+    let store =
+        Arc::new(Store::open_tuned(Arc::new(disk.clone()), create_config(), tuning).unwrap());
+    let observer = store.clone();
+    let check_failing = move || assert!(observer.get_stats().is_failing);
+    let sign = || store.signing_log().record([1; 32], [1; 32], 0, 0).unwrap();
+    assert!(run_during_io(&disk, check_failing, sign) > 0);
+    assert!(!store.get_stats().is_failing);
 }

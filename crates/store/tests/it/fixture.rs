@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use coreguard_store::*;
@@ -18,6 +19,7 @@ pub const TUNING: Tuning = Tuning {
     max_run_records: 4096,
     section_bytes: 1 << 20,
     direct_record_bytes: 32 << 10,
+    max_write_duration: Duration::MAX,
 };
 
 /// Makes about one in ten records of [`create_record`] large, so that both kinds of append occur.
@@ -221,6 +223,7 @@ impl File for ObservedFile {
         self.1.prefetched_ranges.write().push(range);
     }
     fn evict_range(&self, range: Range<u64>) {
+        self.0.evict_range(range.clone());
         self.1.evicted_ranges.write().push(range);
     }
 }

@@ -1,10 +1,12 @@
 //! Directories whose files are old, missing, foreign or unreadable, or change under a running store.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
 use coreguard_store::*;
+use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -128,6 +130,78 @@ fn a_shard_that_a_copy_cut_short_is_missing_at_once() {
     assert_eq!(missing, [(0, records[0].entry.report_hash)]);
 }
 
+/// The copy read the zeros after the second batch, paused, and took the index last.
+#[test]
+fn records_in_a_hole_under_a_later_run_are_missing_at_once_and_after_a_restart() {
+    let (disk, records) = (MemoryFileSystem::new(1), create_records(60, 60));
+    append_and_maintain(&open_store(&disk), &records);
+    let [before, last] = [5, 11].map(|index| locate_shard(&disk, &records[index]));
+    let zeros = vec![0; (last.range.end - before.range.end) as usize];
+    disk.open(&last.path, false).unwrap().write_at(&zeros, before.range.end).unwrap();
+    let expected = BTreeSet::from_iter(records[6..12].iter().map(|r| (0, r.entry.report_hash)));
+    for seed in [100, 101] {
+        let store = open_store(&disk);
+        assert_eq!(BTreeSet::from_iter(store.list_missing(0..1, |_, _| true).unwrap()), expected);
+        store.append(&[create_record(seed, 0)]).unwrap();
+    }
+    open_store(&disk).append(&records[6..12]).unwrap();
+    assert_stored(&open_store(&disk), &records);
+}
+
+#[test]
+fn log_items_that_are_unreadable_for_one_start_return() {
+    for (offset, is_readable_before_write) in
+        [0, 4096, 8192].into_iter().cartesian_product([false, true])
+    {
+        let (disk, items) = (MemoryFileSystem::new(1), Vec::from_iter((0..100).map(|n| [n; 80])));
+        let store = open_store(&disk);
+        store.files().open_log("items").unwrap().0.append(&items).unwrap();
+        (0..100).for_each(|n| store.signing_log().record([n; 32], [n; 32], 0, 0).unwrap());
+        drop(store);
+        for path in ["/data/logs/items", "/data/signing"] {
+            disk.make_block_unreadable(Path::new(path), offset);
+        }
+        let store = open_store(&disk);
+        let (log, _) = store.files().open_log("items").unwrap();
+        if is_readable_before_write {
+            disk.restore_unreadable_blocks();
+        }
+        log.append(&[[100; 80]]).unwrap();
+        store.signing_log().record([100; 32], [100; 32], 1, 1).unwrap();
+        drop((store, log));
+        disk.restore_unreadable_blocks();
+        disk.crash();
+
+        let store = open_store(&disk);
+        let expected = Vec::from_iter((0..=100).map(|n| vec![n; 80]));
+        assert_eq!(store.files().open_log("items").unwrap().1, expected);
+        assert!((0..=100).all(|n| store.signing_log().contains(&[n; 32])));
+    }
+}
+
+#[test]
+fn an_unreadable_state_file_is_not_called_damaged() {
+    let disk = MemoryFileSystem::new(1);
+    let files = open_store(&disk).files().clone();
+    files.write_state("value", b"content").unwrap();
+    disk.make_block_unreadable(Path::new("/data/state/value"), 0);
+    assert!(matches!(files.read_state("value"), Err(Error::Io { .. })));
+}
+
+#[test]
+fn a_lost_identity_is_restored_with_the_salt_of_the_newest_section() {
+    let ([old_disk, disk], records) = ([1, 2].map(MemoryFileSystem::new), create_records(2, 2));
+    open_store(&old_disk).append(&records[..1]).unwrap();
+    drop(open_store(&disk));
+    copy_file(&old_disk, &disk, &list_files(&old_disk, "sections")[0]);
+    open_store(&disk).append(&records[1..]).unwrap();
+    open_store(&disk).files().write_state("value", b"content").unwrap();
+    disk.make_block_unreadable(Path::new("/data/identity"), 0);
+    let store = open_store(&disk);
+    assert_eq!(store.files().read_state("value").unwrap().unwrap(), "content");
+    assert_stored(&store, &records);
+}
+
 fn open_os_store(directory: &Path) -> Store {
     let config = StoreConfig { directory: directory.to_owned(), ..create_config() };
     Store::open(Arc::new(OsFileSystem), config).unwrap()
@@ -170,10 +244,24 @@ fn no_write_to_a_deleted_file_is_acknowledged() {
 }
 
 #[test]
-fn unknown_names_in_the_index_directory_are_kept() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("index/lost+found");
-    fs::create_dir_all(&path).unwrap();
-    open_os_store(directory.path());
-    assert!(path.exists());
+fn unknown_names_in_the_subdirectories_are_kept() {
+    for subdirectory in ["index", "sections", "logs", "state"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(subdirectory).join("lost+found");
+        fs::create_dir_all(&path).unwrap();
+        open_os_store(directory.path());
+        assert!(path.exists());
+    }
+}
+
+#[test]
+fn a_read_only_directory_with_an_unfinished_run_serves_its_records() {
+    let (disk, records) = (MemoryFileSystem::new(1), create_records(30, 30));
+    append_and_maintain(&open_store(&disk), &records);
+    disk.open(Path::new("/data/index/0000000000000000-0000000200000000~"), true).unwrap();
+    disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations: 0 }));
+    let store = open_store(&disk);
+    // This fault fails syncs too, so the last batch is in doubt.
+    assert_stored(&store, &records[..27]);
+    assert!(store.get_stats().is_failing);
 }

@@ -56,7 +56,7 @@ fn format_version_1_is_stable() {
         data.truncate(data.iter().rposition(|&byte| byte != 0).unwrap() + 1);
         content.extend([path.to_str().unwrap().as_bytes(), &data].concat());
     }
-    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 9_154_309_537_295_726_662);
+    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 15_788_283_704_509_927_984);
 }
 
 #[test]
@@ -252,4 +252,21 @@ fn recycled_log_space_serves_a_full_disk_without_its_old_items() {
     // `log` could still append to the file, which therefore is not reused.
     store.files().recycle_log("second").unwrap();
     assert_eq!(disk.list("/data/logs".as_ref()).unwrap(), [""; 0]);
+}
+
+#[test]
+fn appended_state_advances_across_restarts_on_a_full_disk() {
+    let disk = MemoryFileSystem::new(1);
+    let files = open_store(&disk).files().clone();
+    [b"1", b"2"].iter().for_each(|value| files.append_state("state", *value).unwrap());
+    drop(files);
+    for (len, is_full) in [(10, true), (300, true), (5, true), (7, false), (1, false)] {
+        let fault = Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 };
+        disk.set_fault(is_full.then_some(fault));
+        let store = open_store(&disk);
+        (0..3).for_each(|byte| store.files().append_state("state", &vec![byte; len]).unwrap());
+        assert_eq!(store.get_stats().is_failing, is_full);
+        disk.crash();
+        assert_eq!(open_store(&disk).files().read_state("state").unwrap().unwrap(), vec![2; len]);
+    }
 }

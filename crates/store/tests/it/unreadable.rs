@@ -245,9 +245,9 @@ fn a_device_that_reads_nothing_is_failing_and_loses_no_record() {
     assert_stored(&store, &records);
 }
 
-/// The block that cannot be trimmed has the head of the failed record, which is readable later.
+/// The block that cannot be read has the head of the failed record, which is readable later.
 #[test]
-fn a_failed_append_in_a_skipped_block_hides_no_later_record() {
+fn a_failed_append_in_an_unreadable_block_hides_no_later_record() {
     let disk = MemoryFileSystem::new(1);
     let (store, records) = (open_store(&disk), [1, 3].map(build_large_record));
     store.append(&records[..1]).unwrap();
@@ -258,13 +258,17 @@ fn a_failed_append_in_a_skipped_block_hides_no_later_record() {
     disk.set_fault(None);
 
     let (file, mut block) = (disk.open(&path, false).unwrap(), [0; SECTOR_LEN as usize]);
-    let block_start = range.end / SECTOR_LEN * SECTOR_LEN;
+    let block_start = range.end.next_multiple_of(SECTOR_LEN);
     file.read_at(&mut block, block_start).unwrap();
-    assert!(block[(range.end - block_start) as usize..].iter().any(|&byte| byte != 0));
-    disk.make_block_unreadable(&path, block_start);
+    assert!(block.iter().any(|&byte| byte != 0));
+    for offset in [range.end, block_start] {
+        disk.make_block_unreadable(&path, offset);
+    }
     store.append(&records[1..]).unwrap();
-    file.write_at(&block, block_start).unwrap();
+    disk.restore_unreadable_blocks();
 
     drop(store);
-    assert_stored(&open_store(&disk), &records);
+    let store = open_store(&disk);
+    assert_stored(&store, &records);
+    assert_eq!(list_all(&store).len(), 2);
 }
