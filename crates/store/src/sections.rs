@@ -182,6 +182,29 @@ impl Sections {
         range: Range<Location>,
         mut visit: impl FnMut(StoredRecord) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.scan_while(range, |record| visit(record).map(|()| true))
+    }
+
+    /// Returns the first `max_count` records that [`Self::scan`] would visit. `max_count` is positive.
+    pub fn read_first_records(
+        &self,
+        range: Range<Location>,
+        max_count: usize,
+    ) -> Result<Vec<StoredRecord>, Error> {
+        let mut records = Vec::new();
+        self.scan_while(range, |record| {
+            records.push(record);
+            Ok(records.len() < max_count)
+        })?;
+        Ok(records)
+    }
+
+    /// As [`Self::scan`], until `visit` returns false.
+    fn scan_while(
+        &self,
+        range: Range<Location>,
+        mut visit: impl FnMut(StoredRecord) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
         for section in self.list_range(&range) {
             let file = self.get_file(section)?;
             let end = range.end.min(Location::new(section, file.get_len()?));
@@ -198,7 +221,9 @@ impl Sections {
                 let next_offset = match StoredRecord::read_head_with(read, salt, location)? {
                     Some(record) => {
                         let record_end = record.get_blocks_range().end;
-                        visit(record)?;
+                        if !visit(record)? {
+                            return Ok(());
+                        }
                         record_end
                     }
                     None => {

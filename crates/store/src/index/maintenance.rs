@@ -78,9 +78,9 @@ impl Index {
                 Some(range) => Run::open(directory.open(&name)?, self.sections.salt, range).ok(),
                 None => None,
             };
-            match run.filter(|run| run.matches_sections(&self.sections)) {
-                Some(run) => runs.push(run),
-                None => match directory.remove(&name) {
+            match run {
+                Some(run) if run.matches_sections(&self.sections)? => runs.push(run),
+                _ => match directory.remove(&name) {
                     // A later start rejects the file again.
                     Err(Error::Io { source, .. })
                         if source.kind() == ErrorKind::ReadOnlyFilesystem => {}

@@ -11,11 +11,14 @@ use itertools::Itertools;
 use super::memtable::Memtable;
 use super::rows::{KEY_ROW_LEN, KeyRow, SLOT_ROW_LEN, SlotRow};
 use super::table::{PageFile, PageWriter, Table, merge_rows};
-use crate::Error;
 use crate::directory::{INDEX, NamedFile};
 use crate::frame::{self, Salt, compute_checksum};
 use crate::identity::HEADER_LEN;
 use crate::sections::{Location, SectionTable, SectionTotals, Sections};
+use crate::{Error, StoredRecord};
+
+/// Two files that a start wrote under one number can begin with the same guarantee.
+const SAMPLED_RECORD_COUNT: usize = 2;
 
 pub struct Run {
     pub range: Range<Location>,
@@ -96,15 +99,38 @@ impl Run {
     }
 
     /// Returns whether the run describes the section files that exist. One may have been absent when
-    /// the run was written, or have been replaced by an older copy since.
-    pub fn matches_sections(&self, sections: &Sections) -> bool {
-        sections.list_range(&self.range).into_iter().all(|section| {
-            let Some(totals) = self.footer.sections.get(&section) else { return false };
+    /// the run was written, or have been replaced since by an older or a newer copy, or by the
+    /// section that a restored directory wrote under the same number.
+    pub fn matches_sections(&self, sections: &Sections) -> Result<bool, Error> {
+        for section in sections.list_range(&self.range) {
+            let Some(totals) = self.footer.sections.get(&section) else { return Ok(false) };
             let start = self.range.start.max(Location::new(section, HEADER_LEN as u64));
             let end_offset = start.get_offset() + u64::from(totals.byte_count);
-            !sections.initial_files.get(&section).is_some_and(|file| file.is_replaced)
-                && (totals.record_count == 0 || sections.reaches_offset(section, end_offset))
-        })
+            if sections.initial_files.get(&section).is_some_and(|file| file.is_replaced)
+                || totals.record_count > 0 && !sections.reaches_offset(section, end_offset)
+            {
+                return Ok(false);
+            }
+            let end = self.range.end.min(Location::new(section, u64::MAX));
+            let mut samples = sections.read_first_records(start..end, SAMPLED_RECORD_COUNT)?;
+            if sections.has_content_from(section, end_offset) {
+                samples.extend(
+                    sections.read_first_records(Location::new(section, end_offset)..end, 1)?,
+                );
+            }
+            if samples.iter().any(|record| self.lacks_record(record)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A damaged page proves nothing, and the next maintenance rebuilds its run.
+    fn lacks_record(&self, record: &StoredRecord) -> bool {
+        let position = SlotRow::from_record(record).get_position();
+        let [first, last] = [0, 0xff].map(|fill| SlotRow::encode_bound(position, fill));
+        let mut rows = self.slots.iterate(first, last);
+        rows.all(|row| row.is_ok_and(|row| SlotRow::decode(&row).location != record.location))
     }
 
     pub fn is_damaged(&self) -> bool {

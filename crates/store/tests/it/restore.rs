@@ -265,3 +265,29 @@ fn a_read_only_directory_with_an_unfinished_run_serves_its_records() {
     assert_stored(&store, &records[..27]);
     assert!(store.get_stats().is_failing);
 }
+
+/// The directory ran on a backup, and so reused the number and the salt of the old disk's section.
+#[test]
+fn a_run_of_another_section_with_the_same_number_and_salt_is_rebuilt() {
+    let (old_disk, records) = (MemoryFileSystem::new(1), create_records(90, 90));
+    drop(open_store(&old_disk));
+    let disk = old_disk.snapshot();
+    append_and_maintain(&open_store(&old_disk), &records[..60]);
+    append_and_maintain(&open_store(&disk), &records[60..]);
+    list_files(&old_disk, "sections").iter().for_each(|path| copy_file(&old_disk, &disk, path));
+    let store = open_store(&disk);
+    assert_stored(&store, &records[..60]);
+    assert_eq!(list_all(&store).len(), 60);
+}
+
+#[test]
+fn a_run_of_a_shorter_copy_of_a_section_is_rebuilt() {
+    let (old_disk, records) = (MemoryFileSystem::new(1), create_records(60, 60));
+    let old_store = open_store(&old_disk);
+    append_and_maintain(&old_store, &records[..15]);
+    let disk = old_disk.snapshot();
+    append_and_maintain(&old_store, &records[15..30]);
+    append_and_maintain(&open_store(&disk), &records[30..]);
+    copy_file(&old_disk, &disk, &list_files(&old_disk, "sections")[0]);
+    assert_stored(&open_store(&disk), &records);
+}
