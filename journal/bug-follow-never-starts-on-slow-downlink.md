@@ -6,6 +6,6 @@ Found by an independent tester of the CLI, with `cli/follow_never_starts_on_slow
 
 **Fix.** Requests are sequential, and one that follows a failure has an eighth of the keys. A poll delivers about 2,048 packages, and a failed poll halves the next one's slots.
 
-**Test.** Only the script covers it.
+**Test.** `large_reports_are_listed_and_followed_although_they_take_many_timeouts`.
 
 **Cost and limits.** A reply that times out is still discarded.

@@ -6,6 +6,6 @@ Found by an independent tester of the CLI, with `cli/large_outputs_stop_list_and
 
 **Fix.** A cut reply is continued, and up to four validators are asked in turn before the search. A poll ends after about 2,048 guarantees.
 
-**Test.** Only the script covers it.
+**Test.** `large_reports_are_listed_and_followed_although_they_take_many_timeouts`.
 
 **Cost and limits.** Requests for guarantees are sequential.

@@ -8,4 +8,4 @@ Found by an independent tester of the clients' recorded histories, with `recorde
 
 **Test.** `test_closed_slots_need_no_synced_page_and_lose_their_excluded_reports`.
 
-**Cost and limits.** One more poll of seals per slot while a report is undecided. A report that nobody has had excluded still ends a follower that is stopped when it expires, which then continues from `next_cursor`.
+**Cost and limits.** One more poll of seals per slot while a report is undecided.

@@ -6,6 +6,6 @@ Found by an independent tester of the CLI, with `cli/rollup_follower_waits_for_e
 
 **Fix.** It fails once the cursor has finished the anchor slot of a later block.
 
-**Test.** Only the script covers it.
+**Test.** The end of `rollup_resumes_without_losing_or_repeating_a_block`.
 
 **Cost and limits.** A new follower of an old rollup needs another follower's checkpoint.

@@ -163,14 +163,14 @@ async def test_shards_are_read_while_a_guarantor_is_still_dialed(
     client: Client, receipt: Receipt, published_data: bytes, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     guarantors = client.network.get_guarantors(receipt.report.core, receipt.guarantee.slot).values()
-    dial = client._peers._dialer.dial
+    dial = Connection.dial
 
-    async def dial_without_timeout(validator: Validator) -> Connection:
+    async def dial_without_timeout(network_id: bytes, validator: Validator) -> Connection:
         if validator in guarantors:
             await asyncio.Event().wait()
-        return await dial(validator)
+        return await dial(network_id, validator)
 
-    monkeypatch.setattr(client._peers._dialer, "dial", dial_without_timeout)
+    monkeypatch.setattr(Connection, "dial", dial_without_timeout)
     query_validator = client._peers.query_validator
     monkeypatch.setattr(
         client._peers, "query_validator", partial(query_validator, timeout_secs=600)

@@ -4,13 +4,14 @@ import asyncio
 import json
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Any
 
 import pytest
 from harness import Deployment, assert_idle_until, run_cli, start_cli, start_devnet
 
 from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
-from coreguard.listing import _request_page
+from coreguard.listing import Listing, _request_page
 from coreguard.order import sort_by_imports
 from coreguard.report import Position
 from coreguard.search import fetch_header
@@ -314,3 +315,28 @@ async def test_closed_slots_need_no_synced_page_and_lose_their_excluded_reports(
                     each.guarantee.report
                     for each in await client.list_packages(0, end_slot=slot + 2)
                 ] == [report]
+
+
+async def test_importer_follows_an_exporter_that_the_first_listing_of_its_core_has_missed(
+    devnet: Deployment, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    slot = devnet.network.parameters.get_current_slot() + 1
+    await devnet.wait_for_slot(slot)
+    exporter = devnet.build_package(0, b"missed", anchor_slot=slot)
+    imports = [Import(exporter.hash, 0, is_by_package=True)]
+    packages = [exporter, devnet.build_package(1, b"found", imports=imports, anchor_slot=slot)]
+    positions = {(await client.submit_package(each)).report.position for each in packages}
+    stale_cores = {0}
+
+    async def request_page(
+        connection: Connection, core: int, *arguments: Any, **options: Any
+    ) -> Any:
+        if core in stale_cores:
+            stale_cores.remove(core)
+            return ()
+        return await _request_page(connection, core, *arguments, **options)
+
+    monkeypatch.setattr("coreguard.listing._request_page", request_page)
+    listing = Listing(client._peers, [0, 1], positions.__contains__, is_complete=False)
+    batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1), 0)]
+    assert [set(batch) for batch in batches] == [positions]

@@ -16,6 +16,7 @@ from .errors import ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
 from .lookup import fetch_guarantee
 from .order import sort_by_imports
+from .outcome import get_settled_slot
 from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
@@ -27,6 +28,8 @@ _logger = logging.getLogger(__name__)
 _POLL_INTERVAL_SECS = 0.1
 # Liars can list reports that do not exist. The boundary waits rather than record more of them.
 _MAX_UNDECIDED_COUNT = 4096
+# Guarantors get this fraction of the retention to return with the shards of an uncertified report.
+_ABANDONED_RETENTION_DIVISOR = 8
 
 
 class Follower:
@@ -191,8 +194,14 @@ class Follower:
         start = min(
             (slot for slot in slots if slot >= self._next_revisited_slot), default=min(slots)
         )
-        # A request for a single slot would ask the validators for an outcome.
         scope = range(start, max(slots) + 2)[: get_max_scope_slots(parameters, cores)]
+        # A request for a single slot asks the validators for an outcome. If no builder does, an
+        # abandoned report stays in the cursor, and ends a follower that is stopped when it expires.
+        delay_slots = parameters.retention_slots // _ABANDONED_RETENTION_DIVISOR
+        if confirmed_slot >= get_settled_slot(parameters, start) + delay_slots and all(
+            each.anchor_slot != start for each in self._cursor.undecided - self._uncertified
+        ):
+            scope = scope[:1]
         closed = await fetch_closed_slots(self._peers, cores, scope)
         self._next_revisited_slot = max(closed.end_slot, start + 1)
         for position in self._cursor.undecided - closed.positions:

@@ -268,7 +268,7 @@ class Listing:
     ) -> Position | None:
         """Extends `guarantees`, and returns the position to continue after, if more may follow."""
         while True:
-            pages = await fetch_pages(after)
+            pages, known_positions = await fetch_pages(after), set(guarantees)
             full_pages = (page for page in pages.values() if len(page) == _PAGE_LENGTH)
             last = min((page[-1] for page in full_pages), default=None)
             for validator, page in pages.items():
@@ -279,7 +279,12 @@ class Listing:
                     self._excluded_validators.add(validator)
                     break
             else:
-                return last
+                reports = [guarantees[each].report for each in guarantees.keys() - known_positions]
+                has_importer = any(d.import_count for each in reports for d in each.digests)
+                # An exporter may arrive after its core was listed, and its importer before another
+                # core is. A page that is full has only older packages.
+                if last or len(self._cores) == 1 or not has_importer:
+                    return last
 
     async def _fetch_pages(
         self, slots: range, lister_count: int, after: Position | None, *, needs_sync: bool

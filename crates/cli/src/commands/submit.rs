@@ -1,6 +1,7 @@
 //! `coreguard submit`.
 
 use std::{
+    collections::BTreeMap,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -168,7 +169,14 @@ async fn find_export_count(
     key: &SigningKey,
 ) -> Result<u16> {
     let package = work.sign(client.network(), args.core, 0, key);
-    let run = client.run_program(&package).await.context("cannot find the export count")?.run;
+    let run = match client.run_program(&package).await {
+        Ok(result) => result.run,
+        // An import may have expired since an earlier run had the package certified.
+        Err(error) => {
+            let export_count = find_journaled_count(args, client, work, key)?;
+            return export_count.ok_or(error).context("cannot find the export count");
+        }
+    };
     if let Some(failure) = Failure::from_run(&run) {
         bail!(
             "the program failed in a local run, so nothing was submitted: {}\n\
@@ -179,15 +187,42 @@ async fn find_export_count(
     Ok(run.export_count)
 }
 
+/// Returns the export count with which `work` gives a package that its journal records.
+fn find_journaled_count(
+    args: &Args,
+    client: &Client,
+    work: &Work,
+    key: &SigningKey,
+) -> Result<Option<u16>> {
+    let mut entries_by_path = BTreeMap::new();
+    for export_count in 0..=jam_types::max_exports() as u16 {
+        let work = work.clone().with_export_count(export_count)?;
+        let path = get_journal_path(args, client, &work, key);
+        if !entries_by_path.contains_key(&path) && path.exists() {
+            entries_by_path.insert(path.clone(), Journal::open(&path)?.list_entries());
+        }
+        if let Some(entry) = entries_by_path.get(&path).and_then(|entries| entries.last())
+            && work.sign(client.network(), entry.core, entry.anchor_slot, key).hash()
+                == entry.package_hash
+        {
+            return Ok(Some(export_count));
+        }
+    }
+    Ok(None)
+}
+
 /// The default name depends on the work, so that other work may use the same `--receipt`.
-fn open_journal(args: &Args, client: &Client, work: &Work, key: &SigningKey) -> Result<Journal> {
-    let path = args.journal.clone().unwrap_or_else(|| {
+fn get_journal_path(args: &Args, client: &Client, work: &Work, key: &SigningKey) -> PathBuf {
+    args.journal.clone().unwrap_or_else(|| {
         let id = to_hex(&work.sign(client.network(), args.core, 0, key).hash());
         let prefix = if is_stream(&args.receipt) { Path::new("coreguard") } else { &args.receipt };
         prefix.with_added_extension(format!("{}.journal", &id[2..18]))
-    });
-    let journal =
-        Journal::open(path).context("cannot use the journal, whose path --journal sets")?;
+    })
+}
+
+fn open_journal(args: &Args, client: &Client, work: &Work, key: &SigningKey) -> Result<Journal> {
+    let journal = Journal::open(get_journal_path(args, client, work, key))
+        .context("cannot use the journal, whose path --journal sets")?;
     if let Some(JournalEntry { package_hash, .. }) = journal.list_entries().last() {
         print_progress(format_args!("resuming package {}", to_hex(package_hash)));
     }

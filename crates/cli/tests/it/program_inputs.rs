@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use coreguard_protocol::Receipt;
 use serde_json::json;
 
-use crate::harness::{Workspace, get_text};
+use crate::harness::{Workspace, get_text, wait_until};
 
 const NETWORK: &str = "--network net/network.json";
 
@@ -63,4 +64,34 @@ fn program_input_is_fetched_verified_and_described() {
     }
     workspace.assert_failure(&format!("{verify} --bundle input"), 1, "is not the bundle");
     workspace.assert_failure(&format!("{verify} --file input"), 1, "pass --bundle");
+}
+
+#[test]
+fn program_resumes_from_its_journal_after_an_import_has_expired() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 500 --retention-slots 60");
+    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/blobs/publish.jam");
+    fs::copy(program, workspace.get_path("publish.jam")).unwrap();
+    workspace.generate_file("input", 5_000);
+    let submit = format!("submit {NETWORK} --key net/builder.key --core 0 --file input");
+    let parent = workspace.run_json(&format!("{submit} --receipt parent"));
+    let end_slot = parent["retention_end_slot"].as_u64().unwrap();
+    let wait_for_slot = |slot| {
+        let line = format!("status {NETWORK} --samples 0");
+        wait_until(|| workspace.run_json(&line)["slot"].as_u64().unwrap() >= slot);
+    };
+    wait_for_slot(end_slot - 36);
+    workspace.generate_file("input", 6_000);
+    let import = format!("--import {}:0", get_text(&parent, "segments_root"));
+    let line = format!("{submit} --program publish.jam {import} --receipt -");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let first = workspace.build_command(&line).stdout(writer).output().unwrap();
+    assert!(String::from_utf8_lossy(&first.stderr).contains("the package is certified"));
+
+    wait_for_slot(end_slot + 2);
+    let resumed = workspace.run_command(&line);
+    assert!(resumed.status.success(), "{}", String::from_utf8_lossy(&resumed.stderr));
+    let receipt = Receipt::from_bytes(&resumed.stdout).unwrap();
+    assert_eq!(receipt.guarantee.report.package_spec.exports_count, 2);
 }

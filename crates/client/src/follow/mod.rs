@@ -46,6 +46,8 @@ const MAX_GUARANTEES_PER_POLL: usize = 2_048;
 /// While the end of the schedule is unconfirmed, the boundary stays, so each package enlarges the cursor.
 const MAX_UNCONFIRMED_FINISHED_COUNT: usize = 4_096;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
+/// Guarantors get this fraction of the retention to return with the shards of an uncertified report.
+const ABANDONED_RETENTION_DIVISOR: Slot = 8;
 
 /// The certified packages that a [`Cursor`] selects. See [`Client::follow`].
 pub struct Follower {
@@ -243,28 +245,37 @@ impl Follower {
         }
         let oldest_slot = client.parameters().get_oldest_retained_anchor(client.get_current_slot());
         let first_slot = self.listed_end.max(self.settled_end).max(oldest_slot);
-        self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
+        let mut anchor_slots = first_slot..Slot::MAX;
+        // An exporter may arrive after its core was listed, and its importer before another core is.
+        while let Some(slot) = self.list_candidates(anchor_slots, SAMPLED_LISTER_COUNT).await?
+            && self.cursor.filter().cores.len() > 1
+        {
+            anchor_slots = first_slot..slot.saturating_add(1);
+        }
         if Instant::now() < self.scatter_deadline {
             self.check_candidates(PollMode::Repeated).await?;
         }
         Ok(())
     }
 
+    /// Returns the highest anchor slot of a new package that has imports.
     async fn list_candidates(
         &mut self,
         anchor_slots: Range<Slot>,
         max_lister_count: usize,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Slot>, Error> {
         let (client, is_known) = (&self.client, &|position: &_| self.is_known(position));
         let (epoch, mut listings) = (client.fetch_latest_epoch().await?, Vec::new());
         for &core in &self.cursor.filter().cores {
             let listing = Listing { client, core, max_lister_count, is_known };
             listings.push(listing.run(&epoch, anchor_slots.clone()));
         }
-        let guarantees =
+        let guarantees: Vec<_> =
             stream::iter(listings).buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().await?;
+        let importers = guarantees.iter().filter(|guarantee| guarantee.count_imports() > 0);
+        let importer_slot = importers.map(VerifiedGuarantee::anchor_slot).max();
         self.add_candidates(guarantees);
-        Ok(())
+        Ok(importer_slot)
     }
 
     async fn run_complete_poll(&mut self) -> Result<(), Error> {
@@ -329,7 +340,7 @@ impl Follower {
             }
         }
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
-        self.drop_excluded().await?;
+        self.drop_excluded(slot).await?;
         let mut uncertified = self.restore_undecided(oldest_retained).await;
         uncertified.extend(self.check_candidates(PollMode::Complete).await?);
         // Validators deny what has expired during this poll, so the earlier results stand for that.
@@ -394,14 +405,24 @@ impl Follower {
     }
 
     /// Drops the undecided reports of one scope that a quorum has excluded since. The scopes take turns.
-    async fn drop_excluded(&mut self) -> Result<(), Error> {
+    async fn drop_excluded(&mut self, slot: Slot) -> Result<(), Error> {
         let (parameters, undecided) = (self.client.parameters(), &self.cursor.undecided);
         let next = undecided.range(ListPosition::from_slot(self.next_revisited_slot)..).next();
         let Some((first, last)) = next.or(undecided.first()).zip(undecided.last()) else {
             return Ok(());
         };
-        // A request for a single slot would ask the validators for an outcome.
-        let scope = self.create_scope(first.anchor_slot..last.anchor_slot.saturating_add(2));
+        // A request for a single slot asks the validators for an outcome. If no builder does, an
+        // abandoned report stays in the cursor, and ends a follower that is stopped when it expires.
+        let abandoned_slot = (parameters.get_settled_slot(first.anchor_slot))
+            .saturating_add(parameters.retention_slots / ABANDONED_RETENTION_DIVISOR);
+        let slot_positions = get_slot_positions(first.anchor_slot);
+        let is_abandoned = slot >= abandoned_slot
+            && undecided.range(slot_positions).all(|each| self.uncertified.contains(each));
+        let end_slot = match is_abandoned {
+            true => first.anchor_slot.saturating_add(1),
+            false => last.anchor_slot.saturating_add(2),
+        };
+        let scope = self.create_scope(first.anchor_slot..end_slot);
         let is_sufficient = |tally: &SealTally| is_sufficient(parameters, tally);
         let tally = self.client.fetch_seals(scope, parameters.quorum(), is_sufficient).await?;
         for anchor_slot in tally.anchor_slots() {

@@ -4,11 +4,12 @@
 #[expect(dead_code, reason = "the example's main function is not called")]
 mod example;
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use coreguard_client::Source;
 use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot, hex::to_hex};
 use example::{Args, run_rollup, sequencer::build_block, state::SUPPLY};
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, get_builder_key, get_builder_seed, get_parameters};
 
@@ -78,7 +79,15 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
     let (follow, directory) = (Some(get_builder_key().public()), root.join("follower"));
     let args = Args { key: None, follow, directory, ..args };
     assert_eq!(run_rollup(Args { block_count: 2, ..args.clone() }).await.unwrap().height, 2);
-    assert_eq!(run_rollup(Args { block_count: 4, ..args }).await.unwrap(), state);
+    assert_eq!(run_rollup(Args { block_count: 4, ..args.clone() }).await.unwrap(), state);
     assert_eq!(state.get_account(&state.issuer).balance, SUPPLY - 4 * 1_024);
     assert_eq!(state.accounts.values().map(|account| account.balance).sum::<u64>(), SUPPLY);
+
+    // Core 0 has a later block without its ancestors, as after their expiry.
+    let key = get_builder_key();
+    let (work, _) = build_block(&key, &state, Some(guarantees[3].segments_root())).unwrap();
+    client.submit_work(&work, &key, 0, &[], Default::default()).await.unwrap();
+    let args = Args { core: 0, block_count: 5, directory: root.join("late-follower"), ..args };
+    let result = timeout(Duration::from_secs(120), run_rollup(args)).await;
+    assert!(result.unwrap().unwrap_err().to_string().contains("block 0 has expired"));
 }

@@ -2,7 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use coreguard_client::{
     Client, ClientConfig, Cursor, Error, Follower, PackageBuilder, PackageFilter,
@@ -10,7 +16,7 @@ use coreguard_client::{
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
-    messages::kind,
+    messages::{ListResponse, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
@@ -430,6 +436,37 @@ fn importer_follows_its_exporter_if_it_keeps_or_restores_an_earlier_state() {
         }
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         for package in packages {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
+    });
+}
+
+#[test]
+fn importer_follows_an_exporter_that_the_listing_of_its_core_has_missed() {
+    run(async |cluster| {
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        let exporter = certify_small(cluster, 0).await;
+        let work = build_work(cluster, 10).import(exporter.hash(), 0);
+        let importer = cluster.prepare(1, work);
+        certify(cluster, &importer).await;
+        // Each of the first poll's listers answers as before the exporter arrived.
+        let (report_hash, stale_count) = (exporter.report.hash(), Arc::new(AtomicUsize::new(0)));
+        for host in cluster.list_hosts() {
+            let stale_count = stale_count.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let is_stale = context.kind == kind::LIST_GUARANTEES
+                        && codec::decode::<ListResponse>(&message).is_ok_and(|page| {
+                            page.entries.iter().any(|each| each.report_hash == report_hash)
+                        })
+                        && stale_count.fetch_add(1, Ordering::Relaxed) < 8;
+                    let empty_page = ListResponse { is_synced: true, entries: Vec::new() };
+                    Some(if is_stale { codec::encode(&empty_page) } else { message })
+                }));
+        }
+        for package in [exporter, importer] {
             assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
         }
     });

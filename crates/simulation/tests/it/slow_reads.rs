@@ -4,19 +4,21 @@
 
 use std::{iter::repeat, sync::Arc, time::Duration};
 
-use coreguard_client::{Client, PackageBuilder, Source};
+use coreguard_client::{Client, Cursor, PackageBuilder, PackageFilter, Source};
 use coreguard_network::{TrafficClass, get_transfer_time, simulation::Link};
 use coreguard_protocol::{
-    codec,
+    ChainView, Slot, codec,
     messages::{GuaranteeKey, SegmentsRequest, ShardRequest, kind},
 };
 use coreguard_request::{methods::GetBundleShard, start_call};
-use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_peer};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, RepeatedKey, Route, TestPackage, get_peer,
+};
 use futures::future::join_all;
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
-use crate::support::*;
+use crate::{follow::collect_hashes, support::*};
 
 async fn publish_file(cluster: &mut Cluster, len: usize) -> Arc<TestPackage> {
     let mut file = vec![0; len];
@@ -202,5 +204,35 @@ fn read_behind_a_long_queue_takes_little_more_than_its_transfer_time() {
             let elapsed = time_read(&reader, &package).await;
             check_slowdown(elapsed, 12_000_000, mbit, 1.3);
         }
+    });
+}
+
+#[test]
+fn large_reports_are_listed_and_followed_although_they_take_many_timeouts() {
+    const REPORT_COUNT: usize = 100;
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let (pair, mut report_count) = (cluster.get_pair(0), 0);
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        while report_count < REPORT_COUNT {
+            let slot = cluster.get_slot();
+            if cluster.get_pair(0) == pair {
+                let mut forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, slot);
+                let mut report = forgery.guarantee.report().clone();
+                report.results[0].result = Ok(vec![0; 48_000].into());
+                forgery.guarantee = cluster.sign_report(report, pair, slot);
+                peer.distribute(Route::Push, &[forgery]).await;
+                report_count += 1;
+            }
+            cluster.wait_for_slot(slot + 1).await;
+        }
+        // At 3 Mbit/s, one reply of 1 MiB takes less than a request's timeout, but all take 13 s.
+        let listed = create_reader(cluster, 3).list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        assert_eq!(listed.len(), REPORT_COUNT);
+        // At 1 Mbit/s, only a request for fewer guarantees succeeds.
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = create_reader(cluster, 1).follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 40).await.len(), REPORT_COUNT);
     });
 }

@@ -4,14 +4,16 @@
 
 use std::{slice::from_ref, sync::Arc, time::Duration};
 
-use coreguard_client::{SubmitError, SubmitOptions};
+use coreguard_client::{Cursor, PackageFilter, SubmitError, SubmitOptions};
 use coreguard_protocol::{
-    VerifiedReceipt,
+    ChainView, VerifiedReceipt,
     messages::{GuaranteeKey, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Route, TestPackage,
+};
 
-use crate::support::*;
+use crate::{follow::collect_hashes, support::*};
 
 async fn resume(
     cluster: &mut Cluster,
@@ -106,5 +108,26 @@ fn package_that_its_signers_can_still_supply_gets_a_receipt() {
     run(async |cluster| {
         let package = guarantee_without_shards(cluster).await;
         resume(cluster, &package).await.unwrap();
+    });
+}
+
+#[test]
+fn follower_has_an_abandoned_report_excluded_before_it_expires() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 120;
+    run_with(config, async |cluster| {
+        let (package, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let anchor_slot = package.signed.anchor_slot;
+        let forgery =
+            Forgery { guarantee: sign_guarantee(cluster, package.report.clone()), shards: None };
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Announcement, &[forgery]).await;
+        cluster.restart([pair[0]]).await;
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = cluster.create_client().follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 28).await, []);
+        assert_eq!(follower.cursor().get_first_open_slot(), anchor_slot);
+        assert_eq!(collect_hashes(cluster, &mut follower, 60).await, []);
+        assert!(follower.cursor().get_first_open_slot() > anchor_slot);
     });
 }
