@@ -58,7 +58,7 @@ pub use quota::Quota;
 pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};
-pub use schedule::{Schedule, ScheduleError};
+pub use schedule::{Proposal, Schedule, ScheduleError};
 pub use segment::{ProvenSegment, SegmentId, UnverifiedSegment};
 pub use tenure::{Tenure, list_tenures};
 pub use votes::{Decision, Statement, Votes};

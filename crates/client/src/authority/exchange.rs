@@ -42,11 +42,12 @@ pub(super) struct Answer {
     end_epoch: EpochIndex,
 }
 
-impl Answer {
-    /// Returns what the validator's clock reads now, to within the duration of a request.
-    pub fn get_time(&self) -> Duration {
-        self.clock_reading.0 + self.clock_reading.1.elapsed()
-    }
+/// Returns the median of what the clocks of `answers` read now, to within the duration of a request.
+pub(super) fn get_median_time(answers: &[Answer]) -> Duration {
+    let readings = answers.iter().map(|answer| answer.clock_reading);
+    let mut times = Vec::from_iter(readings.map(|(time, instant)| time + instant.elapsed()));
+    times.sort_unstable();
+    times.get(times.len() / 2).copied().unwrap_or_default()
 }
 
 /// Returns the number of indices of `answers`. A key that no record names yet stands in for its

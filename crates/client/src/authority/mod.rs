@@ -1,13 +1,14 @@
 //! The network's authority, which keeps the schedule signed ahead.
 //!
-//! It must never sign two different records for one epoch. Three rules each prevent that:
-//! a record is on disk before it leaves the process; a quorum of validators is asked for its newest
-//! records before each signature; and planning is deterministic.
+//! It must never sign two different records for one epoch. So it asks a quorum of validators for
+//! their newest records and proposals before each signature, and a quorum stores the record as a
+//! proposal before it is signed. The record is also on disk before it leaves the process.
 
 mod desired_state;
 mod exchange;
 mod plan;
 mod preview;
+mod proposals;
 mod replacements;
 mod target;
 
@@ -26,7 +27,7 @@ use coreguard_runtime::Clock;
 use coreguard_runtime::{Pool, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
-use exchange::{Answer, count_indices};
+use exchange::{Answer, count_indices, get_median_time};
 pub use plan::Planner;
 pub use preview::Change;
 use replacements::{Holders, list_replaced};
@@ -217,21 +218,18 @@ impl Authority {
         let mut answers = self.client.exchange_with_all(&target.roster).await;
         self.client.sync_clock().await;
         let current_epoch = check_answers(&self.client, self.key.public(), target, &answers)?;
-        let old_end_epoch = self.client.schedule.end_epoch();
-        self.sign_due_records(current_epoch, target, &answers).await?;
-        if self.client.schedule.end_epoch() > old_end_epoch {
-            answers = self.client.exchange_with_all(&target.roster).await;
-        }
+        self.sign_due_records(current_epoch, target, &mut answers).await?;
         check_quorum(&self.client, self.client.summarize_exchange(&answers).holder_count)?;
         self.is_published = true;
         Ok(())
     }
 
+    /// Offers each record that it signs, and replaces `answers` by those of that exchange.
     async fn sign_due_records(
         &self,
         current_epoch: EpochIndex,
         target: &Target,
-        answers: &[Answer],
+        answers: &mut Vec<Answer>,
     ) -> Result<(), AuthorityError> {
         let schedule = &self.client.schedule;
         let mut holders = Holders::fetch(&self.client, answers).await;
@@ -245,12 +243,15 @@ impl Authority {
             let Some(record) = self.planner.plan_record(schedule, current_epoch, &limited)? else {
                 break;
             };
+            let record = self.client.propose_record(&self.key, record, answers).await?;
             let deferred_indices = list_replaced(&record.roster, &target.roster);
             if !deferred_indices.is_empty() {
                 tracing::info!(?deferred_indices, ?incomplete_successors, "deferred replacements");
             }
             holders.add_successors(&previous, &record.roster);
             self.append_record(record).await?;
+            // A validator stores the next proposal only once it holds this record.
+            *answers = self.client.exchange_with_all(&target.roster).await;
         }
         Ok(())
     }
@@ -300,9 +301,7 @@ fn check_answers(
 ) -> Result<EpochIndex, AuthorityError> {
     let (parameters, time) = (client.parameters(), client.clock.now());
     check_quorum(client, count_indices(answers.iter(), parameters))?;
-    let mut times: Vec<_> = answers.iter().map(Answer::get_time).collect();
-    times.sort_unstable();
-    let median_time = times[times.len() / 2];
+    let median_time = get_median_time(answers);
     let tolerance = MIN_CLOCK_TOLERANCE.max(parameters.slot_duration() * parameters.epoch_slots);
     if median_time.abs_diff(time) > tolerance {
         let offset_secs = time.as_secs().cast_signed() - median_time.as_secs().cast_signed();

@@ -5,16 +5,23 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, PeerId, Reason, RecordList, Schedule, ScheduleError, codec,
+    ChainView, EpochIndex, PeerDetails, PeerId, Proposal, Public, Reason, RecordList, Roster,
+    Schedule, ScheduleError, Validator, codec,
     messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN},
 };
 use coreguard_recovery::{ScheduleFetchError, ScheduleFetcher};
-use coreguard_request::methods::{GetSchedule, GetScheduleRange, OfferSchedule};
+use coreguard_request::{
+    Fanout,
+    methods::{
+        GetNodeStatus, GetProposal, GetSchedule, GetScheduleRange, OfferProposal, OfferSchedule,
+    },
+};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::join_all;
+use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::{Chain, Peers, ScheduleLog};
+use super::{Chain, Peers, ScheduleLog, clock::CONCURRENT_QUERY_COUNT};
 use crate::{
     limits::MemoryBudget,
     request::{Call, RequestError},
@@ -91,21 +98,111 @@ impl ScheduleFollower {
         run_blocking(Pool::Short, move || (encode(&schedule), permit)).await.0
     }
 
+    /// Serves CE 226.
+    pub async fn serve_proposal(
+        &self,
+        mut call: Call<'_, GetProposal>,
+    ) -> Result<(), RequestError> {
+        let (first_epoch, log) = (call.receive().await?, self.log.clone());
+        let encode = move |_: &Schedule| log.encode_proposal(first_epoch);
+        let proposal = self.encode_records(call.request.peer, encode).await;
+        call.reply(&proposal).await
+    }
+
+    /// Serves CE 227.
+    pub async fn handle_proposal(
+        &self,
+        mut call: Call<'_, OfferProposal>,
+    ) -> Result<(), RequestError> {
+        let message = call.receive().await?;
+        let save = move |log: &ScheduleLog| {
+            let proposal: Proposal = codec::decode(&message)?;
+            proposal.verify(&log.schedule).map_err(refuse_records)?;
+            Ok(log.save_proposal(proposal)?)
+        };
+        let is_stored = self.run_offer_job(call.request.peer, save).await?;
+        call.reply(&is_stored).await
+    }
+
     /// Serves CE 211. Anyone may offer records, since the authority's signature is what counts.
     pub async fn handle_schedule_offer(
         &self,
         mut call: Call<'_, OfferSchedule>,
     ) -> Result<(), RequestError> {
-        let message = call.receive().await?;
-        let permit = self.offer_budget.acquire(call.request.peer, MAX_RECORD_LIST_LEN).await;
-        let schedule = self.chain.schedule.clone();
-        let add_records =
-            run_blocking(Pool::Short, move || (add_offered_records(&schedule, &message), permit));
-        let (result, permit) = self.update_mesh_after(add_records).await;
-        result?;
-        let end_epoch = self.save_schedule().await?;
-        drop(permit);
+        let (message, peer) = (call.receive().await?, call.request.peer);
+        let offer = message.clone();
+        let find_new_roster = move |log: &ScheduleLog| {
+            let extended = Schedule::clone(&log.schedule);
+            let new_count = add_offered_records(&extended, &offer)?;
+            Ok((new_count > 0).then(|| extended.get_last_record().roster))
+        };
+        let new_roster = self.run_offer_job(peer, find_new_roster).await?;
+        if let Some(roster) = &new_roster {
+            self.catch_up(roster).await?;
+        }
+        let save = move |log: &ScheduleLog| {
+            if new_roster.is_some() {
+                add_offered_records(&log.schedule, &message)?;
+            }
+            Ok(log.save()?)
+        };
+        let end_epoch = self.update_mesh_after(self.run_offer_job(peer, save)).await?;
         call.reply(&end_epoch).await
+    }
+
+    async fn run_offer_job<T: Send + 'static>(
+        &self,
+        peer: PeerId,
+        job: impl FnOnce(&ScheduleLog) -> Result<T, RequestError> + Send + 'static,
+    ) -> Result<T, RequestError> {
+        let permit = self.offer_budget.acquire(peer, MAX_RECORD_LIST_LEN).await;
+        let log = self.log.clone();
+        run_blocking(Pool::Short, move || (job(&log), permit)).await.0
+    }
+
+    /// Fetches the records of enough peers to include a member of every quorum. A validator that
+    /// has missed a change of authority would otherwise accept the retired key's records.
+    ///
+    /// Silent peers are dialed at their addresses in `offered`, which may correct the schedule's.
+    async fn catch_up(&self, offered: &Roster) -> Result<(), Reason> {
+        let (chain, endpoint) = (&self.chain, &self.fetcher.endpoint);
+        let parameters = chain.parameters();
+        let required_count = usize::from(parameters.validator_count) - parameters.quorum() + 1;
+        let peers = &Peers { chain: chain.clone(), endpoint: endpoint.clone() };
+        let is_connected = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_connected;
+        let fetch_records = async |peer: PeerDetails| {
+            let end_epoch = peers.call::<GetNodeStatus>(&peer, &()).await.ok()?.schedule_end_epoch;
+            self.fetch_schedule(&peer, end_epoch).await;
+            (chain.schedule.end_epoch() >= end_epoch).then_some(())
+        };
+        let _guard = MeshGuard(self);
+        loop {
+            let mut mesh = self.list_mesh_peers();
+            for peer in offered.validators.iter().map(Validator::to_peer) {
+                if !is_connected(&peer) {
+                    mesh.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
+                }
+            }
+            endpoint.set_validators(mesh.into_values().collect());
+
+            let old_end_epoch = chain.schedule.end_epoch();
+            let epoch =
+                chain.get_latest_epoch(parameters.get_epoch_index(chain.get_current_slot()));
+            let mut members =
+                Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+            members.retain(|peer| peer.id != endpoint.local_id());
+            members.shuffle(&mut chain.create_rng("schedule"));
+            members.sort_by_cached_key(|peer| !is_connected(peer));
+            let requests = Vec::from_iter(members.into_iter().map(&fetch_records));
+            let fanout = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
+            if fanout.collect_answers(required_count).await.len() == required_count {
+                return Ok(());
+            }
+            // New records may name validators that do answer.
+            if chain.schedule.end_epoch() == old_end_epoch {
+                return Err(Reason::NotSynced);
+            }
+        }
     }
 
     /// Fetches records from `peer` until the schedule reaches `end_epoch` or the peer has no more.
@@ -161,8 +258,12 @@ impl ScheduleFollower {
         }
     }
 
-    /// Connects to the validators of the previous, current and next epochs, as JAMNP-S requires.
     fn update_mesh(&self) {
+        self.fetcher.endpoint.set_validators(self.list_mesh_peers().into_values().collect());
+    }
+
+    /// Returns the validators of the previous, current and next epochs, which JAMNP-S connects.
+    fn list_mesh_peers(&self) -> BTreeMap<Public, PeerDetails> {
         let mut rosters: Vec<_> =
             self.chain.get_adjacent_epochs().map(|epoch| epoch.roster().clone()).collect();
         if rosters.is_empty() {
@@ -184,21 +285,33 @@ impl ScheduleFollower {
                 peers.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
             }
         }
-        self.fetcher.endpoint.set_validators(peers.into_values().collect());
+        peers
     }
 }
 
-fn add_offered_records(schedule: &Schedule, message: &[u8]) -> Result<(), RequestError> {
+/// Returns the mesh to the schedule's addresses when it is dropped.
+struct MeshGuard<'a>(&'a ScheduleFollower);
+
+impl Drop for MeshGuard<'_> {
+    fn drop(&mut self) {
+        self.0.update_mesh();
+    }
+}
+
+/// Returns the number of new records.
+fn add_offered_records(schedule: &Schedule, message: &[u8]) -> Result<usize, RequestError> {
     let records: RecordList = codec::decode(message)?;
     if records.0.len() > MAX_LISTED_RECORDS {
         return Err(Reason::Oversize.into());
     }
     match schedule.extend(records) {
         // After a gap, the reply tells the peer where to continue.
-        Ok(_) | Err(ScheduleError::Gap { .. }) => Ok(()),
-        Err(error) => {
-            tracing::debug!(%error, "refused schedule records");
-            Err(Reason::Unauthorized.into())
-        }
+        Err(ScheduleError::Gap { .. }) => Ok(0),
+        result => result.map_err(refuse_records),
     }
+}
+
+fn refuse_records(error: ScheduleError) -> RequestError {
+    tracing::debug!(%error, "refused schedule records");
+    Reason::Unauthorized.into()
 }

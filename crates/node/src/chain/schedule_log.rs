@@ -1,9 +1,10 @@
-//! The schedule on disk: a log with one [`RecordDelta`] per record.
+//! The schedule on disk: a log with one [`RecordDelta`] per record, and the latest [`Proposal`].
 
 use std::{fmt::Display, sync::Arc};
 
+use bytes::Bytes;
 use coreguard_protocol::{
-    EpochIndex, Network, Schedule, ScheduleError, codec, messages::RecordDelta,
+    EpochIndex, Network, Proposal, Schedule, ScheduleError, codec, messages::RecordDelta,
 };
 use coreguard_store::{Error, Log, StateFiles};
 use parking_lot::Mutex;
@@ -11,12 +12,14 @@ use parking_lot::Mutex;
 const LOG_NAME: &str = "schedule";
 /// Release 0.1.0 kept all records in this one value.
 const LEGACY_STATE_NAME: &str = "schedule";
+const PROPOSAL_STATE_NAME: &str = "proposal";
 
 /// Every method blocks.
 pub struct ScheduleLog {
     pub schedule: Arc<Schedule>,
     files: Arc<StateFiles>,
     writer: Mutex<Writer>,
+    proposal: Mutex<Option<Proposal>>,
 }
 
 struct Writer {
@@ -42,7 +45,9 @@ impl ScheduleLog {
             ignore_error(schedule.load_records_file(&legacy_state));
         }
         let writer = Mutex::new(Writer { log: None, end_epoch, has_legacy_state });
-        Self { schedule, files, writer }
+        let proposal = ignore_error(files.read_state(PROPOSAL_STATE_NAME))
+            .and_then(|value| ignore_error(codec::decode(&value).map(Some)));
+        Self { schedule, files, writer, proposal: Mutex::new(proposal) }
     }
 
     /// Appends the new records of `schedule`, and returns the epoch at which the durable ones end.
@@ -60,6 +65,27 @@ impl ScheduleLog {
             *has_legacy_state = false;
         }
         Ok(*end_epoch)
+    }
+
+    /// Returns the stored proposal if its record starts at `first_epoch`, and otherwise no bytes.
+    pub fn encode_proposal(&self, first_epoch: EpochIndex) -> Bytes {
+        let stored = self.proposal.lock();
+        let proposal = stored.as_ref().filter(|stored| stored.record.first_epoch == first_epoch);
+        proposal.map(codec::encode).unwrap_or_default()
+    }
+
+    /// Makes the verified `proposal` durable, or returns `false` if the stored one supersedes it.
+    pub fn save_proposal(&self, proposal: Proposal) -> Result<bool, Error> {
+        let get_rank = |proposal: &Proposal| (proposal.record.first_epoch, proposal.sequence);
+        let mut stored = self.proposal.lock();
+        if let Some(stored) = stored.as_ref().filter(|old| get_rank(old) >= get_rank(&proposal)) {
+            return Ok(*stored == proposal);
+        }
+        // The stored proposal may be the only durable trace of the last record.
+        self.save()?;
+        self.files.write_state(PROPOSAL_STATE_NAME, &codec::encode(&proposal))?;
+        *stored = Some(proposal);
+        Ok(true)
     }
 }
 

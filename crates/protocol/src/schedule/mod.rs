@@ -2,14 +2,15 @@
 
 mod delta;
 mod history;
+mod proposal;
 
 use std::{collections::VecDeque, iter, ops::Range, sync::Arc};
 
 use jam_std_common::hash_encoded;
 use parking_lot::{Mutex, RwLock};
 
-pub use self::delta::RecordDelta;
 use self::history::{Header, History};
+pub use self::{delta::RecordDelta, proposal::Proposal};
 use crate::{
     ChainView, Epoch, EpochIndex, Network, Public, RecordList, RosterError, ScheduleRecord,
     SignedRecord, ValIndex, Validator,
@@ -126,6 +127,11 @@ impl Schedule {
         self.history.read().get_authority(EpochIndex::MAX)
     }
 
+    /// Returns the key that signs a record which starts at `first_epoch`.
+    pub fn get_signer(&self, first_epoch: EpochIndex) -> Public {
+        self.history.read().get_authority(first_epoch)
+    }
+
     /// Returns whether `key` is or was the authority.
     pub fn has_been_authority(&self, key: Public) -> bool {
         self.history.read().has_been_authority(key)
@@ -212,7 +218,7 @@ impl Schedule {
 
     fn verify_record(&self, signed: &SignedRecord) -> Result<(), ScheduleError> {
         let ScheduleRecord { first_epoch, ref roster, .. } = signed.record;
-        let authority = self.history.read().get_authority(first_epoch);
+        let authority = self.get_signer(first_epoch);
         if !signed.is_signed_by(&self.network.id(), authority) {
             return Err(ScheduleError::Signature(first_epoch));
         }

@@ -2,14 +2,19 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{fs, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs, future::poll_fn, num::NonZeroU32, path::PathBuf, sync::Arc, task::Poll, time::Duration,
+};
 
 use coreguard_client::{
     Client, ClientConfig,
     authority::{Authority, AuthorityError, Change, DesiredState, Planner, prove_possession},
 };
 use coreguard_network::simulation::get_address;
-use coreguard_protocol::{ChainView, Schedule, ValIndex, Validator, development, hex::to_hex};
+use coreguard_protocol::{
+    ChainView, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator, codec::Encode,
+    development, hex::to_hex, messages::kind,
+};
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use tempfile::TempDir;
@@ -259,5 +264,86 @@ fn dry_run_predicts_the_changes_and_signs_nothing() {
         let epoch = cluster.schedule.get_epoch(2).unwrap();
         assert_eq!(*epoch.get_validator(0), operator.state.validators[0]);
         assert_eq!(epoch.roster().authorizers[1], []);
+    });
+}
+
+#[test]
+fn moved_authority_signs_the_record_that_only_a_stopped_validator_holds() {
+    run_with_operator(async |cluster, mut operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path.clone())
+                .unwrap();
+        // The process ends after it has saved a record, and before it has sent it.
+        let target = authority.load_target(&state_path).unwrap();
+        let mut advance = Box::pin(authority.advance(&target));
+        poll_fn(|context| {
+            assert!(advance.as_mut().poll(context).is_pending());
+            let is_signed = client.schedule().end_epoch() == 3;
+            if is_signed { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        cluster.kill(cluster.list_hosts());
+        drop(advance);
+        drop(authority);
+        client.close().await;
+        cluster.restart(1..6).await;
+        assert_eq!(cluster.get_host(1).get_status().unwrap().sync.schedule_end_epoch, 2);
+
+        fs::remove_file(records_path).unwrap();
+        operator.state.rollups[0].cores = vec![0];
+        run_authority(cluster, &operator).await.unwrap();
+        assert_eq!(cluster.schedule.get_records(2, 1), client.schedule().get_records(2, 1));
+        run_authority_each_epoch(cluster, &operator, 1).await;
+        assert_eq!(cluster.schedule.get_last_record().roster.authorizers[1], []);
+    });
+}
+
+#[test]
+fn validator_that_missed_a_rotation_refuses_the_retired_keys_record() {
+    run_with_operator(async |cluster, mut operator| {
+        let record = ScheduleRecord {
+            first_epoch: 2,
+            epoch_count: 1_000,
+            ..cluster.schedule.get_last_record()
+        };
+        let retired_key = operator.planner.seed.derive_signing_key();
+        let offer =
+            RecordList(vec![record.sign(&cluster.schedule.network().id(), &retired_key)]).encode();
+        cluster.kill([0]);
+        let new_key = development::get_seed(500).derive_signing_key();
+        operator.state.next_authority = Some(new_key.public());
+        operator.state.next_authority_proof = Some(prove_possession(&new_key));
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.kill(1..6);
+        cluster.restart([0]).await;
+
+        let client = cluster.create_client();
+        let reply = exchange(client.endpoint(), 0, kind::OFFER_SCHEDULE, &[&offer]).await;
+        assert_eq!(reply, Err(Reason::NotSynced.into()));
+        cluster.restart(1..6).await;
+        cluster.wait_slots(3).await;
+        let schedule = cluster.get_host(0).node.as_ref().unwrap().schedule();
+        assert_eq!(schedule.get_records(0, 9), cluster.schedule.get_records(0, 9));
+    });
+}
+
+#[test]
+fn restarted_validators_accept_the_record_that_corrects_all_their_addresses() {
+    run_with_operator(async |cluster, mut operator| {
+        let validators = operator.state.validators.clone();
+        for (host, validator) in (UNUSED_HOST..).zip(&mut operator.state.validators) {
+            validator.address = get_address(host).into();
+        }
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(2).await;
+
+        operator.state.validators = validators;
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3) + 2).await;
+        certify_small(cluster, 0).await;
     });
 }
