@@ -40,14 +40,21 @@ pub fn is_same_target(first: &Path, second: &Path) -> io::Result<bool> {
         && get_directory(&first).canonicalize()? == get_directory(&second).canonicalize()?)
 }
 
-/// Follows symbolic links, and refuses to replace or remove a directory or a device.
+/// Follows symbolic links, also to a file that does not exist yet, and refuses to replace or remove
+/// a directory or a device.
 pub fn resolve_target(path: &Path) -> io::Result<PathBuf> {
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let is_special = path.metadata().is_ok_and(|metadata| !metadata.is_file());
-    if is_special || path.as_os_str().as_encoded_bytes().ends_with(b"/") {
-        return Err(io::Error::new(io::ErrorKind::InvalidInput, "the path is not a regular file"));
+    let path = std::path::absolute(path)?;
+    match path.metadata() {
+        Ok(metadata) if metadata.is_file() => path.canonicalize(),
+        // A cycle of links is another error, so the recursion ends.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
+            resolve_target(&get_directory(&path).join(path.read_link()?))
+        }
+        Err(error) if !path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
+            if error.kind() == io::ErrorKind::NotFound { Ok(path) } else { Err(error) }
+        }
+        _ => Err(io::Error::new(io::ErrorKind::InvalidInput, "the path is not a regular file")),
     }
-    Ok(path)
 }
 
 fn get_directory(absolute_path: &Path) -> &Path {
@@ -101,7 +108,24 @@ fn write_direct(_file: &File, _contents: &[u8]) -> io::Result<usize> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::symlink;
+
     use super::*;
+
+    #[test]
+    fn link_to_an_absent_file_is_followed_and_kept() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let [first, second, cycle] =
+            ["first", "second", "cycle"].map(|name| directory.path().join(name));
+        symlink("second", &first)?;
+        symlink("target", &second)?;
+        replace_file(&first, b"contents")?;
+        assert!(first.is_symlink() && second.is_symlink());
+        assert_eq!(std::fs::read(directory.path().join("target"))?, b"contents");
+        symlink("cycle", &cycle)?;
+        assert!(replace_file(&cycle, b"contents").is_err());
+        Ok(())
+    }
 
     #[test]
     fn large_file_is_complete_at_any_alignment_of_its_address_and_length() -> io::Result<()> {
