@@ -207,6 +207,17 @@ impl Endpoint {
         self.engine.lock().get_peer_state(peer)
     }
 
+    /// Returns [`Self::get_peer_state`] for each of `peers`, and locks the endpoint only once.
+    pub fn list_peer_states(&self, peers: &[PeerId]) -> Vec<PeerState> {
+        let engine = self.engine.lock();
+        peers.iter().map(|peer| engine.get_peer_state(peer)).collect()
+    }
+
+    /// Returns the address at which `peer` is connected, or else the one that overrides its callers'.
+    pub fn get_peer_address(&self, peer: &PeerId) -> Option<SocketAddr> {
+        self.engine.lock().get_peer_address(peer)
+    }
+
     /// Waits until `peer` is unreachable. It sends nothing, and never returns for a peer that is
     /// neither a validator nor dialed.
     pub async fn wait_until_unreachable(&self, peer: &PeerId) {

@@ -1,17 +1,30 @@
 //! What a monitor reads from a validator's store and asks its peers.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use coreguard_protocol::{
     CoreIndex, PeerDetails, Refusal, Slot, VerifiedGuarantee,
     messages::{CustodyStatus, GuaranteeKey, ListPosition, ListRequest},
 };
 use coreguard_request::methods::{CheckShards, GetCustodyStatus};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Clock, Pool, run_blocking};
 
-use crate::{Node, chain::Peers, custody::decode_guarantee, request::RequestError};
+use crate::{
+    Node, RosterConnections, chain::Peers, custody::decode_guarantee, request::RequestError,
+};
 
 impl Node {
+    /// Returns the clock from which the validator counts slots. It may be ahead of the wall clock.
+    pub fn get_clock(&self) -> Arc<dyn Clock> {
+        self.server.chain.get_clock()
+    }
+
+    /// Counts the connections to the current validators.
+    pub fn count_connections(&self) -> RosterConnections {
+        Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() }
+            .count_connections()
+    }
+
     /// Returns the newest few stored guarantees that match `key`. It asks no peer.
     pub async fn find_stored_guarantees(
         &self,

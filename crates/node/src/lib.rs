@@ -40,6 +40,7 @@ mod supervisor;
 mod tickets;
 mod timing;
 
+pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::Environment;
 pub use events::{CpuTimes, Event, Milestone, Timeline};

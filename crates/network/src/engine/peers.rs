@@ -205,6 +205,14 @@ impl Engine {
         self.peers.get(&id.0).map(Peer::get_state).unwrap_or_default()
     }
 
+    pub fn get_peer_address(&self, id: &PeerId) -> Option<SocketAddr> {
+        let connection = self.peers.get(&id.0).and_then(|peer| peer.connection);
+        let established = connection.map(|key| &self.connections[key]).filter(|c| c.is_established);
+        let address = established.map(|connection| connection.quic.remote_address());
+        let address = address.or_else(|| self.address_overrides.get(&id.0).copied())?;
+        Some(SocketAddr::new(address.ip().to_canonical(), address.port()))
+    }
+
     pub(super) fn is_validator(&self, id: &PeerId) -> bool {
         self.peers.get(&id.0).is_some_and(|peer| peer.is_validator)
     }

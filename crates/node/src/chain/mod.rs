@@ -34,7 +34,7 @@ pub use self::{
     agreement::ClockAgreement,
     clock::ClockChecker,
     floor::{FloorKeeper, SavedFloor},
-    peers::Peers,
+    peers::{Peers, RosterConnections},
     retention::RetentionClock,
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
@@ -77,6 +77,11 @@ impl Chain {
     /// Returns the later of the wall clock and the floor. Peers may not have confirmed it.
     pub fn now(&self) -> Duration {
         self.clock.now()
+    }
+
+    /// Returns the clock of [`Self::now`].
+    pub fn get_clock(&self) -> Arc<dyn Clock> {
+        self.clock.clone()
     }
 
     pub fn get_current_slot(&self) -> Slot {

@@ -3,7 +3,7 @@
 use std::{future::ready, sync::Arc};
 
 use coreguard_network::{Endpoint, TrafficClass};
-use coreguard_protocol::{ChainView, PeerDetails, Validator};
+use coreguard_protocol::{ChainView, PeerDetails, PeerId, Validator};
 use coreguard_request::{Method, ReplyOf, RequestOf, call, methods::GetNodeStatus};
 use futures::{StreamExt, stream};
 use rand::{Rng, seq::SliceRandom};
@@ -11,6 +11,17 @@ use tokio::time::timeout;
 
 use super::{Chain, clock::CONCURRENT_QUERY_COUNT};
 use crate::{request::RequestError, timing::PEER_REQUEST_TIMEOUT};
+
+/// A validator's connections to those of the current epoch, or of the last if the schedule has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct RosterConnections {
+    /// Other validators that are connected.
+    pub connected_count: usize,
+    /// Other validators that do not answer.
+    pub unreachable_count: usize,
+    /// `connected_count`, plus one if this validator belongs to that epoch.
+    pub live_count: usize,
+}
 
 #[derive(Clone)]
 pub struct Peers {
@@ -38,11 +49,28 @@ impl Peers {
         )
     }
 
+    /// Counts the connections to the current validators. The mesh also has the keys of the adjacent
+    /// epochs, with which an index would count twice.
+    pub fn count_connections(&self) -> RosterConnections {
+        let chain = &self.chain;
+        let epoch =
+            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        let validators = &epoch.roster().validators;
+        let others = validators.iter().filter(|validator| validator.ed25519 != chain.own_key);
+        let ids = Vec::from_iter(others.map(|validator| PeerId(validator.ed25519)));
+        let states = self.endpoint.list_peer_states(&ids);
+        let connected_count = states.iter().filter(|state| state.is_connected).count();
+        RosterConnections {
+            connected_count,
+            unreachable_count: states.iter().filter(|state| state.is_unreachable).count(),
+            live_count: connected_count + validators.len() - ids.len(),
+        }
+    }
+
     /// Two thirds, this validator included, have a holder of every certified package even if one
     /// third lost their disks.
     pub fn is_connected_to_two_thirds(&self) -> bool {
-        let connected_count = self.endpoint.get_stats().connected_validators + 1;
-        connected_count >= self.chain.parameters().two_thirds()
+        self.count_connections().live_count >= self.chain.parameters().two_thirds()
     }
 
     /// Returns whether the peers are the current validators. Replaced ones can hide the later records,

@@ -6,7 +6,7 @@ use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
     ChainView, CoreIndex, Epoch, EpochIndex, Parameters, Slot, ValIndex, WorkPackageHash,
 };
-use coreguard_runtime::{Clock, Pool, SystemClock, run_blocking};
+use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::Timing;
 use jam_types::AnyHash;
 use parking_lot::MutexGuard;
@@ -108,7 +108,7 @@ impl Backend {
             network_id: self.node.schedule().network().id().into(),
             parameters: parameters.clone(),
             quorum: parameters.quorum(),
-            time_ms: SystemClock.now().as_millis() as u64,
+            time_ms: self.node.get_clock().now().as_millis() as u64,
             slot: status.slot,
             validator_index: status.validator_index,
             readiness_error: self.check_readiness(&status).err().map(|error| error.to_string()),

@@ -4,7 +4,6 @@ use std::fmt;
 
 use coreguard_node::{Milestone, Status, Timeline};
 use coreguard_protocol::messages::{OwnTicket, TicketOutcome};
-use coreguard_runtime::{Clock, SystemClock};
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -183,6 +182,7 @@ impl Backend {
     #[rustfmt::skip]
     fn list_gauges(&self, status: &Status) -> Vec<(&'static str, &'static str, u64)> {
         let (parameters, Status { custody, network, store, .. }) = (self.parameters(), status);
+        let connections = self.node.count_connections();
         let schedule_end = parameters.get_slot_start(parameters.get_epoch_start(status.sync.schedule_end_epoch));
         vec![
             ("ready", "1 if /ready succeeds", self.check_readiness(status).is_ok().into()),
@@ -191,11 +191,11 @@ impl Backend {
             ("queueing_delay_microseconds", "How much later than normal its timers fire", status.queueing_delay.as_micros() as u64),
             ("disk_failing", "1 while writes to the data directory fail", store.is_failing.into()),
             ("slot", "The current slot", status.slot.into()),
-            ("schedule_remaining_seconds", "Time until the schedule ends", schedule_end.saturating_sub(SystemClock.now()).as_secs()),
+            ("schedule_remaining_seconds", "Time until the schedule ends", schedule_end.saturating_sub(self.node.get_clock().now()).as_secs()),
             ("validators", "Validators in the network", parameters.validator_count.into()),
             ("quorum_validators", "Assurances in a certificate", parameters.quorum() as u64),
-            ("connected_validators", "Other validators that are connected", network.connected_validators as u64),
-            ("unreachable_validators", "Other validators that do not answer", network.unreachable_validators as u64),
+            ("connected_validators", "Other current validators that are connected", connections.connected_count as u64),
+            ("unreachable_validators", "Other current validators that do not answer", connections.unreachable_count as u64),
             ("client_connections", "Connections from builders and readers", network.outsider_connections as u64),
             ("send_rate_bytes_per_second", "The current limit on sending", network.send_rate_mbit * 125_000),
             ("unsynced_slots", "Retained slots that remain to be backfilled", custody.unsynced_slot_count.into()),

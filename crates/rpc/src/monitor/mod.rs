@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_node::{Event, Node};
 use coreguard_protocol::{ChainView, Public, Schedule, Slot};
-use coreguard_runtime::{Clock, SystemClock};
+use coreguard_runtime::Clock;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{
     Notify, OnceCell,
@@ -36,6 +36,7 @@ const MAX_QUEUED_EVENTS: usize = 16_384;
 pub struct Monitor {
     /// The events that `history` and `metrics` do not include yet, each with its time.
     queued_events: Arc<Mutex<Vec<(Duration, Event)>>>,
+    clock: Arc<dyn Clock>,
     schedule: Arc<Schedule>,
     own_key: Public,
     history: Arc<Mutex<History>>,
@@ -53,6 +54,7 @@ impl Monitor {
         let history = History::new(node.schedule().parameters().clone(), status.slot);
         Self {
             queued_events: Arc::default(),
+            clock: node.get_clock(),
             schedule: node.schedule().clone(),
             own_key: node.public_key(),
             history: Arc::new(Mutex::new(history)),
@@ -70,7 +72,7 @@ impl Monitor {
         loop {
             match (events.recv().await, self.queued_events.lock()) {
                 (Ok(event), mut queue) if queue.len() < MAX_QUEUED_EVENTS => {
-                    queue.push((SystemClock.now(), event))
+                    queue.push((self.clock.now(), event))
                 }
                 (Ok(_), _) => _ = self.metrics.lost_events.inc(),
                 (Err(RecvError::Lagged(count)), _) => _ = self.metrics.lost_events.inc_by(count),

@@ -36,7 +36,7 @@ impl Backend {
         let first_anchor = status.sync.first_signable_anchor.ok_or(NotReady::Syncing)?;
         let epoch = self.parameters().get_epoch_index(status.slot);
         let (actual, quorum) =
-            (status.network.connected_validators + 1, self.parameters().quorum());
+            (self.node.count_connections().live_count, self.parameters().quorum());
         if epoch >= status.sync.schedule_end_epoch {
             Err(NotReady::ScheduleEnded(epoch))
         } else if status.validator_index.is_none() {

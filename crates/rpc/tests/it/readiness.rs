@@ -4,6 +4,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use coreguard_client::Client;
 use coreguard_rpc::Server;
+use coreguard_runtime::{Clock, SystemClock, TokioClock};
 use coreguard_store::{Fault, FaultKind, MemoryFileSystem};
 
 use crate::fixture::*;
@@ -47,4 +48,17 @@ async fn overload_is_reported_while_the_executor_lags() {
     })
     .await;
     wait_until(async || send_get(server, "/ready").await.0 == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn remaining_time_of_the_schedule_follows_the_validators_clock() {
+    let (mut environments, offset) = (bind_environments(), Duration::from_secs(7_200));
+    let clock = Arc::new(TokioClock::new(SystemClock.now() + offset));
+    environments.iter_mut().for_each(|environment| environment.clock = clock.clone());
+    let test = TestNetwork::start_in(build_parameters(), environments).await;
+    let parameters = test.network.parameters();
+    let end_slot = parameters.get_epoch_start(test.network.first_record().epochs().end);
+    let max_remaining = parameters.get_slot_start(end_slot) - clock.now();
+    let remaining_secs = read_metric(&test.servers[0], "schedule_remaining_seconds").await;
+    assert!((1..=max_remaining.as_secs()).contains(&remaining_secs), "{remaining_secs}");
 }

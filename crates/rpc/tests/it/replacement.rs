@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use coreguard_client::Client;
 use coreguard_node::{Environment, Node, RpcSettings, Settings};
-use coreguard_protocol::{Parameters, RecordList, Validator, development};
+use coreguard_protocol::{Parameters, PeerId, RecordList, Validator, development};
 use coreguard_rpc::Server;
 
 use crate::fixture::*;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn successor_counts_no_guarantee_before_its_term_as_late() {
+/// Starts six validators, and a successor of validator 0 whose term starts with the next epoch.
+async fn start_with_successor() -> (TestNetwork, Arc<Node>, Server) {
     // The test runs in the last of the 100 epochs that the first record covers.
     let mut parameters =
         Parameters { rotation_slots: 10, retention_slots: 50, ..build_parameters() };
@@ -33,7 +33,29 @@ async fn successor_counts_no_guarantee_before_its_term_as_late() {
         node.schedule().extend(records.clone()).unwrap();
     }
     wait_until(async || !successor.get_status().is_syncing).await;
+    (test, successor, server)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn successor_does_not_count_towards_the_quorum_before_its_term() {
+    let (test, successor, _server) = start_with_successor().await;
+    let successor_id = PeerId(successor.public_key());
+    wait_until(async || test.nodes[1].get_peer_state(&successor_id).is_connected).await;
+    for node in &test.nodes[4..] {
+        node.close().await;
+        let id = PeerId(node.public_key());
+        wait_until(async || !test.nodes[1].get_peer_state(&id).is_connected).await;
+    }
+    let server = &test.servers[1];
+    wait_until(async || send_get(server, "/ready").await.1.contains("4 validators are connected"))
+        .await;
+    let expected = "\ncoreguard_connected_validators 3\n";
+    wait_until(async || send_get(server, "/metrics").await.1.contains(expected)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn successor_counts_no_guarantee_before_its_term_as_late() {
+    let (test, successor, server) = start_with_successor().await;
     let builder = Client::connect(test.network.clone()).unwrap();
     builder.wait_for_slot(test.get_current_slot() + 2).await;
     let package = test.sign_package(0, &build_file(100), &get_builder_key());
