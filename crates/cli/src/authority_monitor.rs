@@ -47,7 +47,8 @@ fn collect_metrics(parameters: &Parameters, status: &AuthorityStatus) -> Registr
     register("publication_failing", help, status.publication_error.is_some().into());
     if let Some(end_epoch) = status.published_end_epoch {
         let end_time = parameters.get_slot_start(parameters.get_epoch_start(end_epoch));
-        let remaining_secs = end_time.saturating_sub(SystemClock.now()).as_secs();
+        let remaining_secs =
+            end_time.saturating_sub(SystemClock.now() + status.clock_offset).as_secs();
         register(
             "published_end_epoch",
             "The end of the records that a quorum holds",

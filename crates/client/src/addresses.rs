@@ -3,13 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{ChainView, PeerDetails, Schedule, Validator};
+use coreguard_protocol::{ChainView, PeerDetails, Schedule, Validator, list_tenures};
 use coreguard_recovery::AddressBook;
 use coreguard_runtime::{Backoff, Clock};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
+
+use crate::Client;
 
 /// The transport fails a dial's callers after 1.2 s, which leaves time to fetch and dial again.
 const DIAL_ANSWER_DELAY: Duration = Duration::from_millis(300);
@@ -20,6 +25,7 @@ const REFETCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::
 const ANSWER_COUNT: usize = 3;
 
 pub(crate) struct AddressFetcher {
+    pub book: Arc<AddressBook>,
     pub endpoint: Endpoint,
     pub schedule: Arc<Schedule>,
     pub clock: Arc<dyn Clock>,
@@ -29,8 +35,7 @@ pub(crate) struct AddressFetcher {
 
 impl AddressFetcher {
     pub async fn run(self) {
-        let Self { endpoint, schedule, clock, bootstrap_peers, mut rng } = self;
-        let book = AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone());
+        let Self { book, endpoint, schedule, clock, bootstrap_peers, mut rng } = self;
         let (parameters, mut fetch_count) = (schedule.parameters(), 0_u32);
         loop {
             let delay = fetch_count.checked_sub(1).map_or(Duration::MAX, |retry_index| {
@@ -38,11 +43,16 @@ impl AddressFetcher {
             });
             let _ = timeout(delay, endpoint.wait_for_dial()).await;
             sleep(DIAL_ANSWER_DELAY).await;
-            let epoch = schedule
-                .get_latest_epoch(parameters.get_epoch_index(parameters.get_slot(clock.now())));
+            let slot = parameters.get_slot(clock.now());
+            let epoch = schedule.get_latest_epoch(parameters.get_epoch_index(slot));
             let mut peers =
                 Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
-            if !peers.iter().any(|peer| endpoint.is_awaiting_answer(&peer.id)) {
+            // Replaced validators are dialed too, for their shards and their status.
+            let mut tenures = (0..parameters.validator_count)
+                .flat_map(|index| list_tenures(&*schedule, index, slot));
+            if !tenures.any(|tenure| endpoint.is_awaiting_answer(&tenure.holder.to_peer().id))
+                && !peers.iter().any(|peer| endpoint.is_awaiting_answer(&peer.id))
+            {
                 fetch_count = 0;
                 continue;
             }
@@ -65,5 +75,37 @@ impl AddressFetcher {
             }
             sleep(MIN_FETCH_INTERVAL).await;
         }
+    }
+}
+
+impl Client {
+    /// Returns the key of `validator` with the address at which it has answered, or else the latest
+    /// known one.
+    pub fn get_reached_peer(&self, validator: &Validator) -> PeerDetails {
+        let peer = validator.to_peer();
+        let address = self.endpoint.get_peer_address(&peer.id);
+        PeerDetails { addr: address.map_or(peer.addr, Into::into), ..peer }
+    }
+
+    /// Dials `validator` for a caller that asks it only once. A dial that reaches another key fails
+    /// before the [`AddressFetcher`] starts, so this fetches the announcements itself, once for all
+    /// callers that share `announcements`. The caller's request reports a failure.
+    pub(crate) async fn dial_validator(&self, validator: &Validator, announcements: &OnceCell<()>) {
+        let (peer, start_instant) = (validator.to_peer(), tokio::time::Instant::now());
+        if self.endpoint.connect(&peer).await.is_ok()
+            || start_instant.elapsed() > MIN_FETCH_INTERVAL
+        {
+            return;
+        }
+        let fetch_announcements = async || {
+            let epoch = self.schedule.get_latest_epoch(self.get_current_epoch_index());
+            let peers = epoch.roster().validators.iter().map(Validator::to_peer).collect();
+            let exchange = |peer| async move {
+                self.address_book.exchange_with(&peer, None, true).await.then_some(())
+            };
+            self.recovery.ask_sample(peers, ANSWER_COUNT, exchange).await;
+            self.address_book.resolve_names().await;
+        };
+        announcements.get_or_init(fetch_announcements).await;
     }
 }

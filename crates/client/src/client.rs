@@ -14,7 +14,7 @@ use coreguard_protocol::{
     ChainView, MAX_CLOCK_SKEW, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot,
     ValIndex,
 };
-use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
+use coreguard_recovery::{AddressBook, Recovery, RecoveryConfig, ScheduleFetcher};
 use coreguard_request::{Method, ReplyOf, RequestOf, call};
 use coreguard_runtime::{Clock, FlooredClock, SystemClock};
 use parking_lot::Mutex;
@@ -88,6 +88,7 @@ pub struct Client {
     pub(crate) endpoint: Endpoint,
     pub(crate) recovery: Recovery,
     pub(crate) schedule_fetcher: ScheduleFetcher,
+    pub(crate) address_book: Arc<AddressBook>,
     pub(crate) clock: Arc<FlooredClock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
     pub(crate) builders: Arc<BuilderCache>,
@@ -132,7 +133,10 @@ impl Client {
             schedule: schedule.clone(),
             class: TrafficClass::Critical,
         };
+        let address_book =
+            Arc::new(AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone()));
         let address_fetcher = AddressFetcher {
+            book: address_book.clone(),
             endpoint: endpoint.clone(),
             schedule: schedule.clone(),
             clock: clock.clone(),
@@ -146,6 +150,7 @@ impl Client {
         recovery.set_proven_slot(0);
         Ok(Self {
             _address_fetcher: Arc::new(AbortOnDropHandle::new(tokio::spawn(address_fetcher.run()))),
+            address_book,
             recovery,
             schedule_fetcher,
             schedule,

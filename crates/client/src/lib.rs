@@ -46,6 +46,7 @@ mod network_time;
 mod program_input;
 mod read;
 mod receipts;
+mod sampling;
 mod seals;
 mod status;
 mod submit;

@@ -1,11 +1,10 @@
-//! Listing guarantees (CE 208 and 214), and counting the holders of a few of them (CE 206).
+//! Listing guarantees (CE 208 and 214).
 
 use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Assurance, CoreIndex, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee, Votes,
-    WorkReportHash,
+    CoreIndex, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee, Votes, WorkReportHash,
     messages::{
         GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
         MAX_LISTED_GUARANTEES, SealScope,
@@ -13,14 +12,11 @@ use coreguard_protocol::{
 };
 use coreguard_request::{
     Fanout,
-    methods::{GetAssurance, ListGuarantees},
+    methods::ListGuarantees,
     seals::{SealTally, SlotVotes},
 };
-use coreguard_runtime::{Pool, run_blocking};
-use futures::future::join_all;
-use tokio::time::Instant;
 
-use crate::{Client, Error, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
+use crate::{Client, Error};
 
 /// The validators that are asked in turn for listed guarantees, before a search.
 const MAX_COPIED_PEER_COUNT: usize = 4;
@@ -208,39 +204,6 @@ impl Client {
         self.copy_listed(&holders, positions).await
     }
 
-    /// Returns up to `sample_count` packages from across the retention window, each with the number
-    /// of validators that sign for its shard now.
-    pub async fn sample_holder_counts(
-        &self,
-        sample_count: u32,
-    ) -> Result<Vec<(VerifiedGuarantee, usize)>, Error> {
-        let (epoch, slot) = (self.fetch_latest_epoch().await?, self.get_current_slot());
-        let oldest_slot = self.parameters().get_oldest_retained_anchor(slot);
-        let mut positions = BTreeSet::new();
-        for sample_index in 0..sample_count {
-            let offset =
-                u64::from(slot - oldest_slot) * u64::from(sample_index) / u64::from(sample_count);
-            // A package of the current slot may still be on its way to its holders.
-            let request = ListRequest {
-                first_slot: oldest_slot + offset as Slot,
-                end_slot: slot,
-                core: None,
-                after: None,
-            };
-            let Ok(pages) = self.fetch_pages(&epoch, &self.shuffle_validators(), 1, request).await
-            else {
-                break;
-            };
-            let mut entries = pages.into_iter().flat_map(|(_, page)| page);
-            positions.extend(entries.find(|position| !positions.contains(position)));
-        }
-        let guarantees = self.find_listed(positions).await?;
-        let holder_counts =
-            join_all(guarantees.iter().map(|guarantee| self.count_holders(&epoch, guarantee)))
-                .await;
-        Ok(guarantees.into_iter().zip(holder_counts).collect())
-    }
-
     /// Returns the first `page_count` pages that synced validators among `listers` send.
     async fn fetch_pages(
         &self,
@@ -267,7 +230,7 @@ impl Client {
 
     /// As [`Self::find_listed`], but first asks a few of `peers`, one request at a time. A search asks
     /// several validators for every position, and keeps nothing if its replies are too long or slow.
-    async fn copy_listed(
+    pub(crate) async fn copy_listed(
         &self,
         peers: &[PeerDetails],
         mut positions: BTreeSet<ListPosition>,
@@ -307,21 +270,6 @@ impl Client {
                 found.into_iter().find(|guarantee| ListPosition::from(guarantee) == position)
             })
             .collect())
-    }
-
-    async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> usize {
-        let request = |index, peer| async move {
-            let assurance = self.call::<GetAssurance>(peer, &guarantee.report_hash()).await;
-            assurance.ok().filter(|assurance| assurance.validator == index).ok_or(())
-        };
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let answers = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, request).await;
-        let assurances: Vec<_> = answers.into_iter().flatten().flatten().collect();
-        let (schedule, guarantee, epoch_index) =
-            (self.schedule.clone(), guarantee.clone(), epoch.index());
-        let verify =
-            move || Assurance::verify_all(&*schedule, &guarantee, epoch_index, &assurances);
-        run_blocking(Pool::Short, verify).await.into_iter().filter(|&is_valid| is_valid).count()
     }
 }
 

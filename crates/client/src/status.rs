@@ -12,7 +12,10 @@ use coreguard_request::methods::{
 };
 use coreguard_runtime::Clock;
 use futures::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
 
 use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
@@ -27,7 +30,7 @@ pub struct ValidatorStatus {
     pub node: NodeStatus,
     /// What it says about its shards and its disk, or `None` if it did not answer that request.
     pub custody: Option<CustodyStatus>,
-    /// The time that the request took, including any handshake.
+    /// The time that the request took.
     pub latency: Duration,
     /// How far its clock is provably ahead of the client's; negative if it is behind.
     pub clock_offset_ms: i64,
@@ -121,11 +124,12 @@ impl Client {
         let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_current_slot());
         let epoch = self.fetch_epochs_since(oldest_anchor).await?;
         let slot = self.get_current_slot();
-        let fetch = |index, _| self.fetch_full_status(epoch.get_validator(index));
+        let announcements = &OnceCell::new();
+        let fetch = |index, _| self.fetch_full_status(epoch.get_validator(index), announcements);
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch);
         let (answers, replaced_validators) =
-            tokio::join!(biased; answers, self.fetch_replaced_validators(slot));
+            tokio::join!(biased; answers, self.fetch_replaced_validators(slot, announcements));
         let (validators, versions): (Vec<_>, _) = (answers.into_iter())
             .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
                 Ok((status, version)) => (Ok(status), version),
@@ -142,11 +146,19 @@ impl Client {
     }
 
     /// Asks each earlier holder of each index in `slot` whether it may stop.
-    async fn fetch_replaced_validators(&self, slot: Slot) -> Vec<ReplacedValidator> {
+    async fn fetch_replaced_validators(
+        &self,
+        slot: Slot,
+        announcements: &OnceCell<()>,
+    ) -> Vec<ReplacedValidator> {
         let fetch_answer = |index, tenure: Tenure| async move {
             let peer = tenure.holder.to_peer();
             // Most have stopped, and must not delay every status until the end of retention.
-            let answer = match timeout(2 * MIN_STRAGGLER_WAIT, self.endpoint.connect(&peer)).await {
+            let connect = async {
+                self.dial_validator(&tenure.holder, announcements).await;
+                self.endpoint.connect(&peer).await
+            };
+            let answer = match timeout(2 * MIN_STRAGGLER_WAIT, connect).await {
                 Ok(Ok(_)) => self.call::<CheckMayStop>(peer, &()).await,
                 _ => Err(RequestError::Timeout),
             };
@@ -240,7 +252,9 @@ impl Client {
     async fn fetch_full_status(
         &self,
         validator: &Validator,
+        announcements: &OnceCell<()>,
     ) -> Result<(ValidatorStatus, Option<String>), RequestError> {
+        self.dial_validator(validator, announcements).await;
         let (status, custody, process) = tokio::join!(
             biased;
             self.time_node_status(validator),

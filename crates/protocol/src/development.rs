@@ -1,12 +1,16 @@
 //! Well-known keys and networks made from them, for development and tests only.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    sync::{Arc, LazyLock},
+};
 
 use jam_std_common::SecretKeyset;
 
 use crate::{
-    AuthorizerHash, CodeHash, Network, NetworkError, Parameters, Roster, ScheduleRecord, Seed,
-    Validator,
+    AuthorizerHash, CodeHash, Network, NetworkError, Parameters, Public, Roster, ScheduleRecord,
+    Seed, Validator, parameters::MAX_VALIDATOR_COUNT,
 };
 
 const AUTHORITY_KEY_ID: u32 = u32::MAX;
@@ -25,6 +29,16 @@ pub fn get_authority_seed() -> Seed {
 pub fn is_well_known(seed: &Seed) -> bool {
     let words = seed.as_bytes().as_chunks::<4>().0;
     words.iter().all(|word| *word == words[0])
+}
+
+/// Returns whether `key` is that of a validator or of the authority of a development network. A
+/// public key does not show whether its seed is one of the other well-known ones.
+pub fn is_development_key(key: Public) -> bool {
+    static KEYS: LazyLock<BTreeSet<Public>> = LazyLock::new(|| {
+        let ids = (0..MAX_VALIDATOR_COUNT.into()).chain([AUTHORITY_KEY_ID]);
+        ids.map(|id| get_seed(id).derive_signing_key().public()).collect()
+    });
+    KEYS.contains(&key)
 }
 
 /// Returns a roster in which validator `i` has seed `i` and listens on the `i`-th of `addresses`.

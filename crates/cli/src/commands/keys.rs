@@ -50,7 +50,13 @@ pub fn generate(args: GenerateArgs) -> Result<Report> {
 }
 
 pub fn show(args: ShowArgs) -> Result<Report> {
-    Ok(describe_key(&load_seed(&args.key)?, args.format))
+    let seed = load_seed(&args.key)?;
+    anyhow::ensure!(
+        !(args.format.next_authority && coreguard_protocol::development::is_well_known(&seed)),
+        "{} is a well-known development key; create the authority's key with `coreguard keygen`",
+        args.key.display()
+    );
+    Ok(describe_key(&seed, args.format))
 }
 
 fn describe_key(seed: &Seed, format: FormatArgs) -> Report {

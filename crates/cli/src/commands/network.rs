@@ -5,7 +5,7 @@ use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
     Client,
-    authority::{Authority, Change, DesiredState, Planner},
+    authority::{Authority, Change, DesiredState, Planner, Rollup},
     files::PUBLIC_MODE,
 };
 use coreguard_protocol::{AuthorizerHash, CoreIndex, Network, ValIndex, development, hex::to_hex};
@@ -130,7 +130,7 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
         authority.ignore_incomplete_successors();
     }
     if args.once {
-        authority.advance(&authority.load_target(&args.plan.desired_state)?).await?;
+        authority.run_once(&args.plan.desired_state).await?;
     } else {
         if let Some(address) = args.listen {
             let listener = bind_listener(address, "--listen").await?;
@@ -155,15 +155,13 @@ async fn preview_changes(args: AuthorityArgs) -> Result<Report> {
     let (planner, state_path) = (args.plan.load_planner()?, &args.plan.desired_state);
     let preview = async |client: &Client| {
         let changes = planner.preview_changes(client, &args.get_records_path(), state_path).await?;
-        let (roster, parameters) =
-            (client.schedule().get_last_record().roster, client.parameters());
-        let state =
-            DesiredState::from_toml_with_fallback(&read_text(state_path)?, &roster.validators)?;
+        let parameters = client.parameters();
+        let rollups = DesiredState::parse_rollups(&read_text(state_path)?)?;
         let (mut text, mut rows) = (String::new(), Vec::new());
         for (first_epoch, change) in changes {
             let time =
                 format_time(parameters.get_slot_start(parameters.get_epoch_start(first_epoch)));
-            let change = describe_change(change, &state);
+            let change = describe_change(change, &rollups);
             text += &format!("from epoch {first_epoch} ({time}): {change}\n");
             rows.push(json!({ "first_epoch": first_epoch, "time": time, "change": change }));
         }
@@ -175,10 +173,10 @@ async fn preview_changes(args: AuthorityArgs) -> Result<Report> {
     args.network.run_with_client(preview).await
 }
 
-fn describe_change(change: Change, state: &DesiredState) -> String {
-    // Records hold only hashes, so a builder that `state` no longer lists cannot be named.
+fn describe_change(change: Change, rollups: &[Rollup]) -> String {
+    // Records hold only hashes, so a builder that `rollups` no longer lists cannot be named.
     let describe_builder = |core: CoreIndex, authorizer: AuthorizerHash| {
-        let mut builders = state.rollups.iter().map(|rollup| rollup.builder);
+        let mut builders = rollups.iter().map(|rollup| rollup.builder);
         match builders.find(|&builder| BuilderAuthorizer { core, builder }.hash() == authorizer) {
             Some(builder) => format!("builder {} on core {core}", to_hex(&builder)),
             None => format!("the builder of authorizer {} on core {core}", to_hex(&authorizer)),
@@ -222,7 +220,7 @@ async fn list_peers(client: &Client) -> Result<Report> {
     let status = client.fetch_network_status().await?;
     let peers: Vec<_> = (status.epoch.roster().validators.iter().zip(&status.validators))
         .filter(|(_, answer)| answer.is_ok())
-        .map(|(validator, _)| validator.to_peer().to_string())
+        .map(|(validator, _)| client.get_reached_peer(validator).to_string())
         .collect();
     ensure!(!peers.is_empty(), coreguard_client::Error::NoValidatorAnswered);
     Ok(Report::default().with_text(peers.join("\n") + "\n").with("peers", peers))

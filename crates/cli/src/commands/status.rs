@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use coreguard_client::{NetworkStatus, RollupStatus, ValidatorStatus};
+use coreguard_client::{Client, NetworkStatus, RollupStatus, ValidatorStatus};
 use coreguard_protocol::{
     Group, MAX_CLOCK_SKEW, Parameters, ValIndex,
     messages::{CoreQueue, CustodyStatus},
@@ -56,9 +56,6 @@ pub async fn run(args: Args) -> Result<Report> {
                     status.and_then(|status| status.custody).is_some_and(is_selected)
                 })
             };
-            let is_incomplete = |custody: CustodyStatus| {
-                custody.unsynced_slot_count > 0 || custody.missing_shard_count > 0
-            };
             let report = Report::default()
                 .with_hex("network_id", &client.network().id())
                 .with("slot", status.slot)
@@ -84,10 +81,10 @@ pub async fn run(args: Args) -> Result<Report> {
                     "failing_disk_validators",
                     select_by_custody(|custody| custody.is_disk_failing),
                 )
-                .with("incomplete_validators", select_by_custody(is_incomplete))
-                .with("replaced_still_needed", select_replaced(&status, Some(false)))
-                .with("replaced_may_stop", select_replaced(&status, Some(true)))
-                .with("replaced_unreachable", select_replaced(&status, None))
+                .with("incomplete_validators", select_by_custody(CustodyStatus::is_incomplete))
+                .with("replaced_still_needed", select_replaced(client, &status, Some(false)))
+                .with("replaced_may_stop", select_replaced(client, &status, Some(true)))
+                .with("replaced_unreachable", select_replaced(client, &status, None))
                 .with("versions", group_by_version(&status))
                 .with("rollups", describe_rollups(parameters, &rollups, false))
                 .with("pending_rollups", describe_rollups(parameters, &rollups, true))
@@ -182,10 +179,10 @@ fn select_validators(
 }
 
 /// Returns the replaced validators that answered `may_stop`, as `network peers` prints them.
-fn select_replaced(status: &NetworkStatus, may_stop: Option<bool>) -> Vec<String> {
+fn select_replaced(client: &Client, status: &NetworkStatus, may_stop: Option<bool>) -> Vec<String> {
     (status.replaced_validators.iter())
         .filter(|replaced| replaced.is_reachable.then_some(replaced.may_stop) == may_stop)
-        .map(|replaced| replaced.tenure.holder.to_peer().to_string())
+        .map(|replaced| client.get_reached_peer(&replaced.tenure.holder).to_string())
         .collect()
 }
 

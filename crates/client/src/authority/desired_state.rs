@@ -6,6 +6,7 @@ use coreguard_protocol::{
     CodeHash, CoreIndex, HostPort, Parameters, Public, Quota, Roster, RosterError, Signature,
     Validator,
     codec::Encode,
+    development,
     hex::{Hex, parse_hex, to_hex},
     is_weak_key,
     messages::MAX_RECORD_LIST_LEN,
@@ -45,7 +46,7 @@ pub struct DesiredState<V = Validator> {
 #[serde_as]
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ValidatorEntry {
+pub(super) struct ValidatorEntry {
     #[serde_as(as = "Hex")]
     ed25519: Public,
     #[serde_as(as = "Hex")]
@@ -91,6 +92,8 @@ pub enum DesiredStateError {
     DuplicateAddress { first_index: usize, index: usize, address: SocketAddr },
     #[error("anyone can sign for key {}; use a key from `coreguard keygen`", to_hex(.0))]
     WeakKey(Public),
+    #[error("key {} is a well-known development key; use a key from `coreguard keygen`", to_hex(.0))]
+    DevelopmentKey(Public),
     #[error(
         "the roster has {0} bytes, but the limit is {MAX_ROSTER_LEN}; list fewer rollups or cores"
     )]
@@ -99,25 +102,40 @@ pub enum DesiredStateError {
     Roster(#[from] RosterError),
 }
 
-impl DesiredState {
-    /// Parses the text of a desired-state file. It blocks while it resolves DNS names.
-    pub fn from_toml(text: &str) -> Result<Self, DesiredStateError> {
-        Self::from_toml_with_fallback(text, &[])
+impl DesiredState<ValidatorEntry> {
+    pub(super) fn list_addresses(&self) -> Vec<HostPort> {
+        self.validators.iter().map(|entry| entry.address.clone()).collect()
     }
 
-    /// As [`Self::from_toml`]. A validator of `scheduled` whose name does not resolve keeps its
-    /// address, so that one expired domain cannot stop the authority.
-    pub fn from_toml_with_fallback(
-        text: &str,
+    /// Returns the result for each of [`Self::list_addresses`]. It blocks for DNS names.
+    pub(super) fn resolve_blocking(&self) -> Vec<io::Result<SocketAddr>> {
+        self.validators.iter().map(|entry| entry.address.resolve()).collect()
+    }
+
+    /// Overwrites each of `validators` whose entry has an address in `lookups`.
+    pub(super) fn copy_resolved(
+        &self,
+        lookups: &[io::Result<SocketAddr>],
+        validators: &mut [Validator],
+    ) {
+        for ((entry, lookup), validator) in self.validators.iter().zip(lookups).zip(validators) {
+            if let (&ValidatorEntry { ed25519, bandersnatch, .. }, &Ok(address)) = (entry, lookup) {
+                *validator = Validator { ed25519, bandersnatch, address: address.into() };
+            }
+        }
+    }
+
+    /// Returns the state with the addresses in `lookups`. A validator of `scheduled` whose name does
+    /// not resolve keeps its address, so that one expired domain cannot stop the authority.
+    pub(super) fn apply_lookups(
+        self,
+        lookups: Vec<io::Result<SocketAddr>>,
         scheduled: &[Validator],
-    ) -> Result<Self, DesiredStateError> {
-        let DesiredState { programs, next_authority, next_authority_proof, rollups, validators } =
-            toml::from_str::<DesiredState<ValidatorEntry>>(text)?;
-        let resolve_entry = |(index, ValidatorEntry { ed25519, bandersnatch, address })| {
-            let address = match (
-                address.resolve(),
-                scheduled.iter().find(|old| old.ed25519 == ed25519),
-            ) {
+    ) -> Result<DesiredState, DesiredStateError> {
+        let Self { programs, next_authority, next_authority_proof, rollups, validators } = self;
+        let apply_lookup = |(index, (entry, lookup)): (_, (_, io::Result<SocketAddr>))| {
+            let ValidatorEntry { ed25519, bandersnatch, address } = entry;
+            let address = match (lookup, scheduled.iter().find(|old| old.ed25519 == ed25519)) {
                 (Ok(resolved), _) => resolved.into(),
                 (Err(error), Some(old)) => {
                     tracing::warn!(index, %address, %error, "cannot resolve a validator's address");
@@ -129,9 +147,23 @@ impl DesiredState {
             };
             Ok(Validator { ed25519, bandersnatch, address })
         };
-        let validators =
-            validators.into_iter().enumerate().map(resolve_entry).collect::<Result<_, _>>()?;
-        Ok(Self { programs, next_authority, next_authority_proof, rollups, validators })
+        let entries = validators.into_iter().zip(lookups).enumerate();
+        let validators = entries.map(apply_lookup).collect::<Result<_, _>>()?;
+        Ok(DesiredState { programs, next_authority, next_authority_proof, rollups, validators })
+    }
+}
+
+impl DesiredState {
+    /// Parses the text of a desired-state file. It blocks while it resolves DNS names.
+    pub fn from_toml(text: &str) -> Result<Self, DesiredStateError> {
+        let state = toml::from_str::<DesiredState<ValidatorEntry>>(text)?;
+        let lookups = state.resolve_blocking();
+        state.apply_lookups(lookups, &[])
+    }
+
+    /// Returns the rollups in the text of a desired-state file, and resolves no DNS name.
+    pub fn parse_rollups(text: &str) -> Result<Vec<Rollup>, DesiredStateError> {
+        Ok(toml::from_str::<DesiredState<ValidatorEntry>>(text)?.rollups)
     }
 
     /// Returns the text of a desired-state file.
@@ -172,13 +204,18 @@ impl DesiredState {
             return Err(DesiredStateError::Oversize(roster.encoded_size()));
         }
         self.check_addresses()?;
-        let mut keys = (self.validators.iter().map(|validator| validator.ed25519))
+        let keys = (self.validators.iter().map(|validator| validator.ed25519))
             .chain(self.rollups.iter().map(|rollup| rollup.builder))
             .chain(self.next_authority);
-        match keys.find(|&key| is_weak_key(key)) {
-            Some(key) => Err(DesiredStateError::WeakKey(key)),
-            None => Ok(roster),
+        for key in keys {
+            if is_weak_key(key) {
+                return Err(DesiredStateError::WeakKey(key));
+            }
+            if !parameters.is_development && development::is_development_key(key) {
+                return Err(DesiredStateError::DevelopmentKey(key));
+            }
         }
+        Ok(roster)
     }
 
     /// A wrong address cannot be corrected for the epochs that are already signed.

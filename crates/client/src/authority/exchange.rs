@@ -10,7 +10,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::methods::OfferSchedule;
 use futures::future::join_all;
-use tokio::time::Instant;
+use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{Client, Error};
 
@@ -77,8 +77,9 @@ impl Client {
 
     /// As [`Self::exchange_records`], also with the keys and addresses of `target`.
     pub(super) async fn exchange_with_all(&self, target: &Roster) -> Vec<Answer> {
+        let announcements = &OnceCell::new();
         let exchange = |contact| async move {
-            let answer = self.pull_records(contact).await?;
+            let answer = self.pull_records(contact, announcements).await?;
             Some(Answer { end_epoch: self.offer_records(&answer).await?, ..answer })
         };
         let contacts = self.list_contacts(target).await;
@@ -88,7 +89,8 @@ impl Client {
     /// As [`Self::exchange_with_all`], but offers nothing.
     pub(super) async fn pull_from_all(&self, target: &Roster) -> Vec<Answer> {
         let contacts = self.list_contacts(target).await;
-        let pulls = contacts.into_iter().map(|contact| self.pull_records(contact));
+        let announcements = &OnceCell::new();
+        let pulls = contacts.into_iter().map(|contact| self.pull_records(contact, announcements));
         join_all(pulls).await.into_iter().flatten().collect()
     }
 
@@ -126,9 +128,10 @@ impl Client {
     }
 
     /// Returns `None` if `contact` answers at no address, or claims records that it withholds.
-    async fn pull_records(&self, contact: Contact) -> Option<Answer> {
+    async fn pull_records(&self, contact: Contact, announcements: &OnceCell<()>) -> Option<Answer> {
         let Contact { index, is_scheduled, entries } = contact;
         for validator in entries {
+            self.dial_validator(&validator, announcements).await;
             let Ok(status) = self.fetch_node_status(&validator).await else { continue };
             let clock_reading = (Duration::from_millis(status.time_ms), Instant::now());
             let end_epoch = status.schedule_end_epoch;

@@ -6,10 +6,12 @@
 
 mod desired_state;
 mod exchange;
+mod loader;
 mod plan;
 mod preview;
 mod proposals;
 mod replacements;
+mod resolver;
 mod target;
 
 use std::{
@@ -28,9 +30,11 @@ use coreguard_runtime::{Pool, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
 use exchange::{Answer, count_indices, get_median_time};
+use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
 use replacements::{Holders, list_replaced};
+pub use resolver::Resolver;
 pub use target::{Target, prove_possession};
 use tokio::{sync::watch, time::sleep};
 
@@ -88,6 +92,8 @@ pub struct AuthorityStatus {
     pub desired_state_error: Option<String>,
     /// Why the latest attempt to sign or publish records failed.
     pub publication_error: Option<String>,
+    /// How far the network's time is ahead of the local clock.
+    pub clock_offset: Duration,
 }
 
 /// Signs schedule records and hands them to the validators.
@@ -96,6 +102,7 @@ pub struct Authority {
     planner: Planner,
     key: SigningKey,
     records_path: PathBuf,
+    resolver: Resolver,
     /// Whether a quorum is known to hold every record.
     is_published: bool,
     ignores_incomplete_successors: bool,
@@ -113,8 +120,9 @@ impl Authority {
         let path = || records_path.clone();
         let to_file_error = |source| AuthorityError::File { path: path(), source };
         // The records file is replaced on each write, so it cannot carry the lock itself.
+        let resolved_path = files::resolve_target(&records_path).map_err(to_file_error)?;
         let lock =
-            File::create(records_path.with_added_extension("lock")).map_err(to_file_error)?;
+            File::create(resolved_path.with_added_extension("lock")).map_err(to_file_error)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => AuthorityError::Locked(path()),
             TryLockError::Error(source) => to_file_error(source),
@@ -124,7 +132,8 @@ impl Authority {
             key: planner.seed.derive_signing_key(),
             client,
             planner,
-            records_path,
+            records_path: resolved_path,
+            resolver: resolver::create_system_resolver(),
             is_published: false,
             ignores_incomplete_successors: false,
             status: watch::Sender::default(),
@@ -143,9 +152,23 @@ impl Authority {
         self.status.subscribe()
     }
 
-    /// Reads a desired-state file, and checks that the schedule can move towards it.
+    /// Replaces the operating system's resolver of DNS names.
+    pub fn set_resolver(&mut self, resolver: Resolver) {
+        self.resolver = resolver;
+    }
+
+    /// Reads a desired-state file, and checks it against the records that are known so far. It asks
+    /// no validator, and blocks while it resolves DNS names.
     pub fn load_target(&self, path: &Path) -> Result<Target, AuthorityError> {
-        Target::load(path, &self.client.schedule, self.key.public())
+        let state = target::parse_state(path, &target::read_state_file(path)?)?;
+        let lookups = state.resolve_blocking();
+        Target::build(path, state, lookups, &self.client.schedule, self.key.public())
+    }
+
+    /// Calls [`Self::advance`] for the file at `desired_state_path`.
+    pub async fn run_once(&mut self, desired_state_path: &Path) -> Result<(), AuthorityError> {
+        let target = self.create_loader(desired_state_path).load_settled().await?;
+        self.advance(&target).await
     }
 
     /// Follows the file at `desired_state_path` until the authority is handed to another key.
@@ -153,30 +176,37 @@ impl Authority {
     /// An invalid edit is logged and the last valid state is kept, so that a typing error does not
     /// stop the network.
     pub async fn run(&mut self, desired_state_path: &Path) -> Result<(), AuthorityError> {
-        let mut target = self.load_target(desired_state_path)?;
-        let slot_duration = self.client.parameters().slot_duration();
-        let mut loaded_version = None;
-        loop {
-            let mut status = AuthorityStatus::default();
-            // Loading resolves DNS names, so an unchanged file is loaded once per epoch.
-            let version =
-                Some((fs::read(desired_state_path).ok(), self.client.get_current_epoch_index()));
-            if version != loaded_version {
-                loaded_version = None;
-                match self.load_target(desired_state_path) {
-                    Ok(new_target) => {
-                        if new_target != target {
-                            let first_epoch = self.client.schedule.end_epoch();
-                            tracing::info!(first_epoch, "the desired state changed");
-                        }
-                        (target, loaded_version) = (new_target, version);
-                    }
-                    Err(error) => status.desired_state_error = Some(format_error(&error)),
-                }
+        let mut loader = self.create_loader(desired_state_path);
+        let state = watch::Sender::new(match loader.load_settled().await {
+            Ok(target) => LoadedState { target: Some(target), error: None },
+            Err(error) if error.is_transient() => {
+                LoadedState { target: None, error: Some(format_error(&error)) }
             }
+            Err(error) => return Err(error),
+        });
+        tokio::select! {
+            biased;
+            never = loader.follow_file(&state) => match never {},
+            result = self.follow_state(&state) => result,
+        }
+    }
+
+    fn create_loader<'a>(&self, path: &'a Path) -> Loader<'a> {
+        Loader::new(self.client.clone(), path, self.key.public(), self.resolver.clone())
+    }
+
+    async fn follow_state(
+        &mut self,
+        state: &watch::Sender<LoadedState>,
+    ) -> Result<(), AuthorityError> {
+        loop {
             // By a clock that is behind, no record would be due.
             self.client.sync_clock().await;
-            match self.advance(&target).await {
+            let LoadedState { target, error: desired_state_error } = state.borrow().clone();
+            let clock_offset = self.client.clock.get_offset();
+            let mut status =
+                AuthorityStatus { desired_state_error, clock_offset, ..Default::default() };
+            match self.advance_or_repeat(target.as_ref()).await {
                 Ok(()) if check_key(&self.client.schedule, self.key.public()).is_err() => {
                     return Ok(());
                 }
@@ -185,7 +215,7 @@ impl Authority {
                 Err(error) => status.publication_error = Some(format_error(&error)),
             }
             self.report_status(status);
-            sleep(slot_duration.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+            sleep(self.client.get_authority_poll_interval()).await;
         }
     }
 
@@ -209,16 +239,30 @@ impl Authority {
     /// Signs the records that are due, and returns once a quorum of validators holds all records.
     /// It sends nothing if both already hold.
     pub async fn advance(&mut self, target: &Target) -> Result<(), AuthorityError> {
-        target.roster.validate(self.client.parameters())?;
-        let (schedule, epoch) = (&self.client.schedule, self.client.get_current_epoch_index());
-        if self.is_published && self.planner.plan_record(schedule, epoch, target)?.is_none() {
+        self.advance_or_repeat(Some(target)).await
+    }
+
+    /// As [`Self::advance`]. Without a `target`, new records repeat the last one.
+    async fn advance_or_repeat(&mut self, target: Option<&Target>) -> Result<(), AuthorityError> {
+        let (schedule, own_key) = (&self.client.schedule, self.key.public());
+        let get_target = || target.cloned().unwrap_or_else(|| Target::from_schedule(schedule));
+        let is_due = |epoch| {
+            self.planner.plan_record(schedule, epoch, &get_target()).map(|record| record.is_some())
+        };
+        get_target().roster.validate(self.client.parameters())?;
+        if self.is_published && !is_due(self.client.get_current_epoch_index())? {
             return Ok(());
         }
         self.is_published = false;
-        let mut answers = self.client.exchange_with_all(&target.roster).await;
+        let mut answers = self.client.exchange_with_all(&get_target().roster).await;
         self.client.sync_clock().await;
-        let current_epoch = check_answers(&self.client, self.key.public(), target, &answers)?;
-        self.sign_due_records(current_epoch, target, &mut answers).await?;
+        // The exchange may have added records.
+        let target = get_target();
+        let current_epoch = check_answers(&self.client, own_key, &target, &answers)?;
+        if is_due(current_epoch)? {
+            check_key(schedule, own_key)?;
+        }
+        self.sign_due_records(current_epoch, &target, &mut answers).await?;
         check_quorum(&self.client, self.client.summarize_exchange(&answers).holder_count)?;
         self.is_published = true;
         Ok(())
@@ -277,6 +321,12 @@ impl Authority {
     }
 }
 
+impl Client {
+    fn get_authority_poll_interval(&self) -> Duration {
+        self.parameters().slot_duration().clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
+    }
+}
+
 /// Adds the records of the file at `path` to `schedule`, if the file exists.
 fn load_records(schedule: &Schedule, path: &Path) -> Result<(), AuthorityError> {
     let contents = match fs::read(path) {
@@ -307,10 +357,15 @@ fn check_answers(
         let offset_secs = time.as_secs().cast_signed() - median_time.as_secs().cast_signed();
         return Err(AuthorityError::Clock { offset_secs });
     }
-    if target.next_authority != Some(client.schedule.get_authority()) {
-        check_key(&client.schedule, own_key)?;
+    let schedule = &client.schedule;
+    // The key that has just handed over may still have to publish that record.
+    let is_handing_over = target.next_authority == Some(schedule.get_authority())
+        && schedule.get_signer(schedule.get_last_record().first_epoch) == own_key;
+    if !is_handing_over {
+        check_key(schedule, own_key)?;
     }
-    target.check_next_authority(&client.schedule, own_key)?;
+    target.check_indices(schedule)?;
+    target.check_next_authority(schedule, own_key)?;
     Ok(parameters.get_epoch_index(parameters.get_slot(time)))
 }
 

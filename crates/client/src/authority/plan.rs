@@ -97,7 +97,7 @@ impl Planner {
 }
 
 /// Returns `target`, except that replacements past the limit of one record are left for later ones.
-pub(super) fn step_roster(previous: &Roster, target: &Roster) -> Result<Roster, RosterError> {
+fn step_roster(previous: &Roster, target: &Roster) -> Result<Roster, RosterError> {
     let mut roster = target.clone();
     let limit = previous.get_replacement_limit();
     let replacements = (roster.validators.iter_mut().zip(&previous.validators))

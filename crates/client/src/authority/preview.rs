@@ -8,8 +8,11 @@ use coreguard_protocol::{
 };
 
 use super::{
-    AuthorityError, Planner, ProgramId, Target, check_answers, load_records,
+    AuthorityError, Planner, ProgramId, check_answers, check_key, load_records,
+    loader::Loader,
     replacements::{Holders, list_replaced},
+    resolver::create_system_resolver,
+    target::read_state_file,
 };
 use crate::Client;
 
@@ -63,9 +66,13 @@ impl Planner {
     ) -> Result<Vec<(EpochIndex, Change)>, AuthorityError> {
         let (schedule, own_key) = (client.schedule(), self.seed.derive_signing_key().public());
         load_records(schedule, records_path)?;
-        let mut target = Target::load(desired_state_path, schedule, own_key)?;
+        let mut loader =
+            Loader::new(client.clone(), desired_state_path, own_key, create_system_resolver());
+        let mut target = loader.load_text(&read_state_file(desired_state_path)?).await?;
         let answers = client.pull_from_all(&target.roster).await;
         let mut epoch = check_answers(client, own_key, &target, &answers)?;
+        check_key(schedule, own_key)?;
+        let mut pending = client.fetch_proposal(&answers).await?;
         let has_answered = |key| answers.iter().any(|answer| answer.validator.ed25519 == key);
         let mut holders = Holders::fetch(client, &answers).await;
         let mut key_starts: Vec<_> = (0..client.parameters().validator_count)
@@ -74,7 +81,10 @@ impl Planner {
 
         target.next_authority.take_if(|key| *key == schedule.get_authority());
         let (mut previous, mut changes) = (schedule.get_last_record(), Vec::new());
-        while previous.roster != target.roster || target.next_authority.is_some() {
+        while previous.roster != target.roster
+            || target.next_authority.is_some()
+            || pending.is_some()
+        {
             let limited = holders.limit_target(&previous.roster, &target, client.parameters());
             let Some(record) = self.plan_after(client.network(), &previous, epoch, &limited)?
             else {
@@ -83,6 +93,7 @@ impl Planner {
                 completed.for_each(|index| holders.assume_complete(index));
                 continue;
             };
+            let record = pending.take().map_or(record, |proposal| proposal.record);
             let roster_changes = list_changes(&previous.roster, &record.roster, has_answered);
             changes.extend(roster_changes.into_iter().map(|change| (record.first_epoch, change)));
             let ScheduleRecord { next_authority, ref roster, .. } = record;
@@ -92,13 +103,18 @@ impl Planner {
             for index in list_replaced(&previous.roster, roster) {
                 key_starts[index] = record.first_epoch.max(epoch);
             }
-            (previous, target.next_authority) = (record, None);
+            target.next_authority.take_if(|_| next_authority.is_some());
+            previous = record;
         }
         Ok(changes)
     }
 }
 
-fn list_changes(old: &Roster, new: &Roster, has_answered: impl Fn(Public) -> bool) -> Vec<Change> {
+pub(super) fn list_changes(
+    old: &Roster,
+    new: &Roster,
+    has_answered: impl Fn(Public) -> bool,
+) -> Vec<Change> {
     let mut changes = Vec::new();
     for (index, (old, new)) in (0..).zip(old.validators.iter().zip(&new.validators)) {
         if old.ed25519 != new.ed25519 {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{Parameters, Roster, ValIndex, Validator};
+use coreguard_protocol::{Parameters, Roster, ValIndex, Validator, messages::CustodyStatus};
 use futures::future::join_all;
 
 use super::{Target, exchange::Answer};
@@ -20,6 +20,8 @@ enum Holder {
     },
     /// A successor that lacks shards from before its first epoch.
     Incomplete,
+    /// Any other validator that lacks shards, as after the loss of its disk.
+    Refilling,
     Complete,
 }
 
@@ -27,7 +29,7 @@ enum Holder {
 pub(super) struct Holders(Vec<Holder>);
 
 impl Holders {
-    /// Asks the successors among `answers` whether they have their predecessors' shards.
+    /// Asks the validators of `answers` whether they have their shards.
     pub async fn fetch(client: &Client, answers: &[Answer]) -> Self {
         let (parameters, roster) = (client.parameters(), client.schedule.get_last_record().roster);
         let oldest_anchor = parameters.get_oldest_retained_anchor(client.get_current_slot());
@@ -37,10 +39,14 @@ impl Holders {
             let Some(answer) = answers.iter().find(|answer| answer.validator.ed25519 == key) else {
                 return Holder::Unreachable { is_successor };
             };
-            let is_complete = !is_successor
-                || (client.fetch_custody_status(&answer.validator).await)
-                    .is_ok_and(|status| status.is_complete_before(first_slot));
-            if is_complete { Holder::Complete } else { Holder::Incomplete }
+            let status = client.fetch_custody_status(&answer.validator).await.ok();
+            if is_successor && !status.is_some_and(|status| status.is_complete_before(first_slot)) {
+                Holder::Incomplete
+            } else if status.is_none_or(CustodyStatus::is_incomplete) {
+                Holder::Refilling
+            } else {
+                Holder::Complete
+            }
         };
         let holders: Vec<_> = (0..).zip(&roster.validators).map(fetch_holder).collect();
         Self(join_all(holders).await)
@@ -88,7 +94,7 @@ impl Holders {
     pub fn assume_complete(&mut self, index: usize) {
         self.0[index] = match self.0[index] {
             Holder::Unreachable { .. } => Holder::Unreachable { is_successor: false },
-            Holder::Incomplete | Holder::Complete => Holder::Complete,
+            Holder::Incomplete | Holder::Refilling | Holder::Complete => Holder::Complete,
         };
     }
 }

@@ -1,13 +1,16 @@
 //! What the authority moves the schedule towards, and the checks of it against the schedule.
 
-use std::{fs::File, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs::File, io, net::SocketAddr, path::Path, sync::Arc};
 
 use coreguard_protocol::{
-    ChainView, Public, Roster, Schedule, Signature, SignedMessage, SigningKey, codec::Encode,
+    ChainView, EpochIndex, Public, Roster, RosterError, Schedule, Signature, SignedMessage,
+    SigningKey, Validator, codec::Encode,
 };
 use coreguard_runtime::read_limited_text;
 
-use super::{AuthorityError, DesiredState, plan::step_roster};
+use super::{
+    AuthorityError, DesiredState, desired_state::ValidatorEntry, replacements::list_replaced,
+};
 
 /// What the authority moves the schedule towards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,28 +32,68 @@ fn get_possession_message(key: Public) -> Vec<u8> {
     (b"coreguard_next_authority", key).encode()
 }
 
+pub(super) fn read_state_file(path: &Path) -> Result<String, AuthorityError> {
+    (File::open(path).and_then(read_limited_text))
+        .map_err(|source| AuthorityError::File { path: path.into(), source })
+}
+
+pub(super) fn parse_state(
+    path: &Path,
+    text: &str,
+) -> Result<DesiredState<ValidatorEntry>, AuthorityError> {
+    toml::from_str(text)
+        .map_err(|error| AuthorityError::DesiredState { path: path.into(), source: error.into() })
+}
+
 impl Target {
-    /// Reads a desired-state file, and checks that the authority `own_key` can move `schedule`
-    /// towards it.
-    pub(super) fn load(
+    /// Returns the target of the file at `path`, whose addresses have resolved to `lookups`. It checks
+    /// that the authority `own_key` can move `schedule` towards it.
+    pub(super) fn build(
         path: &Path,
+        state: DesiredState<ValidatorEntry>,
+        lookups: Vec<io::Result<SocketAddr>>,
         schedule: &Schedule,
         own_key: Public,
     ) -> Result<Self, AuthorityError> {
-        let text = File::open(path)
-            .and_then(read_limited_text)
-            .map_err(|source| AuthorityError::File { path: path.into(), source })?;
-        let parse = || {
+        let convert = || {
             let roster = schedule.get_last_record().roster;
-            let state = DesiredState::from_toml_with_fallback(&text, &roster.validators)?;
+            let state = state.apply_lookups(lookups, &roster.validators)?;
             let target = state.to_target(schedule.parameters())?;
-            step_roster(&roster, &target.roster)?;
+            target.check_indices(schedule)?;
             Ok(target)
         };
-        let target =
-            parse().map_err(|source| AuthorityError::DesiredState { path: path.into(), source })?;
+        let target = convert()
+            .map_err(|source| AuthorityError::DesiredState { path: path.into(), source })?;
         target.check_next_authority(schedule, own_key)?;
         Ok(target)
+    }
+
+    /// Returns the target that repeats the last record of `schedule`.
+    pub(super) fn from_schedule(schedule: &Schedule) -> Self {
+        let roster = schedule.get_last_record().roster;
+        Self { roster, next_authority: None, next_authority_proof: None }
+    }
+
+    /// Returns whether the last record of `schedule` has made every change.
+    pub(super) fn is_reached(&self, schedule: &Schedule) -> bool {
+        self.roster == schedule.get_last_record().roster
+            && self.next_authority.is_none_or(|key| key == schedule.get_authority())
+    }
+
+    /// A data directory has the shards of one index, so no key may get another one, even years later.
+    pub(super) fn check_indices(&self, schedule: &Schedule) -> Result<(), RosterError> {
+        let replaced = list_replaced(&schedule.get_last_record().roster, &self.roster);
+        let new_indices = BTreeMap::from_iter(
+            replaced.into_iter().map(|index| (self.roster.validators[index].ed25519, index)),
+        );
+        for index in 0..schedule.parameters().validator_count {
+            for Validator { ed25519: key, .. } in schedule.get_holders(index, 0..EpochIndex::MAX) {
+                if new_indices.get(&key).is_some_and(|&new_index| new_index != usize::from(index)) {
+                    return Err(RosterError::MovedKey(key));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A change of authority cannot be undone, so it must go to a key that someone still holds.

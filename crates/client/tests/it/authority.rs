@@ -4,12 +4,13 @@
 use coreguard_client::{
     PackageBuilder, SubmitOptions,
     authority::{
-        Authority, AuthorityError, DesiredState, Planner, Rollup, Target, prove_possession,
+        Authority, AuthorityError, DesiredState, DesiredStateError, Planner, Rollup, Target,
+        prove_possession,
     },
 };
 use coreguard_protocol::{
-    ChainView, Network, Parameters, RecordList, RosterError, Schedule, Validator, development,
-    hex::to_hex,
+    ChainView, Network, Parameters, RecordList, RosterError, Schedule, Seed, Validator,
+    development, hex::to_hex,
 };
 
 use crate::cluster::{Cluster, Genesis, get_parameters, get_planner};
@@ -68,6 +69,23 @@ async fn desired_state_round_trips_and_names_its_errors() {
         let message = result.unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[tokio::test]
+async fn development_keys_are_refused_outside_a_development_network() {
+    let Genesis { network, mut state, .. } = Genesis::new(get_parameters(6));
+    let parameters = Parameters { is_development: false, ..network.parameters().clone() };
+    let is_refused = |state: &DesiredState| {
+        matches!(state.to_roster(&parameters), Err(DesiredStateError::DevelopmentKey(_)))
+    };
+    assert!(is_refused(&state));
+    for validator in &mut state.validators {
+        *validator = Validator::new(&Seed::generate(), validator.address.into());
+    }
+    state.rollups.clear();
+    state.to_roster(&parameters).unwrap();
+    state.next_authority = Some(development::get_authority_seed().derive_signing_key().public());
+    assert!(is_refused(&state));
 }
 
 #[tokio::test]

@@ -32,6 +32,11 @@ pub struct CustodyStatus {
 }
 
 impl CustodyStatus {
+    /// Returns whether it has guarantees or shards left to fetch.
+    pub fn is_incomplete(self) -> bool {
+        self.unsynced_slot_count > 0 || self.missing_shard_count > 0
+    }
+
     /// Returns whether it needs nothing from a former holder whose term ended before `slot`.
     pub fn is_complete_before(&self, slot: Slot) -> bool {
         self.complete_anchor_end >= slot

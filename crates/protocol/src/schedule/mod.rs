@@ -129,7 +129,8 @@ impl Schedule {
 
     /// Returns the key that signs a record which starts at `first_epoch`.
     pub fn get_signer(&self, first_epoch: EpochIndex) -> Public {
-        self.history.read().get_authority(first_epoch)
+        // A record that names a next authority changes the entry of its own first epoch.
+        self.history.read().get_authority(first_epoch.saturating_sub(1))
     }
 
     /// Returns whether `key` is or was the authority.
@@ -218,7 +219,7 @@ impl Schedule {
 
     fn verify_record(&self, signed: &SignedRecord) -> Result<(), ScheduleError> {
         let ScheduleRecord { first_epoch, ref roster, .. } = signed.record;
-        let authority = self.get_signer(first_epoch);
+        let authority = self.history.read().get_authority(first_epoch);
         if !signed.is_signed_by(&self.network.id(), authority) {
             return Err(ScheduleError::Signature(first_epoch));
         }

@@ -4,14 +4,28 @@
 
 use std::time::Duration;
 
-use coreguard_network::{EndpointConfig, Role, simulation::get_address};
+use coreguard_network::{Endpoint, EndpointConfig, Role, simulation::get_address};
 use coreguard_protocol::{AddressAnnouncement, ChainView, Hash, codec, messages::kind};
-use coreguard_simulation::{HostIndex, get_peer};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_peer};
 use tokio::time::sleep;
 
 use crate::support::*;
 
 const NEW_HOST: HostIndex = 100;
+
+/// Starts an endpoint with the key of the stopped `host` at `NEW_HOST`, and announces that address.
+async fn announce_move(cluster: &Cluster, host: HostIndex) -> Endpoint {
+    let (key, network_id) = (cluster.get_host(host).get_key(), cluster.schedule.network().id());
+    let config = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
+    let endpoint = cluster.network.start_endpoint(NEW_HOST, config, cluster.link);
+    let address = get_address(NEW_HOST).to_string().parse().unwrap();
+    let announcement = AddressAnnouncement::sign(&network_id, &key, 1, Some(address));
+    let request = codec::encode(&(Some(announcement), None::<Hash>));
+    for other in cluster.list_running_hosts() {
+        exchange(&endpoint, other, kind::EXCHANGE_ADDRESSES, &[&request]).await.unwrap();
+    }
+    endpoint
+}
 
 #[test]
 fn client_finds_an_address_that_is_announced_after_its_dial_has_failed() {
@@ -21,16 +35,56 @@ fn client_finds_an_address_that_is_announced_after_its_dial_has_failed() {
         client.endpoint().connect(&peer).await.unwrap_err();
         sleep(Duration::from_secs(40)).await;
 
-        let (key, network_id) = (cluster.get_host(0).get_key(), cluster.schedule.network().id());
-        let config = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
-        let endpoint = cluster.network.start_endpoint(NEW_HOST, config, cluster.link);
-        let address = get_address(NEW_HOST).to_string().parse().unwrap();
-        let announcement = AddressAnnouncement::sign(&network_id, &key, 1, Some(address));
-        let request = codec::encode(&(Some(announcement), None::<Hash>));
-        for host in cluster.list_running_hosts() {
-            exchange(&endpoint, host, kind::EXCHANGE_ADDRESSES, &[&request]).await.unwrap();
-        }
+        let _endpoint = announce_move(cluster, 0).await;
         sleep(Duration::from_secs(12)).await;
         client.endpoint().connect(&peer).await.unwrap();
+    });
+}
+
+/// As [`announce_move`]. The endpoint answers status requests as host 1 does.
+async fn start_moved_validator(cluster: &mut Cluster, host: HostIndex) {
+    cluster.kill([host]);
+    let endpoint = announce_move(cluster, host).await;
+    let status = cluster.get_host(1).get_status().unwrap().sync;
+    tokio::spawn(async move {
+        while let Some(mut incoming) = endpoint.accept().await {
+            let reply = match incoming.kind {
+                kind::GET_NODE_STATUS => codec::encode(&status),
+                kind::CHECK_MAY_STOP => codec::encode(&true),
+                _ => continue,
+            };
+            incoming.stream.send(reply).await.unwrap();
+            incoming.stream.finish();
+        }
+    });
+}
+
+#[test]
+fn status_reaches_a_moved_validator_whose_old_address_has_another_key() {
+    run(async |cluster| {
+        start_moved_validator(cluster, 0).await;
+        let config = EndpointConfig::new([9; 32], cluster.schedule.network().id(), Role::Validator);
+        let _other = cluster.network.start_endpoint(0, config, cluster.link);
+        let client = cluster.create_client();
+        let status = client.fetch_network_status().await.unwrap();
+        assert!(status.validators[0].is_ok(), "{:?}", status.validators[0]);
+        let peer = client.get_reached_peer(status.epoch.get_validator(0));
+        assert_eq!(peer.addr, get_address(NEW_HOST).into());
+    });
+}
+
+#[test]
+fn status_reaches_a_replaced_validator_at_its_announced_address() {
+    run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successor = cluster.replace_validator(0, 10);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+        start_moved_validator(cluster, 0).await;
+        // The first request for records dials the validators of `network.json`.
+        let client = cluster.create_client();
+        client.schedule().extend(cluster.schedule.get_records(0, usize::MAX)).unwrap();
+        let status = client.fetch_network_status().await.unwrap();
+        assert!(status.replaced_validators[0].may_stop, "{:?}", status.replaced_validators);
     });
 }

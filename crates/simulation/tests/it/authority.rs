@@ -3,7 +3,16 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use std::{
-    fs, future::poll_fn, num::NonZeroU32, path::PathBuf, sync::Arc, task::Poll, time::Duration,
+    fs,
+    future::{pending, poll_fn, ready},
+    io,
+    net::SocketAddr,
+    num::NonZeroU32,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
 };
 
 use coreguard_client::{
@@ -12,12 +21,16 @@ use coreguard_client::{
 };
 use coreguard_network::simulation::get_address;
 use coreguard_protocol::{
-    ChainView, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator, codec::Encode,
-    development, hex::to_hex, messages::kind,
+    ChainView, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator,
+    codec::{self, Encode},
+    development,
+    hex::to_hex,
+    messages::{CustodyStatus, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use tempfile::TempDir;
+use tokio::time::sleep;
 
 use crate::support::*;
 
@@ -36,7 +49,11 @@ struct Operator {
 
 /// Runs `scenario` on six validators whose schedule is due for a record.
 fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
-    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+    run_with_validators(6, scenario);
+}
+
+fn run_with_validators(count: ValIndex, scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, count) }, async |cluster| {
         let builder = to_hex(&get_builder_key().public());
         let rollups = format!("[[rollups]]\nbuilder = '{builder}'\ncores = [0, 1]");
         let text = format!("programs = ['compute', 'publish']\nvalidators = []\n{rollups}");
@@ -80,7 +97,7 @@ async fn run_authority(cluster: &Cluster, operator: &Operator) -> Result<(), Aut
     if operator.ignores_incomplete_successors {
         authority.ignore_incomplete_successors();
     }
-    let result = authority.advance(&authority.load_target(&state_path)?).await;
+    let result = authority.run_once(&state_path).await;
     cluster.schedule.extend(client.schedule().get_records(0, usize::MAX)).unwrap();
     result
 }
@@ -345,5 +362,162 @@ fn restarted_validators_accept_the_record_that_corrects_all_their_addresses() {
         run_authority(cluster, &operator).await.unwrap();
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(3) + 2).await;
         certify_small(cluster, 0).await;
+    });
+}
+
+#[test]
+fn retired_or_unrelated_key_fails_once_it_cannot_sign() {
+    run_with_operator(async |cluster, mut operator| {
+        let new_key = development::get_seed(500).derive_signing_key();
+        operator.state.next_authority = Some(new_key.public());
+        operator.state.next_authority_proof = Some(prove_possession(&new_key));
+        run_authority(cluster, &operator).await.unwrap();
+        // The old key may repeat the publication of its last record.
+        run_authority(cluster, &operator).await.unwrap();
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let preview = operator.planner.preview_changes(&client, &records_path, &state_path).await;
+        assert!(matches!(preview, Err(AuthorityError::WrongKey { .. })), "{preview:?}");
+        let retired_seed =
+            std::mem::replace(&mut operator.planner.seed, development::get_seed(501));
+        let result = run_authority(cluster, &operator).await;
+        assert!(matches!(result, Err(AuthorityError::WrongKey { .. })), "{result:?}");
+
+        operator.planner.seed = retired_seed;
+        wait_for_schedule_end(cluster).await;
+        let result = run_authority(cluster, &operator).await;
+        assert!(matches!(result, Err(AuthorityError::WrongKey { .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn replaced_key_cannot_return_at_another_index() {
+    run_with_operator(async |cluster, mut operator| {
+        let replaced = operator.state.validators[5].clone();
+        start_successor(cluster, &mut operator.state, 5).await;
+        run_authority_each_epoch(cluster, &operator, 2).await;
+        operator.state.validators[4] = replaced;
+        let error = run_authority(cluster, &operator).await.unwrap_err();
+        assert!(format!("{error:?}").contains("MovedKey"), "{error:?}");
+    });
+}
+
+#[test]
+fn refilling_validator_does_not_count_towards_a_complete_quorum() {
+    run_with_validators(9, async |cluster, mut operator| {
+        certify_small(cluster, 0).await;
+        let successor = start_successor(cluster, &mut operator.state, 7).await;
+        start_successor(cluster, &mut operator.state, 8).await;
+        cluster.wipe_disk(0);
+        cluster.restart([0]).await;
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            if context.kind != kind::GET_CUSTODY_STATUS || context.is_initiator {
+                return Some(message);
+            }
+            let status = codec::decode(&message).unwrap();
+            Some(codec::encode(&CustodyStatus { missing_shard_count: 1, ..status }))
+        }));
+        cluster.kill([successor]);
+        run_authority_each_epoch(cluster, &operator, 3).await;
+        let validators = &cluster.schedule.get_last_record().roster.validators;
+        assert_eq!(validators[7], operator.state.validators[7]);
+        assert_ne!(validators[8], operator.state.validators[8]);
+    });
+}
+
+#[test]
+fn link_to_the_records_file_shares_its_lock() {
+    run_with_operator(async |cluster, operator| {
+        let (client, records_path, _) = operator.prepare_process(cluster).await;
+        let link_path = records_path.with_file_name("link");
+        symlink(&records_path, &link_path).unwrap();
+        let open = |path| Authority::open(client.clone(), operator.planner.clone(), path);
+        let _authority = open(records_path).unwrap();
+        assert!(matches!(open(link_path), Err(AuthorityError::Locked(_))));
+    });
+}
+
+/// Runs `scenario` beside `authority`, which follows the file at `state_path`.
+async fn run_beside(
+    authority: &mut Authority,
+    state_path: &Path,
+    scenario: impl Future<Output = ()>,
+) {
+    tokio::select! {
+        biased;
+        result = authority.run(state_path) => panic!("the authority ended: {result:?}"),
+        () = scenario => {}
+    }
+}
+
+#[test]
+fn file_that_is_being_rewritten_is_not_signed() {
+    run_with_operator(async |cluster, mut operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let (parameters, text) = (cluster.parameters(), operator.state.to_toml());
+        operator.state.rollups.clear();
+        let rewrite_file = async {
+            cluster.wait_for_slot(parameters.get_epoch_start(1) - 1).await;
+            sleep(parameters.slot_duration() - Duration::from_millis(100)).await;
+            fs::write(&state_path, operator.state.to_toml()).unwrap();
+            sleep(Duration::from_millis(2_700)).await;
+            fs::write(&state_path, text).unwrap();
+            cluster.wait_slots(2).await;
+            let record = client.schedule().get_last_record();
+            assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (3, 1));
+
+            fs::write(&state_path, operator.state.to_toml()).unwrap();
+            cluster.wait_slots(parameters.epoch_slots).await;
+            assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+        };
+        run_beside(&mut authority, &state_path, rewrite_file).await;
+    });
+}
+
+/// Gives the validator at `address` a DNS name in the file at `state_path`.
+fn write_dns_name(state_path: &Path, address: SocketAddr) {
+    let text = fs::read_to_string(state_path).unwrap();
+    let name = format!("validator.test:{}", address.port());
+    assert!(text.contains(&address.to_string()));
+    fs::write(state_path, text.replace(&address.to_string(), &name)).unwrap();
+}
+
+#[test]
+fn moved_authority_keeps_the_address_of_a_successor_whose_name_does_not_resolve() {
+    run_with_operator(async |cluster, mut operator| {
+        let successor = start_successor(cluster, &mut operator.state, 5).await;
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.wait_slots(cluster.parameters().epoch_slots).await;
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        fs::remove_file(&records_path).unwrap();
+        write_dns_name(&state_path, get_address(successor));
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        authority.set_resolver(Arc::new(|_| Box::pin(ready(Err(io::ErrorKind::NotFound.into())))));
+        authority.run_once(&state_path).await.unwrap();
+        let record = client.schedule().get_last_record();
+        assert_eq!(
+            (record.first_epoch, &record.roster.validators),
+            (3, &operator.state.validators)
+        );
+    });
+}
+
+#[test]
+fn silent_name_server_delays_no_record() {
+    run_with_operator(async |cluster, operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        write_dns_name(&state_path, get_address(5));
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        authority.set_resolver(Arc::new(|_| Box::pin(pending())));
+        let check_records = async {
+            for epoch in 1..4 {
+                cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch) + 1).await;
+                assert_eq!(client.schedule().end_epoch(), epoch + 3);
+            }
+        };
+        run_beside(&mut authority, &state_path, check_records).await;
     });
 }

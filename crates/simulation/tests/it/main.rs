@@ -41,6 +41,7 @@ mod silent_holders;
 mod slow_reads;
 mod slow_uploads;
 mod standard_streams;
+mod status;
 mod storage;
 mod successors;
 mod supervision;

@@ -1,0 +1,143 @@
+//! Turns the desired-state file into a [`Target`], without blocking the executor on DNS.
+
+use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
+
+use coreguard_protocol::{Public, Roster};
+use tokio::{sync::watch, time::sleep};
+
+use super::{
+    AuthorityError, Change, DesiredStateError, Target, check_quorum,
+    exchange::count_indices,
+    format_error,
+    preview::list_changes,
+    resolver::{Resolver, resolve_addresses},
+    target::{parse_state, read_state_file},
+};
+use crate::Client;
+
+/// How long a file must stay unchanged before it changes the schedule. A file that is being
+/// rewritten in place is often valid without its last entries.
+const SETTLE_DURATION: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What the authority follows.
+#[derive(Clone, Default)]
+pub(super) struct LoadedState {
+    /// The last valid version of the file, if there was one.
+    pub target: Option<Target>,
+    /// Why the current version is unusable.
+    pub error: Option<String>,
+}
+
+pub(super) struct Loader<'a> {
+    client: Client,
+    path: &'a Path,
+    own_key: Public,
+    resolver: Resolver,
+    /// Whether the schedule has the records of a quorum. Until then, its last roster may be old.
+    is_schedule_fetched: bool,
+    /// The text that was last loaded, and the epoch in which its names were resolved.
+    loaded_version: Option<(String, u32)>,
+}
+
+impl<'a> Loader<'a> {
+    pub fn new(client: Client, path: &'a Path, own_key: Public, resolver: Resolver) -> Self {
+        Self { client, path, own_key, resolver, is_schedule_fetched: false, loaded_version: None }
+    }
+
+    /// Loads the file whenever it changes, and once per epoch for its DNS names.
+    pub async fn follow_file(&mut self, state: &watch::Sender<LoadedState>) -> Infallible {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let epoch = self.client.get_current_epoch_index();
+            let version = read_state_file(self.path).ok().map(|text| (text, epoch));
+            if version.is_some() && version == self.loaded_version {
+                continue;
+            }
+            match self.load_settled().await {
+                Ok(target) => {
+                    if state.borrow().target.as_ref() != Some(&target) {
+                        let first_epoch = self.client.schedule.end_epoch();
+                        tracing::info!(first_epoch, "the desired state changed");
+                        self.log_revocations(&target.roster);
+                    }
+                    state.send_replace(LoadedState { target: Some(target), error: None });
+                }
+                Err(error) => {
+                    state.send_modify(|state| state.error = Some(format_error(&error)));
+                    sleep(self.client.get_authority_poll_interval()).await;
+                }
+            }
+        }
+    }
+
+    /// As [`Self::load_text`], for a version of the file that changes nothing or has stopped changing.
+    pub async fn load_settled(&mut self) -> Result<Target, AuthorityError> {
+        self.loaded_version = None;
+        loop {
+            let (text, epoch) =
+                (read_state_file(self.path)?, self.client.get_current_epoch_index());
+            let settle_timer = sleep(SETTLE_DURATION);
+            let target = self.load_text(&text).await?;
+            if !self.is_schedule_fetched || !target.is_reached(&self.client.schedule) {
+                settle_timer.await;
+            }
+            if read_state_file(self.path)? == text {
+                self.loaded_version = Some((text, epoch));
+                return Ok(target);
+            }
+        }
+    }
+
+    /// Returns the target that `text` describes, checked against the validators' records.
+    pub async fn load_text(&mut self, text: &str) -> Result<Target, AuthorityError> {
+        let state = parse_state(self.path, text)?;
+        let lookups = resolve_addresses(&self.resolver, state.list_addresses()).await;
+        let mut quorum_check = Ok(());
+        if !self.is_schedule_fetched {
+            let mut roster = self.client.schedule.get_last_record().roster;
+            state.copy_resolved(&lookups, &mut Arc::make_mut(&mut roster).validators);
+            quorum_check = self.fetch_schedule(&roster).await;
+            self.is_schedule_fetched = quorum_check.is_ok();
+        }
+        if lookups.iter().any(Result::is_err) {
+            // Such a validator keeps the address of the last record.
+            quorum_check?;
+        }
+        Target::build(self.path, state, lookups, &self.client.schedule, self.own_key)
+    }
+
+    async fn fetch_schedule(&self, roster: &Roster) -> Result<(), AuthorityError> {
+        loop {
+            let old_end_epoch = self.client.schedule.end_epoch();
+            let answers = self.client.pull_from_all(roster).await;
+            let result =
+                check_quorum(&self.client, count_indices(answers.iter(), self.client.parameters()));
+            // New records may name the keys that have answered.
+            if result.is_ok() || self.client.schedule.end_epoch() == old_end_epoch {
+                return result;
+            }
+        }
+    }
+
+    fn log_revocations(&self, roster: &Roster) {
+        let changes =
+            list_changes(&self.client.schedule.get_last_record().roster, roster, |_| true);
+        let is_revocation = |change: &&Change| matches!(change, Change::RemoveAuthorizer { .. });
+        let revocation_count = changes.iter().filter(is_revocation).count();
+        if revocation_count > 0 {
+            tracing::warn!(revocation_count, "the desired state revokes authorizations");
+        }
+    }
+}
+
+impl AuthorityError {
+    /// Returns whether loading the same desired state may succeed later.
+    pub(super) fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::BelowQuorum { .. }
+                | Self::DesiredState { source: DesiredStateError::UnresolvedAddress { .. }, .. }
+        )
+    }
+}

@@ -1,0 +1,87 @@
+//! The holders that the network's status counts.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::time::Duration;
+
+use coreguard_client::SubmitOptions;
+use coreguard_simulation::{Cluster, ClusterConfig};
+use tokio::time::{sleep, timeout};
+
+use crate::support::*;
+
+async fn sample_counts(cluster: &mut Cluster) -> Vec<usize> {
+    let samples = cluster.create_client().sample_holder_counts(1).await.unwrap();
+    samples.into_iter().map(|(_, holder_count)| holder_count).collect()
+}
+
+#[test]
+fn holders_are_counted_after_the_schedule_has_ended() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+        assert_eq!(sample_counts(cluster).await, [6]);
+    });
+}
+
+#[test]
+fn holders_are_counted_while_half_of_the_validators_are_down() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        cluster.kill(3..6);
+        cluster.wait_slots(30).await;
+        assert_eq!(sample_counts(cluster).await, [3]);
+    });
+}
+
+#[test]
+fn lost_disks_lower_the_holder_count() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        cluster.kill([3]);
+        (0..3).for_each(|host| cluster.wipe_disk(host));
+        cluster.restart(0..3).await;
+        cluster.wait_slots(30).await;
+        assert_eq!(sample_counts(cluster).await, [2]);
+    });
+}
+
+#[test]
+fn package_that_expires_during_the_count_is_not_sampled() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 40;
+    run_with(config, async |cluster| {
+        let anchor_slot = certify_series(cluster, 5).await[0].signed.anchor_slot;
+        let parameters = cluster.parameters().clone();
+        cluster.wait_for_slot(parameters.get_expiry_slot(anchor_slot) - 1).await;
+        sleep(parameters.slot_duration() - Duration::from_millis(50)).await;
+        let samples = cluster.create_client().sample_holder_counts(1).await.unwrap();
+        let [(guarantee, 6)] = &samples[..] else { panic!("{samples:?}") };
+        assert!(guarantee.anchor_slot() > anchor_slot);
+    });
+}
+
+#[test]
+fn uncertified_package_is_not_sampled() {
+    run_with(ClusterConfig::new(1, 12), async |cluster| {
+        cluster.wait_for_rotation().await;
+        let (others, package) = (list_non_guarantors(cluster, 0), prepare_small(cluster, 0));
+        let client = cluster.create_client();
+        cluster.kill(others.clone());
+        let submission = client.submit(&package.signed, SubmitOptions::default());
+        let result = timeout(cluster.parameters().slot_duration(), submission).await;
+        assert!(!matches!(result, Ok(Ok(_))));
+        let guarantor = cluster.list_running_hosts()[0];
+        assert!(cluster.has_shards(guarantor, &[package]));
+        cluster.wait_slots(30).await;
+        cluster.restart(others).await;
+        assert!(cluster.wait_until_signing(12).await);
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        for _ in 0..20 {
+            assert_eq!(sample_counts(cluster).await, [12]);
+        }
+    });
+}
