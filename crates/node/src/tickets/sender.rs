@@ -117,19 +117,31 @@ impl Session {
         if self.own_tickets.lock().contains_key(&id) {
             return Err(Reason::DuplicateTicket.into());
         }
-        let verified = self.verify(own_index, ticket.clone()).await?;
+        let verification = self.run_until_decision(self.verify(own_index, ticket.clone()));
+        let verified = verification.await.ok_or(Reason::LateTicket)??;
         self.store(Entry::Submitted(verified)).await?;
-        self.start_supervision(ticket);
+        self.start_supervision(ticket, false);
         Ok(())
     }
 
-    /// Starts to supervise a durable `ticket`, unless that has started already.
-    pub fn start_supervision(self: &Arc<Self>, ticket: TicketEnvelope) {
+    /// Returns `None` if `job` has not ended by the decision time. A busy CPU can starve a job at
+    /// a low priority for any time, and the sender must learn of that before the window ends.
+    async fn run_until_decision<T>(&self, job: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = job => Some(output),
+            () = self.sleep_until(self.lottery.timing().decision_time()) => None,
+        }
+    }
+
+    /// Starts to supervise a durable `ticket`, unless that has started already. `is_recovered`
+    /// means that an earlier process submitted it.
+    pub fn start_supervision(self: &Arc<Self>, ticket: TicketEnvelope, is_recovered: bool) {
         let body = ticket.body();
         self.own_tickets.lock().entry(body.id).or_insert_with(|| {
             self.handles
                 .supervisor
-                .spawn("ticket supervision", self.clone().supervise(body, ticket));
+                .spawn("ticket supervision", self.clone().supervise(body, ticket, is_recovered));
             OwnTicket { body, acknowledged_count: 0, outcome: None }
         });
     }
@@ -150,11 +162,20 @@ impl Session {
         timeout(MESSAGE_TIMEOUT, submission).await?
     }
 
-    async fn supervise(self: Arc<Self>, body: TicketBody, ticket: TicketEnvelope) {
+    async fn supervise(
+        self: Arc<Self>,
+        body: TicketBody,
+        ticket: TicketEnvelope,
+        is_recovered: bool,
+    ) {
         let mut own_ticket = OwnTicket { body, acknowledged_count: 0, outcome: None };
         self.handles.wait_for_clock_check().await;
         self.sleep_until(self.lottery.timing().submission).await;
-        own_ticket.outcome = Some(self.deliver(&mut own_ticket, ticket).await);
+        let mut sender = Sender::new(&self.lottery, body.id);
+        if is_recovered {
+            sender.handle_resumption(self.now());
+        }
+        own_ticket.outcome = Some(self.deliver(sender, &mut own_ticket, ticket).await);
         self.publish_outcome(own_ticket).await;
     }
 
@@ -180,16 +201,19 @@ impl Session {
     /// Runs the ticket's [`Sender`], and publishes its progress through `own_ticket`.
     async fn deliver(
         self: &Arc<Self>,
+        mut sender: Sender,
         own_ticket: &mut OwnTicket,
         ticket: TicketEnvelope,
     ) -> TicketOutcome {
         let (body, timing) = (own_ticket.body, self.lottery.timing());
-        let ownership = self.handles.signer.sign_ticket_ownership(&self.lottery, body).await;
+        let signing = self.handles.signer.sign_ticket_ownership(&self.lottery, body);
+        let Some(ownership) = self.run_until_decision(signing).await else {
+            let outcome = sender.get_outcome(timing.outcome_deadline());
+            return outcome.expect("every ticket has an outcome at the deadline");
+        };
         let message = TicketMessage { epoch: self.lottery.epoch(), ticket };
-        let mut sender = Sender::new(&self.lottery, body.id);
         let mut is_submission = self.now() < timing.on_time_end();
-        // Zero counts the start as a resumption.
-        let mut next_time = Duration::ZERO;
+        let mut next_time = self.now();
         let mut requests = FuturesUnordered::new();
         let mut probe_timer = pin!(self.sleep_until(timing.reachable_from()).fuse());
         let (mut is_probe_due, quorum) = (false, self.lottery.parameters().quorum());

@@ -99,7 +99,7 @@ impl Session {
             this.start_duty(assignment);
         }
         for ticket in recovered.undecided.into_values() {
-            this.start_supervision(ticket);
+            this.start_supervision(ticket, true);
         }
         this.handles.supervisor.spawn("ticket generation", this.clone().prepare());
         this.handles.supervisor.spawn("ticket catch-up", this.clone().catch_up());

@@ -365,6 +365,22 @@ async fn tickets_that_are_proved_too_late_are_announced_as_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sender_whose_background_jobs_starve_is_told_before_the_half_lottery_point() {
+    let cluster = Cluster::start().await;
+    submit_ticket(&cluster).await;
+    assert_eq!(cluster.get_status(1, 1).await.pool, []);
+    enable_inline_execution_with_latency(|pool| {
+        Duration::from_secs(3_600) * u32::from(pool != Pool::Short)
+    });
+    let result = cluster.get_node(1).submit_ticket(prove_ticket(&cluster.lottery, 1, 0)).await;
+    assert_eq!(result, Err(Reason::LateTicket.into()));
+    assert!(cluster.clock.now() < cluster.lottery.timing().window_end);
+    cluster.advance_to(99).await;
+    let expected = TicketOutcome::Failed(TicketFailure::NoProxy);
+    assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
+}
+
+#[tokio::test(start_paused = true)]
 async fn sender_without_a_quorum_does_not_probe_its_overloaded_recipients() {
     let cluster = Cluster::start().await;
     let Submitted { bystander, .. } = submit_ticket(&cluster).await;
