@@ -76,6 +76,11 @@ impl Signer {
         self.log.contains(&package.hash().0)
     }
 
+    /// Returns the number of packages in the signing log that are anchored from `first_anchor_slot` on.
+    pub fn count_signed(&self, first_anchor_slot: Slot) -> usize {
+        self.log.count_reports(first_anchor_slot)
+    }
+
     /// Signs `report_hash` once the signing log has made it the only report of `package`.
     pub async fn sign_report(
         &self,

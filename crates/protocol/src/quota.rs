@@ -1,17 +1,28 @@
-//! A rollup's optional limit on each of its cores.
+//! The limits of a core, and a rollup's optional limit on each of its cores.
 //!
 //! A quota is one more entry in its core's `Roster::authorizers`, so records keep their format. The
 //! entry starts with a tag and part of the authorizer's hash, and no authorizer hashes to it.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AuthorizerHash, CoreIndex, Roster};
+use crate::{AuthorizerHash, CoreIndex, Roster, Slot};
+
+const MAX_REPORTS_PER_SLOT: usize = 6;
+const MAX_REPORT_BURST: usize = 24;
+/// The builders of one core that can each have a package admitted in every slot. It is what two thirds
+/// of [`get_group_quota`] allow.
+pub const CORE_BUILDER_CAPACITY: usize = 4;
 
 const TAG: &[u8; 8] = b"quota/01";
 /// The tag and 16 bytes of the authorizer's hash. Two little-endian `u32` follow, 0 for no limit.
 const KEY_LEN: usize = 24;
+
+/// Returns the most reports of one group in `rotation` that an assurer stores.
+pub fn get_group_quota(rotation: &Range<Slot>) -> usize {
+    MAX_REPORTS_PER_SLOT * rotation.len() + MAX_REPORT_BURST
+}
 
 /// What guarantors admit from one builder on one core. The core's own rate applies as well.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +49,14 @@ impl Roster {
     /// Iterates over the authorizers that `core` accepts.
     pub fn iterate_authorizers(&self, core: CoreIndex) -> impl Iterator<Item = AuthorizerHash> {
         self.iterate_entries(core).filter(|entry| !entry.0.starts_with(TAG))
+    }
+
+    /// Returns each core that accepts more than [`CORE_BUILDER_CAPACITY`] builders, with their number.
+    pub fn list_oversubscribed_cores(&self) -> Vec<(CoreIndex, usize)> {
+        ((0..).take(self.authorizers.len()))
+            .map(|core| (core, self.iterate_authorizers(core).count()))
+            .filter(|&(_, builder_count)| builder_count > CORE_BUILDER_CAPACITY)
+            .collect()
     }
 
     /// Returns the quota of `authorizer` on `core`, which by default limits nothing.

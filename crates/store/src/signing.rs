@@ -118,6 +118,12 @@ impl SigningLog {
         self.history.read().reports.contains_key(package_hash)
     }
 
+    /// Returns the number of recorded packages whose anchor slot is at least `first_anchor_slot`.
+    pub fn count_reports(&self, first_anchor_slot: u32) -> usize {
+        let history = self.history.read();
+        history.reports.values().filter(|&&(_, slot)| slot >= first_anchor_slot).count()
+    }
+
     /// Returns the anchor slot below which every unrecorded package is refused.
     pub fn get_pruned_slot_end(&self) -> u32 {
         self.history.read().pruned_slot_end

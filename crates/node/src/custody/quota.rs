@@ -3,23 +3,12 @@
 //! Two guarantors can sign any number of reports, and an assurer cannot tell whether a builder sent
 //! them. So it stores no more of one group's reports than admission lets an honest group sign.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
+pub use coreguard_protocol::get_group_quota;
 use coreguard_protocol::{
     CoreIndex, DISTRIBUTION_SLOTS, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
 };
-
-/// Three guarantors admit independently, and each report needs two of them.
-const MAX_REPORTS_PER_SLOT: usize = 6;
-const MAX_REPORT_BURST: usize = 24;
-
-/// Returns the most reports of one group in `rotation`.
-pub fn get_group_quota(rotation: &Range<Slot>) -> usize {
-    MAX_REPORTS_PER_SLOT * rotation.len() + MAX_REPORT_BURST
-}
 
 /// The reports of each group that may still be distributing, by its rotation's end and its core.
 #[derive(Default)]

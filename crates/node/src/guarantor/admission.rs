@@ -1,6 +1,9 @@
 //! Admission: every check that needs only the package, made before any bulk data is read.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use coreguard_protocol::{
     ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Quota, Reason, Refusal, SEGMENT_LEN,
@@ -8,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine, is_report_of};
 use coreguard_runtime::{Pool, run_blocking};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -18,6 +21,7 @@ use super::{
     job::JobState,
     overload::OverloadCounters,
     rate_limit::{AdmissionRates, Arrival},
+    report_budget::{Allocation, BudgetRequest, ReportBudget},
     scheduler::{CATCH_UP_SLOTS, Claim, Scheduler},
     table::Jobs,
 };
@@ -44,6 +48,8 @@ pub struct Admission {
     rates: Mutex<AdmissionRates>,
     /// Anyone can repeat a package of an earlier group, so that must not use its builder's rate.
     repetition_rates: Mutex<AdmissionRates>,
+    /// By the end of their rotation, and their core.
+    budgets: Mutex<BTreeMap<(Slot, CoreIndex), ReportBudget>>,
     /// Locked during a lookup, so that repetitions occupy at most one thread.
     catalog: tokio::sync::Mutex<Catalog>,
 }
@@ -56,6 +62,7 @@ pub struct CheckedPackage {
     assignment: Assignment,
     origin: Origin,
     is_repeated: bool,
+    first_signable_anchor: Slot,
 }
 
 impl CheckedPackage {
@@ -83,6 +90,7 @@ impl Admission {
             denied_builders: settings.denied_builders.iter().copied().collect(),
             rates: create_rates(),
             repetition_rates: create_rates(),
+            budgets: Mutex::default(),
             catalog: handles.custody.catalog.clone().into(),
         }
     }
@@ -114,7 +122,15 @@ impl Admission {
         }
         let is_repeated = package.anchor_slot() < assignment.guarantee_slot()
             && has_stored_guarantee(&*self.catalog.lock().await, &package).await;
-        Ok(CheckedPackage { package, authorizer, quota, assignment, origin, is_repeated })
+        Ok(CheckedPackage {
+            package,
+            authorizer,
+            quota,
+            assignment,
+            origin,
+            is_repeated,
+            first_signable_anchor,
+        })
     }
 
     /// Returns a job for `checked`, if there is capacity for it beside `jobs`.
@@ -216,9 +232,19 @@ impl Admission {
         let current_slot = self.chain.get_current_slot();
         let (is_share, data_len) =
             (checked.origin != Origin::Builder, get_data_len(&checked.package));
+        let request = BudgetRequest {
+            package_hash: claim.package_hash,
+            builder: account.1,
+            anchor_slot,
+            is_share,
+            is_repeated: checked.is_repeated,
+        };
+        let mut budget = self.lock_budget(checked, current_slot);
+        let allocation = budget.check(request, current_slot);
         let arrival = Arrival {
             account,
             is_share,
+            is_reserved: allocation == Some(Allocation::Reserved),
             anchor_slot,
             current_slot,
             data_len,
@@ -229,6 +255,10 @@ impl Admission {
         let jobs = jobs.values().filter(|job| checked.is_repeated || !job.is_repeated);
         (rates.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
+        let allocation = allocation.ok_or_else(|| {
+            Reason::RateLimited
+                .retry_after(self.chain.get_time_until(current_slot.saturating_add(1)))
+        })?;
         if !is_share {
             // A transfer from a slow peer leaves the link free, and may never reach the CPU.
             let receiving_jobs: Vec<_> = (jobs.clone())
@@ -248,7 +278,35 @@ impl Admission {
             self.check_load(arrival, jobs)?;
         }
         rates.charge(arrival);
+        budget.charge(request, allocation);
         Ok(())
+    }
+
+    /// Returns the budget of the core and rotation of `checked`.
+    fn lock_budget(
+        &self,
+        checked: &CheckedPackage,
+        current_slot: Slot,
+    ) -> MappedMutexGuard<'_, ReportBudget> {
+        let (parameters, core) = (self.chain.parameters(), checked.authorizer.core);
+        let rotation = parameters.get_rotation(checked.assignment.guarantee_slot());
+        let key = (rotation.end, core);
+        let create_budget = || {
+            // The log has no cores, so this also counts some reports of the previous rotation.
+            let inherited_count = match rotation.start <= checked.first_signable_anchor {
+                true => self.signer.count_signed(
+                    rotation.start.saturating_add(1).saturating_sub(parameters.window_slots()),
+                ),
+                false => 0,
+            };
+            let builder_count = checked.assignment.epoch.roster().iterate_authorizers(core).count();
+            ReportBudget::new(rotation, builder_count, inherited_count)
+        };
+        MutexGuard::map(self.budgets.lock(), |budgets| {
+            // A share is still admitted in the slot after its rotation.
+            budgets.retain(|&(end_slot, _), _| end_slot >= current_slot);
+            budgets.entry(key).or_insert_with(create_budget)
+        })
     }
 
     /// The queueing delay limits the packages in progress, and old ones the most. Serving a backlog

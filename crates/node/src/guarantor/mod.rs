@@ -5,7 +5,7 @@
 //!
 //! | Step | Component | Modules |
 //! |---|---|---|
-//! | Check the package and find or create its job | `Admission` | `admission`, `assignment`, `rate_limit` |
+//! | Check the package and find or create its job | `Admission` | `admission`, `assignment`, `rate_limit`, `report_budget` |
 //! | Hold the jobs | `JobTable` | `table`, `job`, `handle` |
 //! | Receive the bundle, fetch its imports and share it | `BundleTransfer` | `bundle` |
 //! | Order the jobs' use of CPUs and memory | `Scheduler` | `scheduler` |
@@ -23,6 +23,7 @@ mod handle;
 mod job;
 mod overload;
 mod rate_limit;
+mod report_budget;
 mod scheduler;
 mod status;
 mod table;

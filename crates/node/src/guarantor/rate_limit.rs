@@ -3,6 +3,7 @@
 //! Each builder has a backlog of admitted packages. A core drains `PACKAGES_PER_SLOT` in total,
 //! split between the builders that have a backlog, so a flood takes only what the others leave.
 //! All three guarantors count the same packages, whichever of them is the lead.
+//! A package with a reservation in the `ReportBudget` adds to the backlog, but never waits for it.
 //! A builder with a `Quota` must also stay within that.
 
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
@@ -16,14 +17,13 @@ use super::scheduler::AccountKey;
 const PACKAGES_PER_SLOT: u32 = 2;
 /// The backlog up to which a builder's packages are admitted, so that a few may arrive at once.
 const SUBMISSION_BURST: u32 = 4;
-/// For the first package of a recent anchor slot, on a core with more builders than packages per slot.
+/// For the first package of a recent anchor slot, if other builders have taken its reservations.
 const FIRST_PACKAGE_BURST: u32 = 2 * SUBMISSION_BURST;
 /// Three leads that admit at once have not seen each other's packages, and a refused share wastes
 /// what its lead has counted.
 const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
-/// For a first package that its builder's part of the rate pays for. It exceeds any backlog of the
-/// builder's other packages, so that they never delay it.
-const WITHIN_RATE_BURST: u32 = SHARE_BURST + SUBMISSION_BURST;
+/// Reserved packages can exceed `PACKAGES_PER_SLOT`, and must not build a backlog that never drains.
+const MAX_BACKLOG: u32 = SHARE_BURST + SUBMISSION_BURST;
 /// The slots of its quota that a builder may use in advance, and three times that for shares.
 const QUOTA_BURST_SLOTS: u32 = 2;
 
@@ -47,6 +47,7 @@ struct Backlog {
 pub struct Arrival {
     pub account: AccountKey,
     pub is_share: bool,
+    pub is_reserved: bool,
     pub anchor_slot: Slot,
     pub current_slot: Slot,
     /// The length of its bundle and exports.
@@ -89,19 +90,22 @@ impl AdmissionRates {
     pub fn charge(&mut self, arrival: Arrival) {
         let (core, builder) = arrival.account;
         let backlog = self.cores.entry(core).or_default().entry(builder).or_default();
-        backlog.drain_time += self.slot_duration / PACKAGES_PER_SLOT;
+        let package_time = self.slot_duration / PACKAGES_PER_SLOT;
+        backlog.drain_time = (backlog.drain_time + package_time).min(package_time * MAX_BACKLOG);
         backlog.newest_anchor_slot = backlog.newest_anchor_slot.max(arrival.anchor_slot);
         let cost = self.slot_duration.mul_f64(arrival.get_quota_cost());
         self.quotas.entry(arrival.account).or_default().reserve(self.update_instant, cost);
     }
 
     fn get_core_delay(&self, arrival: Arrival) -> Duration {
+        if arrival.is_reserved {
+            return Duration::ZERO;
+        }
         let (core, builder) = arrival.account;
         let Some(backlogs) = self.cores.get(&core) else { return Duration::ZERO };
         let Some(backlog) = backlogs.get(&builder) else { return Duration::ZERO };
         let is_first = arrival.is_recent() && arrival.anchor_slot > backlog.newest_anchor_slot;
         let burst = match (arrival.is_share, is_first) {
-            (_, true) if backlogs.len() <= PACKAGES_PER_SLOT as usize => WITHIN_RATE_BURST,
             (true, _) => SHARE_BURST,
             (false, true) => FIRST_PACKAGE_BURST,
             (false, false) => SUBMISSION_BURST,
@@ -153,6 +157,7 @@ mod tests {
         Arrival {
             account,
             is_share: false,
+            is_reserved: false,
             anchor_slot,
             current_slot,
             data_len: 1_000,
@@ -203,8 +208,8 @@ mod tests {
     }
 
     #[test]
-    fn a_full_backlog_of_shares_delays_a_first_package_only_beyond_its_builders_rate() {
-        for (builder_count, is_admitted) in [(1, true), (2, true), (3, false)] {
+    fn a_full_backlog_of_shares_delays_a_first_package_only_without_a_reservation() {
+        for (builder_count, is_reserved) in [(1, true), (2, true), (3, true), (3, false)] {
             let now = Instant::now();
             let mut limiter = AdmissionRates::new(SLOT, now);
             for builder in 0..builder_count {
@@ -212,8 +217,8 @@ mod tests {
                 (0..SHARE_BURST).for_each(|_| limiter.admit(share, now).unwrap());
             }
             for is_share in [false, true] {
-                let first = Arrival { is_share, ..build_arrival(0, 10, 10) };
-                assert_eq!(limiter.check(first, now).is_ok(), is_admitted, "{builder_count}");
+                let first = Arrival { is_share, is_reserved, ..build_arrival(0, 10, 10) };
+                assert_eq!(limiter.check(first, now).is_ok(), is_reserved, "{builder_count}");
             }
         }
     }
@@ -224,7 +229,11 @@ mod tests {
         let mut limiter = AdmissionRates::new(SLOT, now);
         let admitted =
             (0..100).filter(|&slot| limiter.admit(build_arrival(1, slot, slot), now).is_ok());
-        assert_eq!(admitted.count(), 16);
+        assert_eq!(admitted.count(), 8);
+        let reserved = Arrival { is_reserved: true, ..build_arrival(1, 100, 100) };
+        (0..100).for_each(|_| limiter.admit(reserved, now).unwrap());
+        // The backlog is 16 packages, and must drain to three.
+        assert_eq!(limiter.check(build_arrival(1, 100, 100), now), Err(SLOT * 13 / 2));
     }
 
     #[test]

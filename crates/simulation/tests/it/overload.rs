@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod capacity;
 mod floods;
 
 use std::{
@@ -22,7 +23,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_simulation::{
-    Cluster, ClusterConfig, TestPackage, delay_current_job, get_builder_key,
+    Cluster, ClusterConfig, HostIndex, TestPackage, delay_current_job, get_builder_key,
 };
 use futures::future::join_all;
 use tokio::{

@@ -373,3 +373,18 @@ fn end_is_announced_also_for_a_new_builder_but_not_after_an_unfinished_job() {
     harness.set_group_end(next, SLOT_MS + 7_000);
     assert_eq!(harness.queue.get_phase(next), Paused);
 }
+
+#[test]
+fn long_packages_leave_a_thread_and_memory_to_a_builder_that_has_used_no_cpu_time() {
+    for (cpu_count, long_count, memory_len) in [(3, 4, 1), (1, 4, 1), (3, 3, 30), (3, 2, 50)] {
+        let mut harness = Harness::new(cpu_count);
+        let long_ids = Vec::from_iter((1..=long_count).map(|builder| {
+            harness.insert_claim(Claim { memory_len, ..harness.build_claim(builder, 0, builder) })
+        }));
+        (1..=230).for_each(|step| harness.advance_to(step * 50));
+        let short = harness.insert_claim(Claim { memory_len: 20, ..harness.build_claim(9, 1, 9) });
+        assert_eq!(harness.queue.get_phase(short), Running, "{cpu_count}, {memory_len}");
+        let cancelled = long_ids.iter().filter(|&&id| harness.queue.get_phase(id) == Cancelled);
+        assert_eq!(cancelled.count(), 1, "{cpu_count}, {memory_len}");
+    }
+}

@@ -387,16 +387,36 @@ impl Queue {
         let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
         for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
             let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
-            let is_fresh = self.is_fresh(&claim);
+            let may_commit = self.is_fresh(&claim) && self.has_room_to_commit(&claim);
             let preempted = self.entries.values_mut().find(|entry| {
                 entry.phase == Phase::Paused && entry.is_committed() && entry.is_older_than(&claim)
             });
             match preempted {
                 Some(entry) if run_time >= quantum => entry.protect(quantum),
-                None if is_fresh && protection_end.is_none() => {
+                None if may_commit && protection_end.is_none() => {
                     self.entries.entry(id).and_modify(|entry| entry.protect(quantum));
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Returns whether committed jobs would leave a thread and half of the memory, if `claim` became one.
+    /// They are never cancelled, so a builder that has used no CPU time could otherwise not start.
+    fn has_room_to_commit(&self, claim: &Claim) -> bool {
+        // A deferred job counts, because it is committed again when its deferral ends.
+        let committed = self.entries.values().filter(|entry| {
+            entry.is_started()
+                && entry.protection_end.is_some()
+                && !entry.group.is_guaranteed
+                && self.time.slot < entry.claim.assignment_end_slot
+        });
+        let memory_len: usize = committed.clone().map(|entry| entry.claim.memory_len).sum();
+        match committed.count() {
+            0 => true,
+            count => {
+                count < MAX_STARTED_COUNT - 1
+                    && memory_len + claim.memory_len <= self.memory.capacity() / 2
             }
         }
     }

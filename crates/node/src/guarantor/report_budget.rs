@@ -1,0 +1,213 @@
+//! The reports that this validator may sign for one core in one rotation.
+//!
+//! Assurers store at most `get_group_quota` reports of a group. Each report needs two of the three
+//! guarantors, so the group stays within that if each admits at most two thirds of it.
+//!
+//! Part of the budget is reserved: for each anchor slot, one package of each of up to
+//! `CORE_BUILDER_CAPACITY` builders. A reservation that is unused when its anchor stops being recent
+//! joins the unreserved part, which all other packages share.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use coreguard_protocol::{CORE_BUILDER_CAPACITY, Public, Slot, WorkPackageHash, get_group_quota};
+
+pub struct ReportBudget {
+    rotation: Range<Slot>,
+    /// The reservations of each anchor slot.
+    reservation_count: usize,
+    /// An upper bound on what an earlier run of this validator signed in `rotation`.
+    inherited_count: usize,
+    admitted_hashes: BTreeSet<WorkPackageHash>,
+    repeated_count: usize,
+    /// It never decreases, so that a clock step cannot restore a released reservation.
+    current_slot: Slot,
+    /// The builders that have used a reservation, for each recent anchor slot.
+    reserved_builders: BTreeMap<Slot, BTreeSet<Public>>,
+    /// The unreserved packages that this validator has admitted as their lead in `current_slot`.
+    led_count: usize,
+}
+
+/// A package that asks for a part of the budget.
+#[derive(Clone, Copy)]
+pub struct BudgetRequest {
+    pub package_hash: WorkPackageHash,
+    pub builder: Public,
+    pub anchor_slot: Slot,
+    pub is_share: bool,
+    pub is_repeated: bool,
+}
+
+/// The part of the budget that pays for a package.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Allocation {
+    Reserved,
+    Unreserved,
+    /// An earlier job of the package has paid.
+    Existing,
+}
+
+impl ReportBudget {
+    pub fn new(rotation: Range<Slot>, builder_count: usize, inherited_count: usize) -> Self {
+        Self {
+            reservation_count: builder_count.min(CORE_BUILDER_CAPACITY),
+            inherited_count,
+            admitted_hashes: BTreeSet::new(),
+            repeated_count: 0,
+            current_slot: rotation.start,
+            reserved_builders: BTreeMap::new(),
+            led_count: 0,
+            rotation,
+        }
+    }
+
+    /// Returns what would pay for `request` in `current_slot`, or `None` if it must wait for a later slot.
+    pub fn check(&mut self, request: BudgetRequest, current_slot: Slot) -> Option<Allocation> {
+        if current_slot > self.current_slot {
+            (self.current_slot, self.led_count) = (current_slot, 0);
+            self.reserved_builders = self.reserved_builders.split_off(&(current_slot - 1));
+        }
+        if self.admitted_hashes.contains(&request.package_hash) {
+            return Some(Allocation::Existing);
+        }
+        if self.has_reservation(request) {
+            return Some(Allocation::Reserved);
+        }
+        // The other two leads may be admitting as many at this moment, and this one must accept their shares.
+        let share_margin = if request.is_share { 0 } else { 2 * (self.led_count + 1) };
+        // Anyone can repeat a package, so repetitions take at most half of the unreserved part.
+        let repetition_margin = if request.is_repeated { self.repeated_count } else { 0 };
+        (self.count_unreserved() > share_margin.max(repetition_margin))
+            .then_some(Allocation::Unreserved)
+    }
+
+    /// Counts a package for which [`Self::check`] has just returned `allocation`.
+    pub fn charge(&mut self, request: BudgetRequest, allocation: Allocation) {
+        self.admitted_hashes.insert(request.package_hash);
+        match allocation {
+            Allocation::Reserved => {
+                (self.reserved_builders.entry(request.anchor_slot).or_default())
+                    .insert(request.builder);
+            }
+            Allocation::Unreserved => {
+                self.led_count += usize::from(!request.is_share);
+                self.repeated_count += usize::from(request.is_repeated);
+            }
+            Allocation::Existing => {}
+        }
+    }
+
+    /// The previous slot counts, because a package sent at its end arrives in the current one.
+    fn get_reserved_anchors(&self) -> Range<Slot> {
+        self.current_slot.saturating_sub(1)..self.rotation.end
+    }
+
+    fn has_reservation(&self, request: BudgetRequest) -> bool {
+        !request.is_repeated
+            && self.get_reserved_anchors().contains(&request.anchor_slot)
+            && self.reserved_builders.get(&request.anchor_slot).is_none_or(|builders| {
+                builders.len() < self.reservation_count && !builders.contains(&request.builder)
+            })
+    }
+
+    /// Returns the packages that are left beside the unused reservations.
+    fn count_unreserved(&self) -> usize {
+        let limit = get_group_quota(&self.rotation) * 2 / 3;
+        let used_count: usize = self.reserved_builders.values().map(BTreeSet::len).sum();
+        let unused_count = self.get_reserved_anchors().len() * self.reservation_count - used_count;
+        limit.saturating_sub(self.inherited_count + self.admitted_hashes.len() + unused_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROTATION: Range<Slot> = 10..20;
+    /// Two thirds of the group quota of `ROTATION`.
+    const LIMIT: usize = 56;
+
+    impl ReportBudget {
+        fn admit(&mut self, request: BudgetRequest, current_slot: Slot) -> Option<Allocation> {
+            self.check(request, current_slot)
+                .inspect(|&allocation| self.charge(request, allocation))
+        }
+
+        /// Offers 100 new packages like `template`, and returns the number admitted.
+        fn count_admitted(&mut self, template: BudgetRequest, current_slot: Slot) -> usize {
+            let admit_next = |_: &_| {
+                let package_hash = [self.admitted_hashes.len() as u8; 32].into();
+                self.admit(BudgetRequest { package_hash, ..template }, current_slot).is_some()
+            };
+            (0..100).filter(admit_next).count()
+        }
+    }
+
+    fn build_share(builder_byte: u8, anchor_slot: Slot) -> BudgetRequest {
+        let mut package_hash = [0xff; 32];
+        package_hash[..2].copy_from_slice(&[builder_byte, anchor_slot as u8]);
+        BudgetRequest {
+            package_hash: package_hash.into(),
+            builder: [builder_byte; 32].into(),
+            anchor_slot,
+            is_share: true,
+            is_repeated: false,
+        }
+    }
+
+    #[test]
+    fn flood_reaches_the_limit_and_leaves_each_builder_one_package_per_anchor() {
+        for rotation in [10..11, ROTATION, 10..40] {
+            let mut budget = ReportBudget::new(rotation.clone(), 30, 0);
+            // Each package arrives as late as it can.
+            for slot in rotation.start..=rotation.end {
+                budget.count_admitted(build_share(0, 0), slot);
+                for builder in 0..CORE_BUILDER_CAPACITY as u8 {
+                    let request =
+                        BudgetRequest { is_share: false, ..build_share(builder, slot - 1) };
+                    assert_eq!(budget.admit(request, slot), Some(Allocation::Reserved));
+                }
+                assert_eq!(budget.admit(build_share(9, slot - 1), slot), None);
+            }
+            assert_eq!(budget.admitted_hashes.len() * 3, get_group_quota(&rotation) * 2);
+        }
+    }
+
+    #[test]
+    fn unused_reservations_are_released_once() {
+        let mut budget = ReportBudget::new(ROTATION, 2, 0);
+        assert_eq!(budget.count_admitted(build_share(0, 0), 10), LIMIT - 2 * 11);
+        assert_eq!(budget.count_admitted(build_share(0, 0), 12), 2 * 2);
+        assert_eq!(budget.admit(build_share(0, 10), 10), None);
+        assert_eq!(budget.count_admitted(build_share(0, 12), 12), 1);
+    }
+
+    #[test]
+    fn second_job_of_a_package_costs_nothing() {
+        let mut budget = ReportBudget::new(ROTATION, 1, 0);
+        assert_eq!(budget.admit(build_share(0, 0), 10), Some(Allocation::Unreserved));
+        budget.count_admitted(build_share(0, 0), 10);
+        assert_eq!(budget.admit(build_share(0, 0), 10), Some(Allocation::Existing));
+    }
+
+    #[test]
+    fn lead_takes_a_third_and_repetitions_take_half_of_the_unreserved_part() {
+        let share = build_share(0, 0);
+        for (request, expected_count) in [
+            (share, 12),
+            (BudgetRequest { is_share: false, ..share }, 4),
+            (BudgetRequest { is_repeated: true, anchor_slot: 9, ..share }, 6),
+        ] {
+            let mut budget = ReportBudget::new(ROTATION, 4, 0);
+            assert_eq!(budget.count_admitted(request, 10), expected_count);
+        }
+    }
+
+    #[test]
+    fn reports_of_an_earlier_run_use_only_the_unreserved_part() {
+        let mut budget = ReportBudget::new(ROTATION, 1, 2 * LIMIT);
+        assert_eq!(budget.count_admitted(build_share(0, 15), 15), 1);
+    }
+}

@@ -1,0 +1,93 @@
+//! Cores with several builders: a group signs no more than assurers accept, and reserves first packages.
+
+use coreguard_protocol::CORE_BUILDER_CAPACITY;
+
+use super::*;
+
+/// The most reports of one group that assurers store.
+const GROUP_QUOTA: usize = 6 * ROTATION_SLOTS as usize + 24;
+
+/// Runs `scenario` from the start of an epoch in which core 0 accepts only `builder_count` new builders.
+fn run_with_builders(builder_count: u32, scenario: impl AsyncFnOnce(&mut Cluster, &[Builder])) {
+    let mut config = ClusterConfig { epoch_count: 1, ..build_config() };
+    config.parameters.epoch_slots = 2 * ROTATION_SLOTS;
+    run_with(config, async |cluster| {
+        let seeds = (0..builder_count).map(|index| development::get_seed(2_000_000 + index));
+        let builders =
+            Vec::from_iter(seeds.map(|seed| Builder::new(cluster, seed.derive_signing_key(), 0)));
+        let get_hash =
+            |builder: &Builder| BuilderAuthorizer { core: 0, builder: builder.key.public() }.hash();
+        cluster.append_record(10, |roster| {
+            roster.authorizers[0] = builders.iter().map(get_hash).collect();
+        });
+        cluster.publish_schedule().await;
+        cluster.wait_for_rotation().await;
+        scenario(cluster, &builders).await;
+    });
+}
+
+/// Submits `package_count` packages of each builder to `lead`, without retries. Returns how many got a
+/// receipt, and requires that the others are refused as `RateLimited`.
+async fn count_certified(
+    cluster: &mut Cluster,
+    builders: &[Builder],
+    lead: HostIndex,
+    package_count: usize,
+) -> usize {
+    let client = &cluster.create_client();
+    let packages = Vec::from_iter(
+        (builders.iter().cycle().take(builders.len() * package_count))
+            .map(|builder| builder.prepare(cluster, 1_000, Duration::ZERO)),
+    );
+    let results =
+        join_all(packages.iter().map(|package| submit_to(client, lead, &package.signed))).await;
+    for refusal in results.iter().filter_map(|result| result.as_ref().err()) {
+        assert_eq!(refusal.reason, Reason::RateLimited);
+    }
+    results.iter().flatten().count()
+}
+
+#[test]
+fn bursts_of_many_builders_stay_within_the_group_quota_and_leave_room_for_first_packages() {
+    run_with_builders(31, async |cluster, builders| {
+        let (steady, others) = builders.split_at(1);
+        let group = cluster.get_guarantors(0);
+        let mut certified_count = 0;
+        for lead in group.into_iter().cycle().take(ROTATION_SLOTS as usize) {
+            assert_eq!(count_certified(cluster, steady, lead, 1).await, 1);
+            certified_count += 1 + count_certified(cluster, others, lead, 4).await;
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        }
+        assert!((40..=GROUP_QUOTA * 2 / 3).contains(&certified_count), "{certified_count}");
+    });
+}
+
+#[test]
+fn first_packages_within_the_capacity_are_admitted_during_a_flood() {
+    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+        for _ in 0..2 * ROTATION_SLOTS {
+            let lead = cluster.get_guarantors(0)[0];
+            assert_ne!(count_certified(cluster, &builders[..1], lead, 8).await, 0);
+            assert_eq!(count_certified(cluster, &builders[1..], lead, 1).await, builders.len() - 1);
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        }
+    });
+}
+
+#[test]
+fn restart_does_not_renew_the_report_budget() {
+    run_with_builders(30, async |cluster, builders| {
+        let (group, end_slot) = (cluster.get_guarantors(0), cluster.get_slot() + ROTATION_SLOTS);
+        let mut certified_count = 0;
+        while cluster.get_slot() < end_slot {
+            certified_count += count_certified(cluster, builders, group[0], 1).await;
+            if cluster.get_slot() + 6 == end_slot {
+                cluster.kill(group);
+                cluster.restart(group).await;
+                cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            }
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        }
+        assert!((40..=GROUP_QUOTA * 2 / 3).contains(&certified_count), "{certified_count}");
+    });
+}
