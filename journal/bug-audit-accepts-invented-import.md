@@ -6,6 +6,4 @@ An independent tester reproduced this with `known/audit_accepts_invented_import`
 
 **Fix.** An unverified dependency gives `is_valid: null` and exit status 1. An expired guarantee verifies nothing, since any group can sign one. The script is the only test of the field and the exit status.
 
-**Cost.** An honest package gets no verdict once a parent has expired.
-
-**Not built.** Evidence that lasts as long as the child would remove that cost. The parent's guarantee is not enough: any group can claim a package hash, and only the package refutes that. Validators would also have to keep and repair the parent's bundle shards.
+**Cost.** An expired parent needs other evidence: see `bug-resume-after-parent-expired.md`.

@@ -11,11 +11,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from harness import Deployment, start_devnet
+from harness import Deployment, assert_idle_until, start_devnet
 
 from coreguard import (
     Client,
     ClockError,
+    Cursor,
     ExpiredError,
     Import,
     InvalidDataError,
@@ -29,6 +30,9 @@ from coreguard import (
 )
 from coreguard.journal import JournalEntry
 from coreguard.outcome import get_settled_slot
+from coreguard.peers import Peers
+from coreguard.report import Position
+from coreguard.seals import ClosedSlots, fetch_closed_slots
 
 CRASHING_BUILDER = """
 import asyncio, os, signal, sys
@@ -214,3 +218,22 @@ async def test_receipt_is_found_if_the_current_guarantors_never_had_the_package(
                 receipt.report.package_hash, core, timeout_secs=30
             )
     assert found.report == receipt.report
+
+
+async def test_follower_has_an_abandoned_report_excluded(monkeypatch: pytest.MonkeyPatch) -> None:
+    abandoned, outcome_slots = Position(1, b"\1" * 32), []
+
+    async def list_until_withdrawn(peers: Peers, cores: set[int], slots: range) -> ClosedSlots:
+        """Validators list a report without shards until a request for its slot alone."""
+        closed = await fetch_closed_slots(peers, cores, slots)
+        if slots == range(1, 2):
+            outcome_slots.append(peers.network.parameters.get_current_slot())
+            return closed
+        return replace(closed, positions=closed.positions | {abandoned}) if 1 in slots else closed
+
+    monkeypatch.setattr("coreguard.follower.fetch_closed_slots", list_until_withdrawn)
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6, retention_slots=160) as devnet:
+        cursor = Cursor.create(devnet.network, [0]).advance_boundary(2).mark_undecided(abandoned)
+        async with Client(devnet.network) as client:
+            await assert_idle_until(client.follow_packages(cursor), lambda each: not each.undecided)
+    assert min(outcome_slots) >= get_settled_slot(devnet.network.parameters, 1) + 160 // 8

@@ -1,10 +1,11 @@
 """The builder's own computation of its report, against honest and colluding guarantors."""
 
-from contextlib import asynccontextmanager
+import asyncio
+from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 
 import pytest
-from harness import generate_data, run_cli, sign_report
+from harness import generate_data, run_cli, sign_report, start_devnet
 
 from coreguard import (
     SEGMENT_SIZE,
@@ -101,3 +102,19 @@ async def test_corrupt_local_data_is_not_blamed_on_guarantors(client, published_
     data = bytes(len(published_package.extrinsic_data))
     with pytest.raises(InvalidDataError, match="extrinsic_data lacks"):
         await client.submit_package(replace(published_package, extrinsic_data=data))
+
+
+async def test_report_is_checked_after_its_parent_has_been_deleted() -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6, retention_slots=60) as devnet:
+        async with Client(devnet.network) as client:
+            parent = (await client.submit_package(devnet.build_package(0, b"parent"))).report
+            end_slot = devnet.network.parameters.get_retention_end_slot(parent.anchor_slot)
+            await devnet.wait_for_slot(end_slot - 20)
+            imports = [Import(parent.package_hash, 0, is_by_package=True)]
+            package = devnet.build_package(1, b"child", imports=imports)
+            report = (await client.submit_package(package)).report
+            await devnet.wait_for_slot(end_slot)
+            with suppress(UnavailableError):
+                while await client.find_guarantee(parent.package_hash):
+                    await asyncio.sleep(0.5)
+            assert (await client.submit_package(package)).report == report

@@ -25,8 +25,8 @@ pub struct Audit {
     /// The bundle, as rebuilt from shards.
     pub bundle: VerifiedBundle,
     /// The imported roots, imported packages and prerequisites that could not be verified. The audit
-    /// is complete only if there are none. Each may have expired, or may never have been certified
-    /// or guaranteed, or is disputed with a mapped segments root that no audit confirms.
+    /// is complete only if there are none. Each may never have been certified or guaranteed, or
+    /// has expired and too few validators know its root, or is disputed with a mapped segments root that no audit confirms.
     pub unverified_dependencies: Vec<GuaranteeKey>,
 }
 
@@ -97,15 +97,23 @@ impl Client {
         refiner: &Arc<dyn Refiner>,
         parent_audit_count: &mut usize,
     ) -> Result<Vec<GuaranteeKey>, Error> {
-        let mut unverified = Vec::new();
-        for (key, guarantees) in self.find_dependencies(bundle.package()).await? {
-            let is_verified = if let GuaranteeKey::Package(hash) = key
-                && let Some(root) = bundle.mappings().get(&hash)
-            {
-                self.is_root_confirmed(root, &guarantees, refiner, parent_audit_count).await?
-            } else {
+        let dependencies = self.find_dependencies(bundle.package()).await?;
+        let missing = dependencies.iter().filter(|(_, guarantees)| guarantees.is_empty());
+        let missing_keys = Vec::from_iter(missing.map(|&(key, _)| key));
+        let (expired_roots, mut unverified) =
+            (self.fetch_expired_roots(&missing_keys).await?, Vec::new());
+        for (key, guarantees) in dependencies {
+            let mapped_root = match key {
+                GuaranteeKey::Package(hash) => bundle.mappings().get(&hash),
+                _ => None,
+            };
+            let is_verified = match (expired_roots.get(&key), mapped_root) {
+                (Some(expired_root), _) => mapped_root.is_none_or(|root| root == expired_root),
+                (None, Some(root)) => {
+                    self.is_root_confirmed(root, &guarantees, refiner, parent_audit_count).await?
+                }
                 // Absence proves no fault: guarantors accept a parent that may never be certified.
-                !guarantees.is_empty()
+                (None, None) => !guarantees.is_empty(),
             };
             unverified.extend((!is_verified).then_some(key));
         }

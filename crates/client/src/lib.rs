@@ -35,6 +35,7 @@ mod client;
 mod discovery;
 mod error;
 mod exclusion;
+mod expired_roots;
 mod file_lookup;
 pub mod files;
 mod follow;

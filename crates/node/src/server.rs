@@ -188,6 +188,7 @@ impl Server {
             GetReport: Anyone => reads.serve_report,
             FindGuarantees: Anyone => reads.serve_guarantees,
             SurveyKey: Anyone => reads.serve_survey,
+            FindExpiredRoots: Anyone => reads.serve_expired_roots,
             ListGuarantees: Anyone => reads.serve_list,
             GetSeal: Anyone => reads.serve_seal,
             GetSlotLists: Anyone => reads.serve_slot_lists,

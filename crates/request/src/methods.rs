@@ -5,8 +5,8 @@
 
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, CoreIndex, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
-    MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, Signature, WorkPackageHash, WorkReport,
-    WorkReportHash, messages::*,
+    MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, SegmentTreeRoot, Signature,
+    WorkPackageHash, WorkReport, WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};
@@ -59,6 +59,8 @@ define_methods! {
     FindGuarantees = FIND_GUARANTEES:
         ReadRequests<GuaranteeKey> => Encoded<GuaranteeLookup, MAX_LOOKUP_LEN>;
     SurveyKey = SURVEY_KEY: Small<SurveyRequest> => Encoded<Vec<ListPosition>, MAX_HOLDINGS_LEN>;
+    FindExpiredRoots = FIND_EXPIRED_ROOTS: Encoded<Vec<GuaranteeKey>, MAX_EXPIRED_ROOTS_LEN>
+        => Encoded<Vec<Vec<SegmentTreeRoot>>, MAX_EXPIRED_ROOTS_LEN>;
     ListGuarantees = LIST_GUARANTEES:
         Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
     GetSeal = GET_SEAL: Encoded<SealRequest, MAX_SEAL_REQUEST_LEN> => Encoded<Seal, MAX_SEAL_LEN>;

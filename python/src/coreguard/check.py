@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from .bundle import fetch_bundle, read_imports
@@ -13,6 +14,7 @@ from .errors import (
     ReportMismatchError,
     UnavailableError,
 )
+from .expired_roots import fetch_expired_root
 from .failover import GuaranteeCallback
 from .hedging import cancel_tasks, run_hedged
 from .imports import fetch_exports
@@ -128,7 +130,12 @@ class ReportChecker:
 
     async def _fetch_mappings(self) -> dict[bytes, bytes]:
         async def fetch_mapping(package_hash: bytes) -> tuple[bytes, bytes]:
-            guarantee = await find_guarantee(self._peers, package_hash)
+            try:
+                guarantee = await find_guarantee(self._peers, package_hash)
+            except UnavailableError:
+                with suppress(UnavailableError):
+                    return package_hash, await fetch_expired_root(self._peers, package_hash)
+                raise
             return package_hash, guarantee.report.segments_root
 
         hashes = list({each.source for each in self._header.imports if each.is_by_package})

@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
-    CoreIndex, Reason, Slot, VerifiedGuarantee, WorkReportHash,
+    CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkReportHash,
     messages::{
         GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
         MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SealScope,
         SegmentShardsRequest, ShardRequest, SurveyRequest,
     },
 };
-use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
+use coreguard_store::{Hash, Key, Position, ShardData, Store, StoredRecord, Summary};
 
 use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
@@ -42,6 +42,42 @@ impl Catalog {
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let newest = self.store.iterate_matches(to_store_key(key), 0)?.rev();
         newest.take(MAX_GUARANTEES_PER_KEY).map(|record| decode_guarantee(&record?)).collect()
+    }
+
+    /// Returns, for each of `keys`, up to two distinct segments roots of the reports whose shard is or
+    /// was held, and that are anchored before `anchor_slot_end`.
+    pub fn find_expired_roots(
+        &self,
+        keys: &[GuaranteeKey],
+        anchor_slot_end: Slot,
+    ) -> Result<Vec<Vec<SegmentTreeRoot>>, RequestError> {
+        self.check_index()?;
+        let (keys, mut stored) =
+            (Vec::from_iter(keys.iter().copied().map(to_store_key)), Vec::new());
+        // Records come first, because their roots are saved before they are deleted.
+        for &key in &keys {
+            let mut roots = BTreeSet::new();
+            for (index, record) in self.store.iterate_matches(key, 0)?.enumerate() {
+                let record = record?;
+                if record.entry.anchor_slot >= anchor_slot_end {
+                    break;
+                }
+                roots.extend(record.shard_index().map(|_| record.entry.segments_root));
+                if matches!(key, Key::SegmentsRoot(_)) && !roots.is_empty() {
+                    break;
+                }
+                // Only colluding guarantors repeat a package hash this often.
+                if index == MAX_HOLDINGS {
+                    return Err(Reason::Oversize.into());
+                }
+            }
+            stored.push(roots);
+        }
+        let deleted = self.store.expired_roots().find_roots(&keys)?;
+        let merge = |(stored, deleted): (BTreeSet<Hash>, BTreeSet<Hash>)| {
+            stored.union(&deleted).take(2).map(|&root| root.into()).collect()
+        };
+        Ok(stored.into_iter().zip(deleted).map(merge).collect())
     }
 
     /// Returns one page of the reports whose shard is held.

@@ -46,7 +46,13 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
     let scrub_bytes =
         (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
     let mut results = vec![
+        // A disk that is too full for the roots must still be emptied.
+        store.expired_roots().save_expiring(expired_anchor_end),
         store.expire(expired_anchor_end),
+        // A package imports only from those that are retained at its anchor slot.
+        store
+            .expired_roots()
+            .remove_before(chain.parameters().get_oldest_retained_anchor(expired_anchor_end)),
         chain.save_running_time(store.files()),
         store.maintain(),
         store.scrub(scrub_bytes as usize).map(drop),

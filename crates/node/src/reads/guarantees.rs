@@ -4,12 +4,12 @@ use coreguard_protocol::{
     Package, Reason,
     codec::Encode,
     messages::{
-        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        PackageRequest, ShardRequest,
+        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
+        MAX_GUARANTEE_KEYS, PackageRequest, ShardRequest,
     },
 };
 use coreguard_request::methods::{
-    FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
+    FindExpiredRoots, FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
@@ -81,6 +81,23 @@ impl Reads {
         let read = self.start_read(call);
         let page = read.run_job(move |catalog| catalog.list_holdings(survey)).await?;
         read.reply(&page).await
+    }
+
+    /// Serves CE 252.
+    pub async fn serve_expired_roots(
+        &self,
+        mut call: Call<'_, FindExpiredRoots>,
+    ) -> Result<(), RequestError> {
+        let keys = call.receive().await?;
+        if keys.len() > MAX_EXPIRED_KEYS {
+            return Err(Reason::Oversize.into());
+        }
+        // The reader's clock may already be in the next slot.
+        let slot = self.chain.get_current_slot().saturating_add(1);
+        let (end, read) =
+            (self.chain.parameters().get_oldest_retained_anchor(slot), self.start_read(call));
+        let roots = read.run_job(move |catalog| catalog.find_expired_roots(&keys, end)).await?;
+        read.reply(&roots).await
     }
 
     /// Serves CE 208.

@@ -19,6 +19,12 @@ pub const MAX_REQUESTED_SEGMENTS: usize = 3_072;
 /// The most keys in one lookup.
 pub const MAX_GUARANTEE_KEYS: usize = 1_024;
 
+/// The most keys in one request for expired roots. Each key costs a search of several files.
+pub const MAX_EXPIRED_KEYS: usize = 16;
+
+/// A bound on that request and on its reply, which has up to two roots for each key.
+pub const MAX_EXPIRED_ROOTS_LEN: usize = 1 + MAX_EXPIRED_KEYS * (1 + 2 * 32);
+
 /// The most guarantees in one [`GuaranteeLookup`].
 pub const MAX_GUARANTEES_PER_KEY: usize = 4;
 

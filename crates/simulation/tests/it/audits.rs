@@ -10,10 +10,10 @@ use coreguard_client::{
 };
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
-    ChainView, SegmentTreeRoot, WorkReport, codec, development,
+    ChainView, CodeHash, SegmentTreeRoot, WorkReport, codec, development,
     messages::{GuaranteeKey, Status, kind},
 };
-use coreguard_refine::BuiltinRefiner;
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::{Clock, FlooredClock, TokioClock};
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
@@ -72,7 +72,7 @@ fn parent_with_too_few_shards_ends_the_audit_as_incomplete() {
 }
 
 #[test]
-fn dependency_that_has_expired_is_reported_as_unverified() {
+fn expired_dependency_is_verified_only_by_the_roots_of_two_thirds() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.retention_slots = 16;
     run_with(config, async |cluster| {
@@ -93,7 +93,26 @@ fn dependency_that_has_expired_is_reported_as_unverified() {
             audit.unwrap().unverified_dependencies
         };
         assert_eq!(run_audit().await, []);
-        cluster.wait_slots(8).await;
+        let exporters = [exporter.clone()];
+        for _ in 0..16 {
+            cluster.wait_slots(1).await;
+            assert_eq!(run_audit().await, []);
+        }
+        assert!(!cluster.has_shards(0, &exporters));
+        let other_root = SegmentTreeRoot::from([7; 32]);
+        let replies = [vec![], vec![other_root], vec![exporter.exports.root().into(), other_root]];
+        for (host, roots) in (0..4).zip(replies.into_iter().cycle()) {
+            assert_eq!(run_audit().await, []);
+            let reply = codec::encode(&vec![roots]);
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    Some(if context.kind == kind::FIND_EXPIRED_ROOTS {
+                        reply.clone()
+                    } else {
+                        message
+                    })
+                }));
+        }
         assert_eq!(run_audit().await, [GuaranteeKey::Package(exporter.hash())]);
 
         // The client remembers that its clock was ahead, also once that is corrected.
@@ -192,5 +211,32 @@ fn client_computes_the_report_of_a_package_with_repeated_and_interleaved_imports
         let (package, client) = (cluster.prepare(0, work), cluster.create_client());
         let report = client.compute_report(&package.signed, Arc::new(BuiltinRefiner)).await;
         assert_eq!(report.unwrap(), package.report);
+    });
+}
+
+/// Fails as a worker that was killed.
+struct FailingRefiner;
+
+impl Refiner for FailingRefiner {
+    fn has_program(&self, _: &CodeHash) -> bool {
+        true
+    }
+
+    fn refine(&self, _: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
+        Err(RefineFailure("the PVM worker was killed".into()))
+    }
+}
+
+#[test]
+fn audit_is_retried_after_a_local_failure_but_not_for_an_unknown_program() {
+    run(async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let (receipt, client) = (certify(cluster, &package).await, cluster.create_client());
+        let error = client.audit(receipt.guarantee(), Arc::new(FailingRefiner)).await.unwrap_err();
+        assert!(client.is_audit_retriable(receipt.guarantee(), &error), "{error}");
+
+        let unknown = cluster.sign(0, PackageBuilder::new([7; 32].into()));
+        let error = client.compute_report(&unknown, Arc::new(BuiltinRefiner)).await.unwrap_err();
+        assert!(!client.is_audit_retriable(receipt.guarantee(), &error), "{error}");
     });
 }

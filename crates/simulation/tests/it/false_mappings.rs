@@ -7,7 +7,7 @@ use std::sync::Arc;
 use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
-    ChainView, Mappings, Package, VerifiedBundle, WorkPackageHash,
+    ChainView, Mappings, Package, SegmentTreeRoot, VerifiedBundle, WorkPackageHash,
     codec::{self, Encode},
     messages::{GuaranteeKey, GuaranteeLookup, Status, kind},
 };
@@ -220,5 +220,32 @@ fn follower_keeps_both_reports_if_no_audit_verifies_their_mappings() {
         let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
         let mut follower = cluster.create_client().follow(cursor).unwrap();
         assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [child.hash(); 2]);
+    });
+}
+
+#[test]
+fn builder_checks_its_report_after_the_parents_have_been_deleted() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 80;
+    run_with(config, async |cluster| {
+        let (parent, false_exports) =
+            (certify_small(cluster, 1).await, prepare_small(cluster, 1).exports.clone());
+        cluster.wait_slots(70).await;
+        cluster.wait_for_rotation().await;
+        let root = SegmentTreeRoot::from(parent.exports.root());
+        let work = PackageBuilder::compute(1).import(parent.hash(), 0);
+        let (honest_child, child) =
+            (cluster.prepare(1, work.clone().import(root, 1)), cluster.prepare(0, work));
+        let receipt = certify(cluster, &honest_child).await;
+        let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
+        certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        cluster.wait_slots(30).await;
+        assert!(!cluster.has_shards(cluster.list_running_hosts()[0], &[parent]));
+
+        certify(cluster, &honest_child).await;
+        let audit =
+            cluster.create_client().audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, []);
+        check_no_false_receipt(cluster, &child).await;
     });
 }

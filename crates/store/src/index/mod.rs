@@ -3,6 +3,7 @@
 //! Runs cover disjoint ranges of locations, so they are ordered by age, expire whole, and can be
 //! rebuilt one at a time. Readers lock only to copy memtable rows and the list of runs.
 
+mod expired_roots;
 mod maintenance;
 mod memtable;
 mod rows;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use itertools::{Either, Itertools};
 use parking_lot::{Mutex, RwLock};
 
+pub use self::expired_roots::ExpiredRoots;
 use self::memtable::Memtable;
 use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};

@@ -23,7 +23,7 @@ use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};
 use crate::file_system::{Monitored, PinnedPaths, WriteFailures};
 use crate::identity::Header;
-use crate::index::Index;
+use crate::index::{ExpiredRoots, Index};
 use crate::sections::{SectionTotals, Sections};
 use crate::{Error, FileSystem, SigningLog, StateFiles, Stats, StoreConfig, Tuning};
 
@@ -35,6 +35,7 @@ pub struct Store {
     header: Header,
     sections: Arc<Sections>,
     index: Index,
+    expired_roots: ExpiredRoots,
     section_slots: u32,
     section_bytes: u32,
     direct_record_bytes: usize,
@@ -82,11 +83,13 @@ impl Store {
         let indexed_end = index.get_end();
         let last_batch = recovery::find_last_batch(&sections, indexed_end)?;
         index.replay(last_batch)?;
+        let section_slots = config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1);
         let store = Self {
             header,
+            expired_roots: ExpiredRoots::open(sections.clone(), section_slots),
             sections,
             index,
-            section_slots: config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1),
+            section_slots,
             section_bytes: tuning.section_bytes.min(Tuning::default().section_bytes),
             direct_record_bytes: tuning.direct_record_bytes,
             max_write_duration: tuning.max_write_duration,
@@ -209,6 +212,11 @@ impl Store {
     /// Returns the named values and logs, which are independent of the records.
     pub fn files(&self) -> &Arc<StateFiles> {
         &self.files
+    }
+
+    /// Returns the segments roots of deleted records.
+    pub fn expired_roots(&self) -> &ExpiredRoots {
+        &self.expired_roots
     }
 
     /// Returns the history of signed reports.

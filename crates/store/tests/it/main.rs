@@ -6,6 +6,7 @@ mod checkpoint;
 mod crash;
 mod damage;
 mod direct;
+mod expired_roots;
 mod expiry;
 mod fixture;
 mod missing;

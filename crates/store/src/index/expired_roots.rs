@@ -1,0 +1,174 @@
+//! The segments roots of deleted records, which audits of the packages that imported them need.
+//!
+//! Each file is one sorted table and its row count. Its name has its highest anchor slot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Buf;
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::table::{PageFile, PageWriter, Table, merge_rows};
+use crate::directory::STATE;
+use crate::frame::compute_checksum;
+use crate::sections::{Location, Sections};
+use crate::{Error, Hash, Key};
+
+const NAME_PREFIX: &str = "expired-roots-";
+/// A key's fingerprint and a segments root.
+const ROW_LEN: usize = 8 + 32;
+const FOOTER_LEN: usize = 16;
+/// A merge delays the store's other maintenance, so it writes at most 1 GB.
+const MAX_MERGED_ROW_COUNT: u64 = 24 << 20;
+
+type Row = [u8; ROW_LEN];
+
+struct RootsFile {
+    table: Table<ROW_LEN>,
+    row_count: u64,
+}
+
+/// The package hashes and segments roots of the shards that expiry has deleted.
+pub struct ExpiredRoots {
+    sections: Arc<Sections>,
+    /// Only files whose anchors are in the same span of this many slots are merged.
+    span_slots: u32,
+    /// The readable files, by name. The others count as lost.
+    files: Mutex<BTreeMap<String, Arc<RootsFile>>>,
+    /// The record counts of the sections that were saved and still exist. Held during every write.
+    saved_counts: Mutex<BTreeMap<u32, u32>>,
+}
+
+impl ExpiredRoots {
+    pub(crate) fn open(sections: Arc<Sections>, span_slots: u32) -> Self {
+        let (files, saved_counts) = Default::default();
+        let roots = Self { sections, span_slots, files, saved_counts };
+        // Every later call tries again, and returns the error.
+        let _ = roots.remove_before(0);
+        roots
+    }
+
+    /// Saves the roots of the shards that `Store::expire(anchor_slot_end)` would delete.
+    pub fn save_expiring(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        let mut saved_counts = self.saved_counts.lock();
+        let mut expiring = self.sections.table.read().clone();
+        saved_counts.retain(|section, _| expiring.contains_key(section));
+        expiring.retain(|_, totals| totals.max_anchor_slot < anchor_slot_end);
+        for (section, totals) in expiring {
+            if saved_counts.get(&section).unwrap_or(&0) != &totals.record_count {
+                let name = format!("{NAME_PREFIX}{:08x}-{section:08x}", totals.max_anchor_slot);
+                self.save_section(section, &name)?;
+                saved_counts.insert(section, totals.record_count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the files whose anchors are all before `anchor_slot_end`, and opens any other that
+    /// could not be read so far.
+    pub fn remove_before(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        let _writing = self.saved_counts.lock();
+        for name in self.sections.directory.list(STATE)? {
+            let Some(anchor_slot) = parse_anchor_slot(&name) else { continue };
+            if anchor_slot < anchor_slot_end {
+                self.remove_file(&name)?;
+            } else if !name.ends_with('~') && !self.files.lock().contains_key(&name) {
+                let _ = self.open_file(&name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns up to two distinct roots for each of `keys`, which are package hashes or roots.
+    pub fn find_roots(&self, keys: &[Key]) -> Result<Vec<BTreeSet<Hash>>, Error> {
+        let files = self.files.lock().values().cloned().collect_vec();
+        let find_key = |&key: &Key| {
+            let [first, last] = [0, 0xff].map(|fill| self.encode_row(key, [fill; 32]));
+            let rows = files.iter().flat_map(|file| file.table.iterate(first, last));
+            rows.map_ok(|row| *row.last_chunk().expect("a row ends with its root"))
+                .process_results(|roots| roots.unique().take(2).collect())
+        };
+        keys.iter().map(find_key).collect()
+    }
+
+    /// Writes the rows of `section` as `name`, together with those of the preceding files that are
+    /// not much larger. That keeps the number of files logarithmic.
+    fn save_section(&self, section: u32, name: &str) -> Result<(), Error> {
+        let mut rows = BTreeSet::new();
+        let range = Location::new(section, 0)..Location::new(section.saturating_add(1), 0);
+        self.sections.scan(range, |record| {
+            let (package_hash, root) = (record.entry.package_hash, record.entry.segments_root);
+            if record.shard_index().is_some() {
+                let keys = [Key::Package(package_hash), Key::SegmentsRoot(root)];
+                rows.extend(keys.map(|key| self.encode_row(key, root)));
+            }
+            Ok(())
+        })?;
+        let get_span = |name: &str| parse_anchor_slot(name).map(|slot| slot / self.span_slots);
+        let (mut merged, mut row_count) = (self.files.lock().clone(), rows.len() as u64);
+        merged.retain(|other, _| other.as_str() <= name && get_span(other) == get_span(name));
+        let merged = Vec::from_iter(merged.into_iter().rev().take_while(|(other, file)| {
+            let is_small = file.row_count <= 2 * row_count;
+            row_count += file.row_count;
+            // After a restart, `name` may already hold the rows of other sections.
+            other == name || is_small && row_count <= MAX_MERGED_ROW_COUNT && file.is_intact()
+        }));
+        let old_rows = merged.iter().map(|(_, file)| file.table.iterate([0; _], [0xff; _]));
+        let rows = merge_rows(old_rows)
+            .merge_by(rows.into_iter().map(Ok), |a, b| a.as_ref().ok() < b.as_ref().ok());
+        self.sections.directory.replace_file_with(&format!("{STATE}/{name}"), |file| {
+            let mut writer = PageWriter::new(file, self.compute_seed(name));
+            let row_count = writer.write_table(rows)?;
+            writer.finish(&self.encode_footer(name, row_count))
+        })?;
+        self.open_file(name)?;
+        let mut replaced = merged.iter().filter(|(other, _)| other != name);
+        replaced.try_for_each(|(other, _)| self.remove_file(other))
+    }
+
+    fn open_file(&self, name: &str) -> Result<(), Error> {
+        let file = self.sections.directory.open(&format!("{STATE}/{name}"))?;
+        let footer = file.read(file.get_len()?.saturating_sub(FOOTER_LEN as u64), FOOTER_LEN)?;
+        let row_count = footer.clone().try_get_u64().unwrap_or_default();
+        if footer != self.encode_footer(name, row_count) {
+            return Err(Error::DamagedFile { path: file.path });
+        }
+        let table =
+            Table::open(Arc::new(PageFile::new(file, self.compute_seed(name))), 0, row_count)?;
+        self.files.lock().insert(name.into(), Arc::new(RootsFile { table, row_count }));
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> Result<(), Error> {
+        let _removed = self.files.lock().remove(name);
+        self.sections.directory.remove(&format!("{STATE}/{name}"))
+    }
+
+    fn encode_row(&self, key: Key, root: Hash) -> Row {
+        let mut row = [0; ROW_LEN];
+        row[..8].copy_from_slice(&key.compute_fingerprint(self.sections.salt).to_be_bytes());
+        row[8..].copy_from_slice(&root);
+        row
+    }
+
+    fn encode_footer(&self, name: &str, row_count: u64) -> Vec<u8> {
+        let checksum = compute_checksum(self.compute_seed(name), &row_count.to_be_bytes());
+        [row_count, checksum].map(u64::to_be_bytes).concat()
+    }
+
+    fn compute_seed(&self, name: &str) -> u64 {
+        compute_checksum(self.sections.salt.0, name.as_bytes())
+    }
+}
+
+impl RootsFile {
+    /// A damaged file must not fail the merge that saves another section.
+    fn is_intact(&self) -> bool {
+        self.table.iterate([0; _], [0xff; _]).all(|row| row.is_ok())
+    }
+}
+
+fn parse_anchor_slot(name: &str) -> Option<u32> {
+    u32::from_str_radix(name.strip_prefix(NAME_PREFIX)?.split_once('-')?.0, 16).ok()
+}

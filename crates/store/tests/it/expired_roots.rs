@@ -1,0 +1,58 @@
+//! The segments roots that outlive their records.
+
+use std::collections::BTreeSet;
+
+use coreguard_store::*;
+
+use crate::fixture::*;
+
+fn find_roots(store: &Store, record: &Record) -> Vec<BTreeSet<Hash>> {
+    let Entry { package_hash, segments_root, .. } = record.entry;
+    let keys = [Key::Package(package_hash), Key::SegmentsRoot(segments_root)];
+    store.expired_roots().find_roots(&keys).unwrap()
+}
+
+fn count_files(disk: &MemoryFileSystem) -> usize {
+    let paths = list_files(disk, "state").into_iter();
+    paths.filter(|path| path.to_string_lossy().contains("expired-roots")).count()
+}
+
+#[test]
+fn roots_survive_expiry_merges_and_power_losses_until_they_are_removed() {
+    let (disk, records) = (MemoryFileSystem::new(1), create_records(160, 8));
+    // Each start begins a section, so each span of 10 slots has 20.
+    for batch in records.chunks(4) {
+        append_and_maintain(&open_store(&disk), batch);
+    }
+    for end in 1..=20 {
+        open_store(&disk).expired_roots().save_expiring(end).unwrap();
+        disk.crash();
+        let store = open_store(&disk);
+        store.expired_roots().save_expiring(end).unwrap();
+        store.expire(end).unwrap();
+    }
+    let store = open_store(&disk);
+    assert!(list_all(&store).is_empty());
+    assert!((2..=10).contains(&count_files(&disk)), "{} files", count_files(&disk));
+    store.expired_roots().remove_before(10).unwrap();
+    for record in &records {
+        let is_kept = record.entry.anchor_slot >= 10;
+        let expected = BTreeSet::from_iter(is_kept.then_some(record.entry.segments_root));
+        assert_eq!(find_roots(&store, record), [expected.clone(), expected]);
+    }
+    store.expired_roots().remove_before(20).unwrap();
+    assert_eq!(count_files(&disk), 0);
+}
+
+#[test]
+fn each_root_whose_shard_was_held_is_kept_and_no_other() {
+    let store = open_store(&MemoryFileSystem::new(1));
+    let mut records = [1, 2, 3].map(|seed| create_record(seed, 0));
+    records[1].entry.package_hash = records[0].entry.package_hash;
+    records[2] = strip_shard(&records[2]);
+    append_and_maintain(&store, &records);
+    store.expired_roots().save_expiring(1).unwrap();
+    let expected = [0, 1].map(|index| records[index].entry.segments_root).into();
+    assert_eq!(find_roots(&store, &records[0])[0], expected);
+    assert!(find_roots(&store, &records[2]).iter().all(BTreeSet::is_empty));
+}

@@ -1,0 +1,36 @@
+"""Confirms the segments root of a package whose retention has ended (CE 252)."""
+
+from collections import Counter
+from contextlib import aclosing
+
+from .codec import Reader, decode_exact, encode_list
+from .errors import UnavailableError
+from .lookup import KeyKind, fetch_confirmed_validators
+from .network import Validator
+from .peers import Peers
+from .transport import Connection
+
+_MAX_REPLY_SIZE = 2 + 2 * 32
+
+
+async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
+    """Returns the root that two thirds of the validators name as the only one that they held.
+
+    They include an honest holder of every certified report, so no other root was certified.
+    """
+
+    async def request_roots(connection: Connection, _: Validator) -> tuple[bytes, ...]:
+        request = encode_list([bytes([KeyKind.PACKAGE_HASH]) + package_hash])
+        [reply] = await connection.send_request(252, [request], 1, _MAX_REPLY_SIZE)
+        lists = decode_exact(reply, lambda reader: reader.read_list(Reader.read_hashes))
+        return lists[0] if lists else ()
+
+    counts, required_count = Counter[bytes](), peers.network.parameters.quorum - 1
+    validators = await fetch_confirmed_validators(peers)
+    async with aclosing(peers.poll_pooled(validators, request_roots, required_count)) as replies:
+        async for roots in replies:
+            if len(roots) == 1:
+                counts.update(roots)
+                if counts[roots[0]] == required_count:
+                    return roots[0]
+    raise UnavailableError(f"too few validators confirm a root of package 0x{package_hash.hex()}")
