@@ -3,6 +3,7 @@
 //! A limit per peer does not protect a budget from clients, because a key costs nothing.
 
 use std::{
+    cmp::Reverse,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -31,25 +32,25 @@ pub struct Transfer {
 /// Compares a transfer with the rate that protects its `held_len` bytes from eviction.
 struct Pace {
     held_len: usize,
+    transferred_len: usize,
     protected_until: Instant,
 }
 
 impl Transfer {
     pub fn record_progress(&self, len: usize) {
-        if let Some(Pace { held_len, protected_until }) = &mut *self.pace.lock() {
+        if let Some(Pace { held_len, transferred_len, protected_until }) = &mut *self.pace.lock() {
+            *transferred_len += len;
             let earned = MAX_MEMORY_TURNOVER_TIME.mul_f64(len as f64 / (*held_len).max(1) as f64);
             *protected_until =
                 (*protected_until + earned).min(Instant::now() + earned.max(GRACE_PERIOD));
         }
     }
 
-    /// Returns how many bytes the transfer is behind its [`Pace`].
-    fn get_deficit(&self) -> usize {
+    /// Returns the bytes that an eviction would waste, if the transfer is behind its [`Pace`].
+    fn get_eviction_cost(&self) -> Option<usize> {
         let pace = self.pace.lock();
-        pace.as_ref().filter(|_| !self.eviction.is_cancelled()).map_or(0, |pace| {
-            let delay = pace.protected_until.elapsed();
-            (pace.held_len as f64 * delay.div_duration_f64(MAX_MEMORY_TURNOVER_TIME)) as usize
-        })
+        let pace = pace.as_ref().filter(|pace| pace.protected_until < Instant::now())?;
+        (!self.eviction.is_cancelled()).then_some(pace.transferred_len)
     }
 
     /// Returns when the request must drop its [`EvictablePermit`].
@@ -123,8 +124,8 @@ impl EvictingBudget {
         len: usize,
         transfer: &Arc<Transfer>,
     ) -> EvictablePermit {
-        *transfer.pace.lock() =
-            Some(Pace { held_len: len, protected_until: Instant::now() + GRACE_PERIOD });
+        let protected_until = Instant::now() + GRACE_PERIOD;
+        *transfer.pace.lock() = Some(Pace { held_len: len, transferred_len: 0, protected_until });
         let holder = Arc::new(Holder { len, transfer: transfer.clone() });
         let mut holders = self.holders.lock();
         holders.retain(|holder| holder.strong_count() > 0);
@@ -132,16 +133,18 @@ impl EvictingBudget {
         EvictablePermit { _holder: holder, _memory: memory }
     }
 
-    /// Evicts the holders with the largest deficits, until those have `len` bytes in total.
+    /// Evicts slow holders until those have `len` bytes in total. The least advanced go first: an
+    /// evicted transfer starts again, so slow peers would otherwise keep each other from finishing.
     fn evict_slowest(&self, mut len: usize) {
-        let holders = self.holders.lock();
-        while len > 0
-            && let Some(holder) = holders
-                .iter()
-                .filter_map(Weak::upgrade)
-                .max_by_key(|holder| holder.transfer.get_deficit())
-            && holder.transfer.get_deficit() > 0
-        {
+        let holders = Vec::from_iter(self.holders.lock().iter().filter_map(Weak::upgrade));
+        let get_cost =
+            |holder: &Arc<Holder>| Some((holder.transfer.get_eviction_cost()?, holder.clone()));
+        let mut candidates = Vec::from_iter(holders.iter().filter_map(get_cost));
+        candidates.sort_by_key(|(cost, holder)| (*cost, Reverse(holder.len)));
+        for (_, holder) in candidates {
+            if len == 0 {
+                break;
+            }
             holder.transfer.eviction.cancel();
             len = len.saturating_sub(holder.len);
         }

@@ -244,3 +244,24 @@ fn stalled_uploads_under_many_keys_are_evicted() {
         timeout(cluster.parameters().slot_duration(), submission).await.unwrap().unwrap();
     });
 }
+
+#[test]
+fn slow_readers_that_exceed_the_reply_memory_all_finish() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = certify_work(cluster, 12_000_000).await;
+        let request = codec::encode(&get_shard_request(cluster, &package, 0));
+        // 128 MiB hold 33 replies, each of which takes longer than the 30 s that protect it.
+        let readers = [(); 45].map(|()| {
+            let endpoint = create_endpoint(cluster);
+            let link = Link { mbit: 1, ..cluster.link };
+            cluster.network.set_link(*cluster.list_clients().end(), link);
+            endpoint
+        });
+        let reads = readers.iter().map(async |reader| {
+            while exchange(reader, 0, kind::GET_BUNDLE_SHARD, &[&request]).await.is_err() {
+                sleep(SECOND / 2).await;
+            }
+        });
+        timeout(120 * SECOND, join_all(reads)).await.unwrap();
+    });
+}
