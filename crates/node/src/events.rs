@@ -95,6 +95,8 @@ pub struct Timeline {
     pub cpu_times: CpuTimes,
     /// The first reason for which work on the package failed, if it did not reach a quorum.
     pub refusal: Option<Refusal>,
+    /// Whether every sender has been refused. The job lasts, since another submission can resume it.
+    pub is_refused: bool,
 }
 
 /// The CPU time on the critical path of one report. The bundle is encoded beside refine.

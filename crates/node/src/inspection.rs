@@ -4,9 +4,9 @@ use std::{ops::Range, sync::Arc};
 
 use coreguard_protocol::{
     CoreIndex, PeerDetails, Refusal, Slot, VerifiedGuarantee,
-    messages::{CustodyStatus, GuaranteeKey, ListPosition, ListRequest},
+    messages::{CustodyStatus, GuaranteeKey, ListPosition, ListRequest, NodeStatus},
 };
-use coreguard_request::methods::{CheckShards, GetCustodyStatus};
+use coreguard_request::methods::{CheckShards, GetCustodyStatus, GetNodeStatus};
 use coreguard_runtime::{Clock, Pool, run_blocking};
 
 use crate::{
@@ -60,6 +60,13 @@ impl Node {
             }
         };
         run_blocking(Pool::Short, list).await.map_err(|error| error.0)
+    }
+
+    /// Returns what `peer` says about its clock, or `None` if it does not answer. Must be called
+    /// inside the node's runtime.
+    pub async fn fetch_peer_status(&self, peer: &PeerDetails) -> Option<NodeStatus> {
+        let peers = Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() };
+        peers.call::<GetNodeStatus>(peer, &()).await.ok()
     }
 
     /// Returns what `peer` says about its disk, and whether it holds its shard of each of

@@ -1,7 +1,7 @@
 // The JSON-RPC methods that the page calls, and the types of their results.
 
 /**
- * @typedef {"certified" | "untimed" | "running" | "guaranteed" | "no_shard" | "late" | "failed" | "no_quorum"} PackageState
+ * @typedef {"expired" | "certified" | "untimed" | "running" | "guaranteed" | "no_shard" | "late" | "failed" | "no_quorum"} PackageState
  * @typedef {PackageState | "stalled" | "unknown" | "empty"} CellState
  * @typedef {CellState | "healthy" | "error"} Tone
  * @typedef {{ core: number, faulty_guarantors: number[], resume_slot: number | null }} Stall
@@ -42,6 +42,8 @@
  * @property {number} working_count
  * @property {number[]} unreachable
  * @property {number[]} failing_disks
+ * @property {number[]} skewed
+ * @property {number[]} syncing
  * @property {number[]} silent
  * @property {number | null} checked_slot
  * @property {Stall[]} stalls
@@ -78,6 +80,7 @@
  * @typedef {object} Package
  * @property {string} package_hash
  * @property {PackageState} state
+ * @property {number} expiry_slot
  * @property {{ slot: number, signers: number[], bundle_len: number } | null} guarantee
  * @property {boolean} has_shard
  * @property {{ arrival_ms: number, is_late: boolean, is_backfilled: boolean } | null} arrival

@@ -71,13 +71,7 @@ function createPackage(dashboard, entry, outageNotes) {
     guarantee && formatBytes(guarantee.bundle_len),
     timeline && (timeline.is_lead ? "lead" : "co-guarantor"),
   ];
-  const sentences = [
-    `${STATE_LABELS[state]}.`,
-    describeQuorum(dashboard, entry),
-    state === "late" && !dashboard.details.outage && describeDelay(entry),
-    guarantee && describeStorage(entry),
-    timeline?.failure && `This guarantor’s attempt: ${timeline.failure.message}.`,
-  ];
+  const sentences = [`${STATE_LABELS[state]}.`, ...describeEvidence(dashboard, entry)];
   const isAffected = ["late", "failed", "no_quorum", "running", "guaranteed", "untimed"].includes(state);
   return [
     createElement(
@@ -90,6 +84,22 @@ function createPackage(dashboard, entry, outageNotes) {
     ...(isAffected ? outageNotes : []),
     ...(timeline ? [createWaterfall(timeline, dashboard.parameters.slot_ms)] : []),
     ...createGuarantors(dashboard, guarantors, guarantee?.signers ?? []),
+  ];
+}
+
+/**
+ * @param {Dashboard} dashboard
+ * @param {Package} entry
+ */
+function describeEvidence(dashboard, entry) {
+  const { state, expiry_slot, guarantee, timeline } = entry;
+  if (state === "expired")
+    return [`Its retention ended at slot ${expiry_slot}, so validators delete its shards.`];
+  return [
+    describeQuorum(dashboard, entry),
+    state === "late" && !dashboard.details.outage && describeDelay(entry),
+    guarantee && describeStorage(entry),
+    timeline?.failure && `This guarantor’s attempt: ${timeline.failure.message}.`,
   ];
 }
 

@@ -15,6 +15,7 @@ export const STATE_LABELS = {
   guaranteed: "Guaranteed, quorum unknown",
   no_quorum: "No quorum",
   failed: "Failed here",
+  expired: "Expired",
   stalled: "Stalled",
   unknown: "Unknown",
   empty: "No package",
@@ -130,6 +131,8 @@ export function createTrack(tone, axisEnd, ...bars) {
  */
 export function createConnectionLabel({ index, connection, has_sent_bad_reply }, health) {
   if (health.failing_disks.includes(index)) return createLabel("error", "disk failing");
+  if (health.skewed.includes(index)) return createLabel("error", "clock differs");
+  if (health.syncing.includes(index)) return createLabel("late", "syncing");
   if (connection === "local") return createLabel("guaranteed", "this validator");
   if (connection !== "connected") return createLabel("error", connection);
   if (health.silent.includes(index)) return createLabel("unknown", "no answer yet");

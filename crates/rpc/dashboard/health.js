@@ -40,7 +40,7 @@ export function createHealth({ health, quorum }) {
 export function describeOutage(health, quorum, core) {
   const stall = isOutage(health) ? undefined : health.stalls.find((entry) => entry.core === core);
   return stall
-    ? `Guarantors ${formatIndices(stall.faulty_guarantors)} were unreachable from here or had failing disks.`
+    ? `Guarantors ${formatIndices(stall.faulty_guarantors)} were unreachable from here, were syncing or had failing disks.`
     : describeHealth(health, quorum);
 }
 
@@ -48,12 +48,17 @@ export function describeOutage(health, quorum, core) {
  * @param {Health} health
  * @param {number} quorum
  */
-function describeHealth({ verdict, working_count, unreachable, failing_disks, silent }, quorum) {
+function describeHealth(
+  { verdict, working_count, unreachable, failing_disks, skewed, syncing, silent },
+  quorum,
+) {
   if (verdict === "no_schedule") return "No schedule: no record covers this slot. Check the authority.";
   /** @type {[string, number[]][]} */
   const lists = [
     ["Unreachable from here", unreachable],
     ["Failing disks", failing_disks],
+    ["Syncing, with a clock that differs from this validator’s", skewed],
+    ["Syncing", syncing],
     ["No answer yet", silent],
   ];
   const causes = lists
@@ -67,7 +72,7 @@ function describeHealth({ verdict, working_count, unreachable, failing_disks, si
 
 /** @param {Stall} stall */
 function createStall({ core, faulty_guarantors, resume_slot }) {
-  const cause = `its guarantors ${formatIndices(faulty_guarantors)} are unreachable from here or have failing disks`;
+  const cause = `its guarantors ${formatIndices(faulty_guarantors)} are unreachable from here, are syncing or have failing disks`;
   const rotation = resume_slot === null ? "" : `at slot ${resume_slot}, or `;
   return createVerdict([
     "stalled",

@@ -88,9 +88,10 @@ const chooseTone = (isFailed, isDegraded) => (isFailed ? "error" : isDegraded ? 
 /** @param {Dashboard} dashboard */
 function createOnTimeTile(dashboard) {
   const title = "Certified on time";
-  const cellCount = listCells(dashboard, ["certified", ...PROBLEM_STATES, "stalled"]).length;
+  // Nothing shows whether a package was sent to a stalled core.
+  const cellCount = listCells(dashboard, ["certified", ...PROBLEM_STATES]).length;
   const onTimeCount = listCells(dashboard, ON_TIME_STATES).length;
-  const unknownCount = listCells(dashboard, ["guaranteed", "untimed", "unknown"]).length;
+  const unknownCount = listCells(dashboard, ["guaranteed", "untimed", "unknown", "stalled"]).length;
   const note = `${formatCount(onTimeCount)} of ${formatCount(cellCount)} cells · ${formatCount(unknownCount)} more unknown`;
   // Earlier slots must not hide that nothing is certified now.
   if (isOutage(dashboard.health)) return createTile(title, "error", "Halted", note);
@@ -110,7 +111,9 @@ function createTiles(dashboard) {
     createTile(
       "Network",
       ...VERDICT_LABELS[health.verdict],
-      `${formatCount(health.working_count)} of ${formatCount(parameters.validator_count)} work · quorum ${quorum}${checkNote}`,
+      health.verdict === "no_schedule"
+        ? "No validator is scheduled"
+        : `${formatCount(health.working_count)} of ${formatCount(parameters.validator_count)} work · quorum ${quorum}${checkNote}`,
     ),
     createOnTimeTile(dashboard),
     createTile(
@@ -134,9 +137,9 @@ function createTiles(dashboard) {
         )
       : createTile("Free disk", "error", "–", "Cannot read data_directory"),
     createTile(
-      "Schedule ends in",
+      remainingSlots === 0 ? "Schedule" : "Schedule ends in",
       chooseTone(remainingSlots === 0, remainingSlots < parameters.epoch_slots),
-      formatDuration(remainingSlots * parameters.slot_ms),
+      remainingSlots === 0 ? "Ended" : formatDuration(remainingSlots * parameters.slot_ms),
       `at slot ${dashboard.schedule_end_slot}`,
     ),
   ];

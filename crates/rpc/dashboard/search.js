@@ -6,6 +6,7 @@ import { formatHash, getElement } from "./elements.js";
 
 const HEX_HASH = /^(?:0x)?([0-9a-f]{64})$/i;
 const BASE64_HASH = /^[A-Za-z0-9+/]{43}=$/;
+const RETRY_INTERVAL_MS = 2000;
 
 export class SearchForm {
   /**
@@ -55,18 +56,33 @@ export class SearchForm {
     const hash = HEX_HASH.test(text) ? text.replace(HEX_HASH, "0x$1").toLowerCase() : formatHash(text);
     try {
       this.#showMessage(`Looking up ${hash}…`);
-      const position = await locatePackage(hash, signal);
-      if (position) {
-        this.lookup = { hash };
-        this.#isRevealPending = true;
-        return this.#onFound(position);
-      }
+      if (await this.#selectPackage(hash, signal)) return;
       this.#showMessage(`This validator does not have ${hash}. Asking its peers…`);
       this.#showMessage(`${hash}: ${describeStatus(await fetchPackageStatus(hash, signal))}`);
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       if (!signal.aborted) this.#showMessage(`${hash}: Unknown. The lookup failed: ${message}.`);
     }
+    // The message is outdated once this validator has the package. The banner reports failed calls.
+    do await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+    while (
+      !signal.aborted &&
+      (document.hidden || !(await this.#selectPackage(hash, signal).catch(() => false)))
+    );
+  }
+
+  /**
+   * Returns whether this validator has the package.
+   * @param {string} hash
+   * @param {AbortSignal} signal
+   */
+  async #selectPackage(hash, signal) {
+    const position = await locatePackage(hash, signal);
+    if (!position) return false;
+    this.lookup = { hash };
+    this.#isRevealPending = true;
+    this.#onFound(position);
+    return true;
   }
 
   /** @param {string} message */

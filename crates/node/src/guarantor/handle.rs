@@ -61,6 +61,7 @@ impl Job {
             milestones: Vec::new(),
             cpu_times: CpuTimes::default(),
             refusal: None,
+            is_refused: false,
         };
         Self {
             state: watch::Sender::new(JobState::new(assignment.own_index, was_signed)),
@@ -210,7 +211,12 @@ impl Job {
     }
 
     pub fn get_timeline(&self) -> Timeline {
+        let group_refusal = self.read(JobState::get_guarantee_outcome).and_then(Result::err);
+        let is_abandoned = self.read(JobState::is_abandoned);
         let (mut timeline, assurances) = (self.timeline.lock().clone(), self.collector.borrow());
+        timeline.refusal = timeline.refusal.or(group_refusal);
+        timeline.is_refused =
+            group_refusal.is_some() || (is_abandoned && timeline.refusal.is_some());
         for (milestone, instant) in [
             (Milestone::Assured, assurances.quorum_instant()),
             (Milestone::Scattered, assurances.completion_instant()),

@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -30,21 +30,48 @@ export async function waitUntil(condition) {
   }
 }
 
+/**
+ * Returns the environment variables that shift a process's wall clock.
+ * @param {number} offsetSecs
+ */
+function listFaketimeVariables(offsetSecs) {
+  const preload = execFileSync("faketime", ["-m", "now", "printenv", "LD_PRELOAD"], { encoding: "utf8" });
+  return [
+    `LD_PRELOAD=${preload.trim()}`,
+    `FAKETIME=+${offsetSecs}`,
+    "FAKETIME_DISABLE_SHM=1",
+    "FAKETIME_DONT_FAKE_MONOTONIC=1",
+    "FAKETIME_FORCE_MONOTONIC_FIX=0",
+    "NO_FAKE_STAT=1",
+  ];
+}
+
 export class Devnet {
   #directory = mkdtempSync(join(tmpdir(), "coreguard-dashboard-"));
   /** @type {{ child: ChildProcess, exit: Promise<unknown> }[]} */
   #processes = [];
   #basePort = 0;
+  /** @type {Set<number>} */
+  #pausedPids = new Set();
 
   /**
    * Returns a ready network, which is removed when the test ends.
    * @param {TestContext} context
    */
-  static async start(context, { validatorCount = 6, slotMs = 3000, rotationSlots = ROTATION_SLOTS } = {}) {
+  static async start(
+    context,
+    {
+      validatorCount = 6,
+      slotMs = 3000,
+      rotationSlots = ROTATION_SLOTS,
+      epochSlots = 2 * ROTATION_SLOTS,
+      retentionSlots = 403_200,
+    } = {},
+  ) {
     const devnet = new Devnet();
     context.after(() => devnet.#removeNetwork());
     const { stderr } = devnet.#spawnCommand(
-      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${rotationSlots} --epoch-slots ${2 * ROTATION_SLOTS} --tickets-per-validator 0`,
+      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${rotationSlots} --epoch-slots ${epochSlots} --retention-slots ${retentionSlots} --tickets-per-validator 0`,
     );
     let output = "";
     for await (const line of createInterface(stderr)) {
@@ -115,28 +142,74 @@ export class Devnet {
     return JSON.parse((await promisify(execFile)(binary, args, { cwd: this.#directory })).stdout);
   }
 
-  /** @param {number} core */
-  startSubmission(core) {
-    this.#spawnCommand(this.#prepareSubmission(core)).stderr.resume();
+  /**
+   * @param {number} core
+   * @param {string[]} options
+   */
+  startSubmission(core, ...options) {
+    this.#spawnCommand([this.#prepareSubmission(core), ...options].join(" ")).stderr.resume();
   }
 
   /**
-   * Waits until the validator's port is closed.
+   * Returns the output of `coreguard status`, or `undefined` if the command fails.
+   * @returns {Promise<{ live_count: number, has_quorum: boolean } | undefined>}
+   */
+  fetchStatus() {
+    const args = "--json status --network network.json --samples 0".split(" ");
+    return promisify(execFile)(binary, args, { cwd: this.#directory }).then(
+      ({ stdout }) => JSON.parse(stdout),
+      () => undefined,
+    );
+  }
+
+  /** @param {number} index */
+  pauseValidator(index) {
+    this.#pauseProcess(this.#readPid(index));
+  }
+
+  /** The authority runs in the devnet's own process. */
+  pauseAuthority() {
+    this.#pauseProcess(this.#processes[0].child.pid ?? assert.fail("the devnet has no PID"));
+  }
+
+  resumeProcesses() {
+    for (const pid of this.#pausedPids) process.kill(pid, "SIGCONT");
+    this.#pausedPids.clear();
+  }
+
+  /** @param {number} pid */
+  #pauseProcess(pid) {
+    process.kill(pid, "SIGSTOP");
+    this.#pausedPids.add(pid);
+  }
+
+  /**
+   * Waits until the validator has exited. Its HTTP port can close before its other files do.
    * @param {number} index
    * @param {NodeJS.Signals} signal
    */
   async killValidator(index, signal = "SIGKILL") {
-    process.kill(this.#readPid(index), signal);
-    await waitUntil(async () => !(await this.#isListening(index)));
+    const pid = this.#readPid(index);
+    process.kill(pid, signal);
+    await waitUntil(async () => !existsSync(`/proc/${pid}`));
   }
 
   /**
    * Waits until the validator's port is open.
    * @param {number} index
    */
-  async restartValidator(index) {
-    this.#spawnCommand(`node --config validator-${index}/config.toml`).stderr.resume();
-    await waitUntil(() => this.#isListening(index));
+  async restartValidator(index, { clockOffsetSecs = 0 } = {}) {
+    const variables = clockOffsetSecs === 0 ? [] : listFaketimeVariables(clockOffsetSecs);
+    const child = this.#spawnCommand(`node --config validator-${index}/config.toml`, variables);
+    writeFileSync(this.#getPidPath(index), `${child.pid}`);
+    let output = "";
+    child.stderr.on("data", (chunk) => {
+      output += chunk;
+    });
+    await waitUntil(() => {
+      assert.equal(child.exitCode, null, `validator ${index} has exited:\n${output}`);
+      return this.#isListening(index);
+    });
   }
 
   /**
@@ -146,6 +219,15 @@ export class Devnet {
    */
   setDiskFailing(index, isFailing) {
     execFileSync("prlimit", [`--pid=${this.#readPid(index)}`, `--fsize=${isFailing ? 0 : "unlimited"}:`]);
+  }
+
+  /** @param {number} index */
+  denyBuilder(index) {
+    const desiredState = readFileSync(join(this.#directory, "desired-state.toml"), "utf8");
+    const [, key] =
+      /^builder = (".*")$/m.exec(desiredState) ?? assert.fail(`no builder in:\n${desiredState}`);
+    // The configuration ends with its `[settings]` table.
+    this.appendConfig(index, `\ndenied_builders = [${key}]\n`);
   }
 
   /**
@@ -166,7 +248,12 @@ export class Devnet {
 
   /** @param {number} index */
   #readPid(index) {
-    return Number(readFileSync(join(this.#directory, `validator-${index}/pid`), "utf8"));
+    return Number(readFileSync(this.#getPidPath(index), "utf8"));
+  }
+
+  /** @param {number} index */
+  #getPidPath(index) {
+    return join(this.#directory, `validator-${index}/pid`);
   }
 
   /** @param {number} core */
@@ -176,10 +263,13 @@ export class Devnet {
     return `--json submit --network network.json --key builder.key --core ${core} --file ${name} --receipt ${name}.receipt`;
   }
 
-  /** @param {string} command */
-  #spawnCommand(command) {
+  /**
+   * @param {string} command
+   * @param {string[]} variables
+   */
+  #spawnCommand(command, variables = []) {
     // By default, a write beyond the limit of `setDiskFailing` kills the process.
-    const child = spawn("env", ["--ignore-signal=XFSZ", binary, ...command.split(" ")], {
+    const child = spawn("env", ["--ignore-signal=XFSZ", ...variables, binary, ...command.split(" ")], {
       cwd: this.#directory,
       stdio: ["ignore", "ignore", "pipe"],
     });
@@ -188,6 +278,7 @@ export class Devnet {
   }
 
   async #removeNetwork() {
+    this.resumeProcesses();
     for (const { child } of this.#processes) child.kill();
     await Promise.all(this.#processes.map(({ exit }) => exit));
     rmSync(this.#directory, { recursive: true });

@@ -68,6 +68,8 @@ export function generateDashboard(selection = { core: 77, slot: CURRENT_SLOT - 1
       working_count: 1021,
       unreachable: [16, 1000],
       failing_disks: [],
+      skewed: [],
+      syncing: [],
       silent: [],
       checked_slot: CURRENT_SLOT,
       stalls: [{ core: 149, faulty_guarantors: [16, 1000], resume_slot: 120_350 }],
@@ -130,6 +132,7 @@ function generateDetails({ core, slot }) {
       {
         package_hash: HASH,
         state: "late",
+        expiry_slot: slot + 403_212,
         guarantee: { slot, signers: [555, 803], bundle_len: 12e6 },
         has_shard: true,
         arrival: { arrival_ms: 6100, is_late: true, is_backfilled: false },

@@ -1,6 +1,6 @@
 //! The dashboard's grid and its selected cell. Both come from one locked [`History`], so they agree.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_node::Status;
 use coreguard_protocol::{ChainView, CoreIndex, Slot, WorkPackageHash, messages::GuaranteeKey};
@@ -64,6 +64,8 @@ struct CellDetails {
 struct PackageDetails {
     package_hash: WorkPackageHash,
     state: PackageState,
+    /// The first slot after its retention.
+    expiry_slot: Slot,
     #[serde(flatten)]
     evidence: Evidence,
     /// The group that signed it or, without a guarantee, this validator's group.
@@ -134,11 +136,23 @@ impl Backend {
         anchor_slots: Range<Slot>,
         viewed_slot: Option<Slot>,
     ) -> Result<(), Error> {
+        // No event announces a deleted or damaged shard. One that is stored during the listing must
+        // not count as such, so the candidates are read first.
+        let mut lost_keys = BTreeSet::new();
+        for slot in anchor_slots.clone() {
+            let history = self.monitor.update_history();
+            let held = history.iterate_packages(core, slot).filter(|entry| entry.1.has_shard);
+            lost_keys.extend(held.map(|(hash, _)| (slot, core, hash)));
+        }
         let stored = self.node.list_stored_guarantees(core, anchor_slots).await?;
         let mut history = self.monitor.update_history();
         for (guarantee, has_shard) in stored {
             history.add_stored(&guarantee, has_shard).viewed_slot = viewed_slot;
+            if has_shard {
+                lost_keys.remove(&(guarantee.anchor_slot(), core, guarantee.package_hash()));
+            }
         }
+        lost_keys.into_iter().for_each(|key| history.remove_shard(key));
         Ok(())
     }
 
@@ -155,12 +169,28 @@ impl Backend {
         let retained_slots = parameters.get_oldest_retained_anchor(status.slot)..=status.slot;
         let is_complete =
             slot >= history.first_observed_slot || slot < status.custody.complete_anchor_end;
-        match packages.map(|(_, evidence)| evidence.derive_state(parameters)).max() {
+        match packages.map(|(_, evidence)| self.derive_package_state(status, slot, evidence)).max()
+        {
             Some(state) => CellState::Package(state),
             _ if core >= parameters.core_count() => CellState::Unknown,
             _ if history.find_outage(core, slot..=slot).is_some() => CellState::Stalled,
             _ if is_store_read && is_complete && retained_slots.contains(&slot) => CellState::Empty,
             _ => CellState::Unknown,
+        }
+    }
+
+    fn derive_package_state(
+        &self,
+        status: &Status,
+        anchor_slot: Slot,
+        evidence: &Evidence,
+    ) -> PackageState {
+        // The clock of a syncing validator may be wrong.
+        let is_expired =
+            !status.is_syncing && status.slot >= self.parameters().get_expiry_slot(anchor_slot);
+        match evidence.guarantee {
+            Some(_) if is_expired => PackageState::Expired,
+            _ => evidence.derive_state(self.parameters()),
         }
     }
 
@@ -180,7 +210,8 @@ impl Backend {
             .or_else(|| self.parameters().get_signing_window(slot).find(has_own_index));
         PackageDetails {
             package_hash,
-            state: evidence.derive_state(self.parameters()),
+            state: self.derive_package_state(status, slot, &evidence),
+            expiry_slot: self.parameters().get_expiry_slot(slot),
             evidence,
             guarantors: self
                 .list_guarantors(core, signing_slot.unwrap_or(slot))

@@ -199,7 +199,7 @@ impl Backend {
         let is_faulty = |peer: &Peer| {
             peer.connection != Connection::Connected
                 || peer.has_sent_bad_reply
-                || health.failing_disks.contains(&peer.index)
+                || health.is_faulty(peer.index)
                 || health.silent.contains(&peer.index)
         };
         peers.sort_by_cached_key(|peer| {

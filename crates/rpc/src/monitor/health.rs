@@ -6,7 +6,7 @@ use coreguard_node::{Node, Status};
 use coreguard_protocol::{ChainView, CoreIndex, Slot, ValIndex};
 use serde::Serialize;
 
-use super::survey::Survey;
+use super::survey::{Condition, Survey};
 
 /// A guarantee needs two of the three guarantors.
 const MIN_FAULTY_COUNT: usize = 2;
@@ -16,13 +16,13 @@ const MAX_ROTATION_COUNT: usize = 8;
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Verdict {
-    /// Every validator is reachable, and has reported a working disk.
+    /// Every validator is reachable, and has reported a working disk and a confirmed clock.
     Healthy,
-    /// A quorum is reachable and has reported working disks, but not every validator.
+    /// As `Healthy` for a quorum, but not for every validator.
     Degraded,
     /// Too few validators have answered to tell.
     Unknown,
-    /// Too many validators are unreachable or have failing disks.
+    /// Too many validators are unreachable, are syncing or have failing disks.
     NoQuorum,
     /// No schedule record covers the slot.
     NoSchedule,
@@ -33,18 +33,22 @@ enum Verdict {
 pub struct Health {
     pub slot: Slot,
     verdict: Verdict,
-    /// The validators that are in none of the three lists.
+    /// The validators that are in none of the lists.
     working_count: usize,
-    unreachable: Vec<ValIndex>,
-    pub failing_disks: Vec<ValIndex>,
-    /// Not known to be unreachable, but without an answer to the last survey.
+    pub unreachable: Vec<ValIndex>,
+    failing_disks: Vec<ValIndex>,
+    /// Syncing, with a clock that differs from this validator's.
+    skewed: Vec<ValIndex>,
+    /// The others that are syncing.
+    syncing: Vec<ValIndex>,
+    /// Not known to be unreachable, but without a current answer to a survey.
     pub silent: Vec<ValIndex>,
     /// The slot of the last survey.
     checked_slot: Option<Slot>,
     stalls: Vec<Stall>,
 }
 
-/// A core with two guarantors that are unreachable or have failing disks.
+/// A core with two faulty guarantors.
 #[derive(Clone, Serialize)]
 struct Stall {
     core: CoreIndex,
@@ -62,6 +66,8 @@ impl Health {
             working_count: 0,
             unreachable: Vec::new(),
             failing_disks: Vec::new(),
+            skewed: Vec::new(),
+            syncing: Vec::new(),
             silent: Vec::new(),
             checked_slot: survey.slot,
             stalls: Vec::new(),
@@ -69,16 +75,20 @@ impl Health {
         let Some(epoch) = node.schedule().get_epoch_at(slot) else { return health };
         for (index, validator) in (0..).zip(&epoch.roster().validators) {
             let (id, is_local) = (validator.to_peer().id, status.validator_index == Some(index));
-            let is_disk_failing = match is_local {
-                true => Some(status.store.is_failing),
-                false => survey.is_disk_failing.get(&index).copied(),
+            let condition = match is_local {
+                true if status.store.is_failing => Some(Condition::FailingDisk),
+                true if status.is_syncing => Some(Condition::Syncing),
+                true => Some(Condition::Working),
+                false => survey.get_condition(index),
             };
-            match is_disk_failing {
+            match condition {
                 _ if !is_local && node.get_peer_state(&id).is_unreachable => {
                     health.unreachable.push(index)
                 }
-                Some(true) => health.failing_disks.push(index),
-                Some(false) => health.working_count += 1,
+                Some(Condition::FailingDisk) => health.failing_disks.push(index),
+                Some(Condition::Skewed) => health.skewed.push(index),
+                Some(Condition::Syncing) => health.syncing.push(index),
+                Some(Condition::Working) => health.working_count += 1,
                 None => health.silent.push(index),
             }
         }
@@ -108,13 +118,16 @@ impl Health {
         (self.is_outage(), self.stalls.len())
     }
 
+    /// Returns whether validator `index` is known to sign nothing.
+    pub fn is_faulty(&self, index: ValIndex) -> bool {
+        let lists = [&self.unreachable, &self.failing_disks, &self.skewed, &self.syncing];
+        lists.iter().any(|list| list.binary_search(&index).is_ok())
+    }
+
     fn find_stall(&self, node: &Node, core: CoreIndex) -> Option<Stall> {
-        let lists = [&self.unreachable, &self.failing_disks];
-        let is_faulty =
-            |index: &ValIndex| lists.iter().any(|list| list.binary_search(index).is_ok());
         let list_faulty = |slot| {
             let group = node.schedule().get_epoch_at(slot)?.get_guarantors(core, slot)?;
-            Some(Vec::from_iter(group.into_iter().filter(is_faulty)))
+            Some(Vec::from_iter(group.into_iter().filter(|&index| self.is_faulty(index))))
         };
         let is_stalled = |faulty: &Vec<ValIndex>| faulty.len() >= MIN_FAULTY_COUNT;
         let faulty_guarantors = list_faulty(self.slot).filter(is_stalled)?;

@@ -7,7 +7,7 @@ use coreguard_node::Node;
 use coreguard_protocol::ChainView;
 use tokio::time::sleep;
 
-use super::{Monitor, health::Health, survey::Survey};
+use super::{Monitor, health::Health};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 /// `Node::get_status` visits every peer.
@@ -64,10 +64,8 @@ impl Monitor {
                     history.mark_unobserved(status.slot);
                 }
                 // An assessment visits every validator.
-                let Survey { slot: survey_slot, is_disk_failing } = &history.survey;
-                let failing_count = is_disk_failing.values().filter(|&&flag| flag).count();
                 let unreachable_count = status.network.unreachable_validators;
-                let inputs = Some((status.slot, *survey_slot, failing_count, unreachable_count));
+                let inputs = Some((status.slot, history.survey.end_instant, unreachable_count));
                 if std::mem::replace(&mut previous_health_inputs, inputs) != inputs {
                     let health = Health::assess(&node, &status, &history.survey);
                     history.record_health(health);

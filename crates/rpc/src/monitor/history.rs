@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use coreguard_node::{Milestone, Timeline};
@@ -25,14 +25,25 @@ const MAX_TIMELINE_COUNT: usize = 256;
 /// Beyond this count, packages that are older than the grid are dropped. The node's quota of stored
 /// reports per guarantor group bounds the rest.
 const MAX_PACKAGE_COUNT: usize = 16_384;
+/// The heartbeat updates the history at least every 1.6 s, so a longer gap is a pause of the process.
+const MIN_PAUSE: Duration = Duration::from_secs(3);
+/// How long the connections to live peers may take to recover from a pause or a cut.
+const MAX_RECONNECTION_TIME: Duration = Duration::from_secs(10);
 
 /// The anchor slot, the core and the hash.
 pub type PackageKey = (Slot, CoreIndex, WorkPackageHash);
 
 pub struct History {
     parameters: Parameters,
-    /// The slot after the last one in which this validator was down, syncing or unable to store.
+    /// The slot after the last one in which this validator was down, interrupted, syncing or unable to
+    /// store.
     pub first_observed_slot: Slot,
+    /// The slot after the last pause or cut and the reconnection. Until then, delays and unreachable
+    /// peers may be this validator's own fault.
+    interruption_end_slot: Slot,
+    /// Whether a quorum was unreachable, and the reachable validators have not been a quorum since.
+    is_isolated: bool,
+    update_instant: Instant,
     packages: BTreeMap<PackageKey, Evidence>,
     /// The worst assessment of each of the grid's slots.
     health_by_slot: BTreeMap<Slot, Health>,
@@ -47,6 +58,9 @@ impl History {
         Self {
             parameters,
             first_observed_slot: start_slot + 1,
+            interruption_end_slot: 0,
+            is_isolated: false,
+            update_instant: Instant::now(),
             packages: BTreeMap::new(),
             health_by_slot: BTreeMap::new(),
             is_in_outage: false,
@@ -60,13 +74,47 @@ impl History {
         self.first_observed_slot = self.first_observed_slot.max(slot + 1);
     }
 
+    /// Records an interruption if the process was paused since the last call.
+    pub fn detect_pause(&mut self, slot: Slot) {
+        let gap = std::mem::replace(&mut self.update_instant, Instant::now()).elapsed();
+        if gap >= MIN_PAUSE {
+            self.record_interruption(slot, gap.min(MAX_RECONNECTION_TIME));
+        }
+    }
+
+    fn record_interruption(&mut self, slot: Slot, reconnection_time: Duration) {
+        let slot_count = reconnection_time.div_duration_f64(self.parameters.slot_duration()).ceil();
+        let end_slot = slot.saturating_add(slot_count as Slot + 1);
+        self.interruption_end_slot = self.interruption_end_slot.max(end_slot);
+        self.mark_unobserved(end_slot - 1);
+        self.is_in_outage = false;
+    }
+
+    /// Records an interruption while the unreachable validators could be a quorum that works.
+    fn detect_isolation(&mut self, health: &Health) {
+        let (count, quorum) = (health.unreachable.len(), self.parameters.quorum());
+        let can_reach_quorum = count + quorum <= self.parameters.validator_count.into();
+        self.is_isolated = count >= quorum || (self.is_isolated && !can_reach_quorum);
+        if self.is_isolated {
+            self.record_interruption(health.slot, MAX_RECONNECTION_TIME);
+            // A cut is detected peer by peer, so it first looks like an outage of a few.
+            while let Some(last) = self.health_by_slot.last_entry()
+                && !last.get().unreachable.is_empty()
+            {
+                last.remove();
+            }
+        }
+    }
+
     /// Records the network's current state, and drops what is too old.
     pub fn record_health(&mut self, health: Health) {
         let (slot, first_slot) = (health.slot, get_first_grid_slot(health.slot));
-        self.is_in_outage = health.is_outage();
+        self.detect_isolation(&health);
+        let is_reliable = slot >= self.interruption_end_slot || health.unreachable.is_empty();
+        self.is_in_outage = is_reliable && health.is_outage();
         self.health_by_slot = self.health_by_slot.split_off(&first_slot);
         let worst = self.health_by_slot.get(&slot);
-        if worst.is_none_or(|worst| worst.get_severity() <= health.get_severity()) {
+        if is_reliable && worst.is_none_or(|worst| worst.get_severity() <= health.get_severity()) {
             self.health_by_slot.insert(slot, health);
         }
         if self.packages.len() > MAX_PACKAGE_COUNT {
@@ -87,6 +135,11 @@ impl History {
         evidence.guarantee.get_or_insert_with(|| guarantee.into());
         evidence.has_shard |= has_shard;
         evidence
+    }
+
+    /// Records that the store no longer has the shard of `key`.
+    pub fn remove_shard(&mut self, key: PackageKey) {
+        self.packages.entry(key).and_modify(|evidence| evidence.has_shard = false);
     }
 
     /// Returns the arrival if it is new and anchored in the last `SLOT_COUNT` slots.
@@ -123,6 +176,7 @@ impl History {
             &self.parameters,
             timeline,
             is_finished,
+            timeline.anchor_slot < self.interruption_end_slot,
         );
     }
 
@@ -145,8 +199,10 @@ impl History {
         slot: Slot,
         max_count: usize,
     ) -> Vec<(PackageKey, ListPosition)> {
+        // Peers deny holding what they have deleted, which is no evidence against its quorum.
+        let oldest_anchor = self.parameters.get_oldest_retained_anchor(slot);
         let mut candidates: Vec<_> = (self.packages.iter())
-            .filter(|(key, evidence)| is_visible(key, evidence, slot))
+            .filter(|(key, evidence)| key.0 >= oldest_anchor && is_visible(key, evidence, slot))
             .filter_map(|(key, evidence)| Some((key, evidence, evidence.get_unconfirmed_report()?)))
             .collect();
         candidates.sort_by_key(|&(key, evidence, _)| {

@@ -84,6 +84,7 @@ impl Monitor {
     /// Records the queued events, and returns the history with them.
     fn update_history(&self) -> MutexGuard<'_, History> {
         let mut history = self.history.lock();
+        history.detect_pause(self.schedule.parameters().get_slot(self.clock.now()));
         let events = std::mem::take(&mut *self.queued_events.lock());
         events.into_iter().for_each(|(time, event)| self.record_event(&mut history, time, event));
         history

@@ -10,6 +10,8 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PackageState {
+    /// It has a guarantee, and its retention has ended.
+    Expired,
     /// A quorum has it, but this validator or its peers were down when that had to be confirmed.
     Untimed,
     /// A quorum has it, and nothing shows that it was late.
@@ -80,7 +82,7 @@ pub struct Evidence {
     has_quorum: bool,
     /// Whether it is known to have had no quorum after its anchor slot.
     has_missed_quorum: bool,
-    /// Whether a survey after its anchor slot found too few holders, if only for lack of answers.
+    /// Whether too few holders were known after its anchor slot, if only for lack of answers.
     #[serde(skip)]
     was_unconfirmed: bool,
     /// Whether too few validators could assure it when its guarantee arrived.
@@ -138,26 +140,32 @@ impl Evidence {
         }
     }
 
+    /// If this validator `was_interrupted`, a late or missing quorum in `timeline` is no evidence:
+    /// its co-guarantors may have had one in time.
     pub fn record_timeline(
         &mut self,
         parameters: &Parameters,
         timeline: &Timeline,
         is_finished: bool,
+        was_interrupted: bool,
     ) {
-        self.has_failed = is_finished && timeline.refusal.is_some();
+        self.has_failed = (is_finished || timeline.is_refused) && timeline.refusal.is_some();
         if let Some(elapsed) = find_milestone(timeline, Milestone::Assured) {
             let slot_start = parameters.get_slot_start(timeline.anchor_slot);
             let total = timeline.admission_time.saturating_sub(slot_start) + elapsed;
             // The timeline of a repeated submission says nothing about the first quorum.
             let admission_slot = parameters.get_slot(timeline.admission_time);
             let was_checked = self.holders.is_some_and(|count| count.checked_slot < admission_slot);
-            if !(self.has_quorum && was_checked) {
+            if was_interrupted && total > parameters.slot_duration() {
+                self.was_unconfirmed |= !self.has_quorum;
+            } else if !(self.has_quorum && was_checked) {
                 self.quorum_ms.get_or_insert(crate::views::to_ms(total));
             }
             self.has_quorum = true;
         }
         let is_guaranteed = find_milestone(timeline, Milestone::Guaranteed).is_some();
-        self.has_missed_quorum |= !self.has_quorum && self.has_failed && is_guaranteed;
+        self.has_missed_quorum |=
+            !self.has_quorum && self.has_failed && is_guaranteed && !was_interrupted;
     }
 }
 

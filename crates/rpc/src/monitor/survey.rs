@@ -1,16 +1,16 @@
-//! Asks the peers about their disks, and about the packages whose quorum is not confirmed. Only
-//! guarantors receive assurances, so a validator has no other evidence for most cores.
+//! Asks the peers about their disks and clocks, and about the packages whose quorum is not confirmed.
+//! Only guarantors receive assurances, so a validator has no other evidence for most cores.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_node::Node;
 use coreguard_protocol::{
-    ChainView, Slot, ValIndex,
+    ChainView, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Monitor, history::History, package::HolderCount};
 
@@ -23,13 +23,39 @@ const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(500);
 const MAX_CHECK_COUNT: usize = 65_536;
 const MAX_RUNNING_REQUESTS: usize = 64;
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Syncing normally ends within seconds, while a closed dashboard's surveys can be minutes apart. It
+/// exceeds the time between two surveys of an open one.
+const MAX_SYNCING_AGE: Duration = Duration::from_secs(15);
+
+/// What a validator says about its ability to sign and to assure.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Condition {
+    Working,
+    FailingDisk,
+    /// It signs and assures nothing until peers confirm its clock and history.
+    Syncing,
+    /// As `Syncing`, and its clock differs from this validator's confirmed one.
+    Skewed,
+}
 
 /// What the peers last said about themselves, unverified.
 #[derive(Default)]
 pub struct Survey {
     pub slot: Option<Slot>,
+    pub end_instant: Option<Instant>,
     /// It has the validators that answered.
-    pub is_disk_failing: BTreeMap<ValIndex, bool>,
+    conditions: BTreeMap<ValIndex, Condition>,
+}
+
+impl Survey {
+    /// Returns `None` if validator `index` did not answer, or if its answer is outdated.
+    pub fn get_condition(&self, index: ValIndex) -> Option<Condition> {
+        let is_recent = self.end_instant?.elapsed() < MAX_SYNCING_AGE;
+        self.conditions
+            .get(&index)
+            .copied()
+            .filter(|&found| found != Condition::Syncing || is_recent)
+    }
 }
 
 impl Monitor {
@@ -65,21 +91,22 @@ impl Monitor {
         let positions = &positions;
         let mut answers = stream::iter(peers)
             .map(|(index, peer)| async move {
-                let answer = timeout(PEER_TIMEOUT, node.fetch_peer_custody(&peer, positions)).await;
-                Some((index, answer.ok()??))
+                let answer = self.survey_peer(node, &peer, positions, status.is_syncing);
+                Some((index, timeout(PEER_TIMEOUT, answer).await.ok()??))
             })
             .buffer_unordered(MAX_RUNNING_REQUESTS);
         let mut survey = Survey { slot: Some(status.slot), ..Default::default() };
         let empty_count = HolderCount { checked_slot: status.slot, ..Default::default() };
         let mut counts = vec![empty_count; packages.len()];
         while let Some(answer) = answers.next().await {
-            let Some((index, (custody, holdings))) = answer else { continue };
-            survey.is_disk_failing.insert(index, custody.is_disk_failing);
+            let Some((index, (condition, holdings))) = answer else { continue };
+            survey.conditions.insert(index, condition);
             for (count, is_held) in counts.iter_mut().zip(holdings) {
                 count.holder_count += usize::from(is_held);
                 count.denial_count += usize::from(!is_held);
             }
         }
+        survey.end_instant = Some(Instant::now());
         self.access_history(move |history| {
             history.survey = survey;
             for ((key, _), count) in packages.into_iter().zip(counts) {
@@ -87,6 +114,30 @@ impl Monitor {
             }
         })
         .await
+    }
+
+    /// Returns the condition of `peer`, and whether it holds its shard of each of `positions`.
+    async fn survey_peer(
+        &self,
+        node: &Node,
+        peer: &PeerDetails,
+        positions: &Vec<ListPosition>,
+        is_local_syncing: bool,
+    ) -> Option<(Condition, Vec<bool>)> {
+        let min_time = self.clock.now().saturating_sub(MAX_CLOCK_SKEW);
+        let (status, custody) =
+            tokio::join!(node.fetch_peer_status(peer), node.fetch_peer_custody(peer, positions));
+        let (status, (custody, holdings)) = (status?, custody?);
+        let is_skewed = !(min_time..=self.clock.now() + MAX_CLOCK_SKEW)
+            .contains(&Duration::from_millis(status.time_ms));
+        let condition = match status.first_signable_anchor {
+            _ if custody.is_disk_failing => Condition::FailingDisk,
+            Some(_) => Condition::Working,
+            // An unconfirmed local clock may be the wrong one.
+            None if is_skewed && !is_local_syncing => Condition::Skewed,
+            None => Condition::Syncing,
+        };
+        Some((condition, holdings))
     }
 
     /// The node's executor must not wait for the lock while a request builds the grid.
