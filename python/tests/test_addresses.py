@@ -4,6 +4,7 @@ import asyncio
 import socket
 from contextlib import closing
 from dataclasses import replace
+from typing import Any
 
 import pytest
 from harness import Deployment, generate_data, start_devnet
@@ -11,10 +12,11 @@ from harness import Deployment, generate_data, start_devnet
 from coreguard import Client, InvalidDataError, UnavailableError
 from coreguard.addresses import Announcement, Dialer
 from coreguard.codec import encode_blob, encode_int, encode_option
+from coreguard.transport import SILENCE_TIMEOUT_SECS, get_alternative_name
 
 
-def move_validator(devnet: Deployment, index: int, host: str) -> None:
-    """Configures the stopped validator `index` for another port."""
+def move_validator(devnet: Deployment, index: int, host: str) -> str:
+    """Configures the stopped validator `index` for another port, and returns its new address."""
     with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
         udp_socket.bind(("127.0.0.1", 0))
         _, port = udp_socket.getsockname()
@@ -23,6 +25,7 @@ def move_validator(devnet: Deployment, index: int, host: str) -> None:
     settings = f'[settings]\npublic_address = "{host}:{port}"'
     text = "\n".join([f'listen_address = "127.0.0.1:{port}"', *lines])
     path.write_text(text.replace("[settings]", settings))
+    return f"{host}:{port}"
 
 
 def sign_announcement(devnet: Deployment, sequence: int, address: bytes | None) -> Announcement:
@@ -72,3 +75,61 @@ async def test_a_malformed_address_only_makes_its_validator_unavailable(
             with pytest.raises(UnavailableError, match="cannot resolve"):
                 await dialer.dial(devnet.get_validator(0))
             (await dialer.dial(devnet.get_validator(1))).disconnect()
+
+
+async def test_a_bootstrap_peer_suffices_after_all_validators_have_moved() -> None:
+    with start_devnet(validators=6, slot_ms=1000, rotation_slots=600) as devnet:
+        data = generate_data(5_000)
+        async with Client(devnet.network) as client:
+            receipt = await client.submit_package(devnet.build_package(0, data))
+        devnet.kill_validators([0, 1, 2])
+        addresses = [move_validator(devnet, index, "127.0.0.1") for index in (0, 1, 2)]
+
+        def has_saved_addresses(index: int) -> bool:
+            path = devnet.directory / f"validator-{index}/data/state/addresses"
+            return path.exists() and all(each.encode() in path.read_bytes() for each in addresses)
+
+        async def wait_for_addresses(indices: list[int]) -> None:
+            async with asyncio.timeout(120):
+                for index in indices:
+                    while not has_saved_addresses(index):
+                        await asyncio.sleep(0.1)
+
+        with devnet.start_nodes([0, 1, 2]):
+            await wait_for_addresses([3, 4, 5])
+            devnet.kill_validators([3, 4, 5])
+            addresses += [move_validator(devnet, index, "127.0.0.1") for index in (3, 4, 5)]
+            with devnet.start_nodes([3, 4, 5]):
+                await wait_for_addresses([0])
+                async with Client(devnet.network) as client:
+                    with pytest.raises(UnavailableError, match="no validator answered"):
+                        await client.find_guarantee(receipt.guarantee.report.package_hash)
+                peer = f"{get_alternative_name(devnet.get_validator(0).ed25519)}@{addresses[0]}"
+                async with Client(devnet.network, bootstrap_peers=[peer]) as client:
+                    assert await client.fetch_file(receipt.guarantee) == data
+
+
+@pytest.mark.parametrize(
+    "peer", ["", "127.0.0.1:1", "{id}", "{id}@localhost:1", "{id}@127.0.0.1:0", "{id}a@127.0.0.1:1"]
+)
+def test_a_malformed_bootstrap_peer_is_refused(devnet: Deployment, peer: str) -> None:
+    peer_id = get_alternative_name(devnet.get_validator(0).ed25519)
+    with pytest.raises(ValueError, match="is not ID@IP:PORT"):
+        Client(devnet.network, bootstrap_peers=[peer.format(id=peer_id)])
+
+
+async def test_a_slow_lookup_delays_only_the_first_dial(
+    devnet: Deployment, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    loop, validator = asyncio.get_running_loop(), devnet.get_validator(0)
+    getaddrinfo, delays = loop.getaddrinfo, [SILENCE_TIMEOUT_SECS + 1, 3_600]
+
+    async def resolve_slowly(host: str, *arguments: Any, **options: Any) -> Any:
+        await asyncio.sleep(delays.pop(0))
+        return await getaddrinfo("127.0.0.1", *arguments, **options)
+
+    monkeypatch.setattr(loop, "getaddrinfo", resolve_slowly)
+    with closing(Dialer(lambda: devnet.network)) as dialer:
+        dialer.insert_announcements([sign_announcement(devnet, 1, b"slow:%d" % validator.port)])
+        for _ in range(2):
+            (await dialer.dial(validator)).disconnect()

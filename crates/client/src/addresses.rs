@@ -14,7 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::Client;
+use crate::{Client, client::REQUEST_TIMEOUT};
 
 /// The transport fails a dial's callers after 1.2 s, which leaves time to fetch and dial again.
 const DIAL_ANSWER_DELAY: Duration = Duration::from_millis(300);
@@ -57,6 +57,11 @@ impl AddressFetcher {
                 continue;
             }
             fetch_count = fetch_count.saturating_add(1);
+            let is_silent = |peer: &PeerDetails| endpoint.is_awaiting_answer(&peer.id);
+            let silent_count = peers.iter().filter(|peer| is_silent(peer)).count();
+            // A dial at a stale bootstrap address makes callers wait for a dead validator again.
+            let should_ask_all =
+                fetch_count == 1 || peers.len() - silent_count < parameters.quorum();
             peers.retain(|peer| bootstrap_peers.iter().all(|other| other.id != peer.id));
             peers.shuffle(&mut rng);
             peers.splice(..0, bootstrap_peers.iter().cloned());
@@ -66,12 +71,16 @@ impl AddressFetcher {
                     endpoint.is_awaiting_answer(&peer.id),
                 )
             });
-            peers.truncate(ANSWER_COUNT);
+            // A moved bootstrap peer's announcement may not have reached the others.
+            let others = peers.split_off(ANSWER_COUNT.min(peers.len())).into_iter();
+            peers.extend(others.filter(|peer| {
+                should_ask_all && bootstrap_peers.contains(peer) && is_silent(peer)
+            }));
             let mut answers = FuturesUnordered::from_iter(
                 peers.iter().map(|peer| book.exchange_with(peer, None, true)),
             );
             while answers.next().await.is_some() {
-                book.resolve_names().await;
+                book.resolve_names();
             }
             sleep(MIN_FETCH_INTERVAL).await;
         }
@@ -79,6 +88,11 @@ impl AddressFetcher {
 }
 
 impl Client {
+    /// Makes `peer` be dialed at its given address, whatever it announces or the schedule says.
+    pub fn pin_address(&self, peer: &PeerDetails) {
+        self.address_book.pin_address(peer);
+    }
+
     /// Returns the key of `validator` with the address at which it has answered, or else the latest
     /// known one.
     pub fn get_reached_peer(&self, validator: &Validator) -> PeerDetails {
@@ -92,9 +106,8 @@ impl Client {
     /// callers that share `announcements`. The caller's request reports a failure.
     pub(crate) async fn dial_validator(&self, validator: &Validator, announcements: &OnceCell<()>) {
         let (peer, start_instant) = (validator.to_peer(), tokio::time::Instant::now());
-        if self.endpoint.connect(&peer).await.is_ok()
-            || start_instant.elapsed() > MIN_FETCH_INTERVAL
-        {
+        // The authority awaits this before it signs, so no validator may prolong it at will.
+        if matches!(timeout(REQUEST_TIMEOUT, self.endpoint.connect(&peer)).await, Ok(Ok(()))) {
             return;
         }
         let fetch_announcements = async || {
@@ -104,8 +117,11 @@ impl Client {
                 self.address_book.exchange_with(&peer, None, true).await.then_some(())
             };
             self.recovery.ask_sample(peers, ANSWER_COUNT, exchange).await;
-            self.address_book.resolve_names().await;
         };
-        announcements.get_or_init(fetch_announcements).await;
+        if start_instant.elapsed() <= MIN_FETCH_INTERVAL {
+            announcements.get_or_init(fetch_announcements).await;
+        }
+        self.address_book.resolve_names();
+        let _ = timeout(REQUEST_TIMEOUT, self.address_book.wait_for_lookups()).await;
     }
 }

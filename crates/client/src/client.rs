@@ -1,20 +1,17 @@
 //! The [`Client`]: its configuration, its clock and its requests.
 
-use std::{
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    ops::RangeInclusive,
-    sync::Arc,
-    time::Duration,
-};
+use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use coreguard_network::{
-    Endpoint, EndpointConfig, Role, TrafficClass, bind_socket, quinn::AsyncUdpSocket,
+    Endpoint, EndpointConfig, Role, TrafficClass, bind_wildcard_socket, quinn::AsyncUdpSocket,
 };
 use coreguard_protocol::{
     ChainView, MAX_CLOCK_SKEW, Network, Parameters, PeerDetails, Schedule, Seed, SigningKey, Slot,
     ValIndex,
 };
-use coreguard_recovery::{AddressBook, Recovery, RecoveryConfig, ScheduleFetcher};
+use coreguard_recovery::{
+    AddressBook, Recovery, RecoveryConfig, Resolver, ScheduleFetcher, create_system_resolver,
+};
 use coreguard_request::{Method, ReplyOf, RequestOf, call};
 use coreguard_runtime::{Clock, FlooredClock, SystemClock};
 use parking_lot::Mutex;
@@ -50,6 +47,8 @@ pub struct ClientConfig {
     /// Validators to ask for schedule records besides those of the newest known record, which may
     /// all have been replaced. They are not trusted: the authority's signatures are verified.
     pub bootstrap_peers: Vec<PeerDetails>,
+    /// Looks up the DNS names that validators announce.
+    pub resolver: Resolver,
 }
 
 impl ClientConfig {
@@ -64,16 +63,14 @@ impl ClientConfig {
             connection_key: None,
             link_mbit: 500,
             bootstrap_peers: Vec::new(),
+            resolver: create_system_resolver(),
         }
     }
 
     /// Returns [`ClientConfig::new`] for `network` on a free UDP port. It needs a Tokio runtime.
     pub fn bind(network: Network) -> Result<Self, Error> {
         let validators = &network.first_record().roster.validators;
-        let needs_ipv6 = validators.iter().any(|entry| SocketAddr::from(entry.address).is_ipv6());
-        let ip =
-            if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-        let socket = bind_socket(SocketAddr::new(ip, 0)).map_err(Error::Socket)?;
+        let socket = bind_wildcard_socket(0).map_err(Error::Socket)?;
         let is_local =
             validators.iter().all(|entry| SocketAddr::from(entry.address).ip().is_loopback());
         let defaults = Self::new(Arc::new(Schedule::new(network)), socket);
@@ -116,6 +113,7 @@ impl Client {
             connection_key,
             link_mbit,
             bootstrap_peers,
+            resolver,
         } = config;
         let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
         let mut rng = ChaCha8Rng::from_seed(seed.derive_random_seed(b"client"));
@@ -133,8 +131,10 @@ impl Client {
             schedule: schedule.clone(),
             class: TrafficClass::Critical,
         };
-        let address_book =
-            Arc::new(AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone()));
+        let address_book = Arc::new(
+            AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone())
+                .with_resolver(resolver),
+        );
         let address_fetcher = AddressFetcher {
             book: address_book.clone(),
             endpoint: endpoint.clone(),

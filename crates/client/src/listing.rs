@@ -120,6 +120,19 @@ impl Client {
         core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let resolved_count = self.address_book.get_resolved_count();
+        let result = Box::pin(self.list_retained(core, anchor_slots.clone())).await;
+        if result.is_err() && self.address_book.has_resolved_since(resolved_count).await {
+            return Box::pin(self.list_retained(core, anchor_slots)).await;
+        }
+        result
+    }
+
+    async fn list_retained(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.sync_clock().await;
         self.check_core(core)?;
         let mut first_slot = self.find_first_retained_anchor(anchor_slots.start).await?;

@@ -86,13 +86,20 @@ impl Client {
         None
     }
 
-    /// Repeats a failed `read` if a slow clock has made it ask the validators of a past epoch.
+    /// Repeats a failed `read` if a slow clock has made it ask the validators of a past epoch, or
+    /// if a validator's DNS name has resolved too late for it.
     pub(crate) async fn run_with_clock_sync<T, F: Future<Output = Result<T, Error>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Result<T, Error> {
         let (epoch_index, offset) = (self.get_current_epoch_index(), self.clock.get_offset());
-        let result = Box::pin(read()).await;
+        let resolved_count = self.address_book.get_resolved_count();
+        let mut result = Box::pin(read()).await;
+        if !matches!(result, Ok(_) | Err(Error::NotFound(_)))
+            && self.address_book.has_resolved_since(resolved_count).await
+        {
+            result = Box::pin(read()).await;
+        }
         if result.is_err() {
             Box::pin(self.sync_clock()).await;
             // A concurrent call may have moved the clock first.

@@ -118,8 +118,19 @@ impl NetworkStatus {
 
 impl Client {
     /// Asks every validator for its status. It takes 500 ms more if any is down, and up to 5 s if
-    /// more than a third are.
+    /// more than a third are. It also waits for the first lookup of a silent validator's DNS name.
     pub async fn fetch_network_status(&self) -> Result<NetworkStatus, Error> {
+        let resolved_count = self.address_book.get_resolved_count();
+        let status = self.poll_network_status().await?;
+        if status.validators.iter().any(Result::is_err)
+            && self.address_book.has_resolved_since(resolved_count).await
+        {
+            return self.poll_network_status().await;
+        }
+        Ok(status)
+    }
+
+    async fn poll_network_status(&self) -> Result<NetworkStatus, Error> {
         // `replaced_validators` needs every record of the retention window.
         let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_current_slot());
         let epoch = self.fetch_epochs_since(oldest_anchor).await?;
@@ -140,7 +151,7 @@ impl Client {
             |status: &&ValidatorStatus| status.clock_offset_ms > MAX_CLOCK_SKEW.as_millis() as i64;
         let ahead_count = validators.iter().flatten().filter(is_ahead).count();
         if ahead_count >= self.parameters().confirmation_threshold() && self.sync_clock().await {
-            return Box::pin(self.fetch_network_status()).await;
+            return Box::pin(self.poll_network_status()).await;
         }
         Ok(NetworkStatus { slot, epoch, validators, versions, replaced_validators })
     }

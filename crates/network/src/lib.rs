@@ -33,5 +33,5 @@ pub use interceptor::{Interceptor, MessageContext};
 pub use jam_std_common::{PeerAddr, PeerDetails, PeerId};
 pub use quinn;
 pub use scheduler::TrafficClass;
-pub use socket::bind_socket;
+pub use socket::{bind_socket, bind_wildcard_socket};
 pub use stream::{ReceiveHalf, SendHalf, Stream};

@@ -2,11 +2,12 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::{Arc, OnceLock},
 };
 
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
+use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 
 /// Absorbs one shard from each of several hundred simultaneous senders.
@@ -38,6 +39,17 @@ pub fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
         );
     }
     TokioRuntime.wrap_udp_socket(socket.into())
+}
+
+/// As [`bind_socket`], on all local addresses of both IP versions, since validators can move from
+/// one to the other. A kernel without IPv6 gives an IPv4 socket.
+pub fn bind_wildcard_socket(port: u16) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+    match bind_socket((Ipv6Addr::UNSPECIFIED, port).into()) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) => {
+            bind_socket((Ipv4Addr::UNSPECIFIED, port).into())
+        }
+        result => result,
+    }
 }
 
 /// Returns the receive buffer size of this process's sockets, if it has bound one.

@@ -3,14 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    AddressAnnouncement, ChainView, Hash, HostPort, Validator,
+    AddressAnnouncement, ChainView, Hash, HostPort, PeerDetails, Validator,
     codec::{self, Encode},
 };
 use coreguard_recovery::AddressBook;
 use coreguard_request::methods::ExchangeAddresses;
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
@@ -31,17 +35,22 @@ pub struct Addresses {
     pub signer: Arc<Signer>,
     pub files: Arc<StateFiles>,
     pub public_address: Option<HostPort>,
+    pub bootstrap_peers: Vec<PeerDetails>,
 }
 
 impl Addresses {
     pub async fn run(self: Arc<Self>) {
-        let mut rng = self.peers.chain.create_rng("addresses");
         self.book.add_announcements(self.load_announcements().await).await;
+        join(self.follow_announcements(), self.follow_bootstrap_peers()).await;
+    }
+
+    async fn follow_announcements(&self) {
+        let mut rng = self.peers.chain.create_rng("addresses");
         let mut saved_digest = self.book.compute_digest();
         loop {
             let renewed = self.renew_announcement().await;
             self.save_announcements(&mut saved_digest).await;
-            self.book.resolve_names().await;
+            self.book.resolve_names();
             if let Some(announcement) = renewed {
                 self.push_announcement(announcement).await;
             }
@@ -53,6 +62,22 @@ impl Addresses {
             if let Some(peer) = peer {
                 self.book.exchange_with(&peer, offer, true).await;
                 self.book.remove_retired();
+            }
+        }
+    }
+
+    /// Exchanges announcements with the bootstrap peers while no quorum is connected. If all
+    /// validators have moved at once, no other known address answers.
+    async fn follow_bootstrap_peers(&self) {
+        let chain = &self.peers.chain;
+        let others = || self.bootstrap_peers.iter().filter(|peer| peer.id.0 != chain.own_key);
+        while others().next().is_some() {
+            // The known addresses are tried first, since a configured one may be stale.
+            sleep(POLL_INTERVAL).await;
+            if self.peers.count_connections().live_count < chain.parameters().quorum() {
+                let offer = self.book.get_announcement(&chain.own_key);
+                join_all(others().map(|peer| self.book.exchange_at_address(peer, offer.clone())))
+                    .await;
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use coreguard_network::{bind_socket, quinn::AsyncUdpSocket};
+use coreguard_network::{bind_socket, bind_wildcard_socket, quinn::AsyncUdpSocket};
 use coreguard_refine::{BuiltinRefiner, Refiner};
 use coreguard_runtime::{Clock, RawClock, SystemClock};
 use coreguard_store::{FileSystem, OsFileSystem};
@@ -42,5 +42,10 @@ impl Environment {
     /// Returns [`Environment::new`] with a socket bound to `address`. It needs a Tokio runtime.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         bind_socket(address).map(Self::new)
+    }
+
+    /// As [`Environment::bind`], for `port` of all local addresses.
+    pub fn bind_wildcard(port: u16) -> io::Result<Self> {
+        bind_wildcard_socket(port).map(Self::new)
     }
 }

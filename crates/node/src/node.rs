@@ -181,6 +181,7 @@ impl Node {
             signer: signer.clone(),
             files: files.clone(),
             public_address: settings.public_address.clone(),
+            bootstrap_peers: settings.bootstrap_peers.clone(),
         });
         supervisor.spawn_service("addresses", addresses.clone().run());
         let recovery_config = RecoveryConfig {

@@ -34,10 +34,22 @@ impl HostPort {
         port.expect("from_str checked the port")
     }
 
-    /// Returns the host's lowest address, so IPv4 wins and a name server's order is irrelevant.
-    /// It blocks for a DNS name.
-    pub fn resolve(&self) -> io::Result<SocketAddr> {
-        self.0.to_socket_addrs()?.min().ok_or(io::ErrorKind::NotFound.into())
+    /// Returns the host's addresses. It blocks for a DNS name.
+    pub fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        Ok(self.0.to_socket_addrs()?.collect())
+    }
+
+    /// Returns the lowest of a name's `addresses`, so that a name server's order is irrelevant.
+    ///
+    /// The IP version of `scheduled` comes first, because the network is known to work on it.
+    /// Without `scheduled`, IPv4 does.
+    pub fn select_address(
+        addresses: Vec<SocketAddr>,
+        scheduled: Option<SocketAddr>,
+    ) -> io::Result<SocketAddr> {
+        let prefers_ipv6 = scheduled.is_some_and(|scheduled| scheduled.is_ipv6());
+        let get_rank = |address: &SocketAddr| (address.is_ipv6() != prefers_ipv6, *address);
+        addresses.into_iter().min_by_key(get_rank).ok_or(io::ErrorKind::NotFound.into())
     }
 }
 

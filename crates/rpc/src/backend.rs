@@ -1,11 +1,12 @@
 //! What all requests share.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{net::Ipv4Addr, path::PathBuf, sync::Arc};
 
 use coreguard_client::{Client, ClientConfig};
 use coreguard_node::Node;
 use coreguard_protocol::{
-    ChainView, CoreIndex, EpochIndex, Parameters, Refusal, Schedule, VerifiedGuarantee,
+    ChainView, CoreIndex, EpochIndex, Parameters, PeerDetails, PeerId, Refusal, Schedule,
+    VerifiedGuarantee,
     messages::{GuaranteeKey, LotteryStatus},
 };
 use tokio::{runtime::Handle, sync::OnceCell};
@@ -44,7 +45,13 @@ impl Backend {
         let connect = async || {
             let schedule = Arc::new(Schedule::clone(self.node.schedule()));
             let defaults = ClientConfig::bind(schedule.network().clone())?;
-            Client::new(ClientConfig { schedule, ..defaults })
+            // The node knows the announced addresses, also if no scheduled one answers.
+            let own_peer = self.get_own_peer();
+            let bootstrap_peers = vec![own_peer.clone()];
+            let client = Client::new(ClientConfig { schedule, bootstrap_peers, ..defaults })?;
+            // A NAT may not forward the public address from the inside.
+            client.pin_address(&own_peer);
+            Ok::<_, coreguard_client::Error>(client)
         };
         let client = self.client.get_or_try_init(connect).await?;
         // The validators that the client knows of may all have been replaced.
@@ -53,6 +60,16 @@ impl Backend {
             tracing::warn!(%error, "the node's schedule records conflict with its peers'");
         }
         Ok(client)
+    }
+
+    /// Returns the node with an address at which this host reaches its socket.
+    fn get_own_peer(&self) -> PeerDetails {
+        let mut address = self.node.local_address();
+        if address.ip().is_unspecified() {
+            // An IPv6 wildcard accepts IPv4 too, and `::1` may not be configured.
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        PeerDetails { id: PeerId(self.node.public_key()), addr: address.into() }
     }
 
     /// Returns `None` if validators that have synced the retention window do not know `key`.

@@ -221,6 +221,15 @@ impl Cluster {
 
     /// Starts a process on host `index`, after killing any earlier one.
     pub async fn start_node(&mut self, index: HostIndex) -> Result<(), StartError> {
+        self.start_node_at(index, index).await
+    }
+
+    /// As [`Self::start_node`], but the process has the address of host `address_index`.
+    pub async fn start_node_at(
+        &mut self,
+        index: HostIndex,
+        address_index: HostIndex,
+    ) -> Result<(), StartError> {
         self.kill([index]);
         sleep(RESTART_DELAY).await;
         let is_behind = |host: &&Host| host.clock.now() < self.network_clock.now();
@@ -243,7 +252,7 @@ impl Cluster {
             behavior: host.behavior.clone(),
         });
         let environment = Environment {
-            socket: self.network.bind(index, self.link),
+            socket: self.network.bind(address_index, self.link),
             clock: host.clock.clone(),
             raw_clock: Arc::new(TokioClock::new(Duration::ZERO)),
             file_system: Arc::new(host.disk.clone()),

@@ -3,12 +3,10 @@
 import asyncio
 import math
 import random
-import socket
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from ipaddress import IPv6Address
 from typing import Self, TypeVar
 
 from .codec import Reader, decode_exact, encode_blob, encode_int, encode_list, encode_option
@@ -16,12 +14,12 @@ from .crypto import compute_hash, is_valid_signature
 from .errors import CoreguardError, InvalidDataError, UnavailableError
 from .hedging import cancel_tasks, run_hedged
 from .network import Network, Validator
-from .transport import SILENCE_TIMEOUT_SECS, Connection
+from .resolver import Resolver, parse_ip, split_host_port
+from .transport import Connection, parse_alternative_name
 
 S = TypeVar("S")
 
 _MAX_REPLY_SIZE = 2 << 20
-_MAX_RESOLVED_ADDRESSES = 4
 _REFRESH_INTERVAL_SECS = 2.0
 _REFRESH_TIMEOUT_SECS = 1.5
 # A validator may be down, or withhold announcements. Each refresh asks another sample.
@@ -52,13 +50,18 @@ class Announcement:
 class Dialer:
     """Connects to validators, and fetches announcements only after a slow or failed dial."""
 
-    def __init__(self, get_network: Callable[[], Network]) -> None:
+    def __init__(
+        self, get_network: Callable[[], Network], bootstrap_peers: Sequence[Validator] = ()
+    ) -> None:
         self._get_network = get_network
+        self._bootstrap_peers = {peer.ed25519: peer for peer in bootstrap_peers}
+        self._resolver = Resolver()
         self._announcements: dict[bytes, Announcement] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._refresh_time = -math.inf
 
     def close(self) -> None:
+        self._resolver.close()
         if self._refresh_task:
             self._refresh_task.cancel()
 
@@ -66,13 +69,18 @@ class Dialer:
         known_address = self.get_address(validator)
 
         async def dial_address(address_kind: str) -> Connection:
+            if address_kind == "bootstrap address":
+                return await self._dial_bootstrap_peer(self._bootstrap_peers[validator.ed25519])
             if address_kind == "newer address":
                 await self._refresh_announcements()
                 if self.get_address(validator) == known_address:
                     raise UnavailableError("none is announced")
             return await self._dial_known_address(validator)
 
-        return await _dial_first(["known address", "newer address"], dial_address)
+        address_kinds = ["known address", "newer address"]
+        if validator.ed25519 in self._bootstrap_peers:
+            address_kinds.append("bootstrap address")
+        return await _dial_first(address_kinds, dial_address)
 
     def get_address(self, validator: Validator) -> bytes | None:
         """Returns the announced address of `validator`."""
@@ -93,8 +101,22 @@ class Dialer:
         network_id, address = self._get_network().id, self.get_address(validator)
         if address is None:
             return await Connection.dial(network_id, validator)
-        targets = await _resolve_address(validator, address)
-        return await _dial_first(targets, lambda target: Connection.dial(network_id, target))
+        cached = self._resolver.get_cached(address)
+
+        async def dial_result(result_kind: str) -> Connection:
+            addresses = cached
+            if result_kind == "new lookup":
+                addresses = await self._resolver.resolve_address(address)
+                if addresses == cached:
+                    raise UnavailableError("the name has the same addresses")
+            targets = [replace(validator, address=ip, port=port) for ip, port in addresses]
+            return await _dial_first(targets, lambda target: Connection.dial(network_id, target))
+
+        result_kinds = ["previous lookup", "new lookup"] if cached else ["new lookup"]
+        return await _dial_first(result_kinds, dial_result)
+
+    async def _dial_bootstrap_peer(self, peer: Validator) -> Connection:
+        return await Connection.dial(self._get_network().id, peer)
 
     async def _refresh_announcements(self) -> None:
         if not self._refresh_task or time.monotonic() > self._refresh_time + _REFRESH_INTERVAL_SECS:
@@ -106,19 +128,30 @@ class Dialer:
     async def _fetch_from_sample(self) -> None:
         validators = self._get_network().records[-1].roster.validators
         sample = random.sample(validators, min(_SAMPLE_SIZE, len(validators)))
-        tasks = [asyncio.create_task(self._fetch_announcements(each)) for each in sample]
+        # Replaced validators may still answer without announcements, so these are always awaited.
+        bootstrap_tasks = [
+            asyncio.create_task(self._fetch_announcements(peer, self._dial_bootstrap_peer))
+            for peer in self._bootstrap_peers.values()
+        ]
+        tasks = bootstrap_tasks + [
+            asyncio.create_task(self._fetch_announcements(each, self._dial_known_address))
+            for each in sample
+        ]
         reply_count = 0
         try:
             for task in asyncio.as_completed(tasks, timeout=_REFRESH_TIMEOUT_SECS):
                 with suppress(CoreguardError, TimeoutError):
                     await task
-                    if (reply_count := reply_count + 1) == _EXPECTED_REPLY_COUNT:
-                        break
+                    reply_count += 1
+                if reply_count >= _EXPECTED_REPLY_COUNT and all(t.done() for t in bootstrap_tasks):
+                    break
         finally:
             await cancel_tasks(tasks)
 
-    async def _fetch_announcements(self, validator: Validator) -> None:
-        connection = await self._dial_known_address(validator)
+    async def _fetch_announcements(
+        self, validator: Validator, dial_validator: Callable[[Validator], Awaitable[Connection]]
+    ) -> None:
+        connection = await dial_validator(validator)
         try:
             known = sorted(self._announcements.items())
             digest = compute_hash(encode_list(k + encode_int(v.sequence, 8) for k, v in known))
@@ -157,20 +190,13 @@ async def _dial_first(
             each.disconnect()
 
 
-async def _resolve_address(validator: Validator, address: bytes) -> list[Validator]:
-    """Returns `validator` at each IP address of `address`, which is `host:port`."""
+def parse_bootstrap_peer(text: str) -> Validator:
+    """Parses a line of `coreguard network peers`, which has no Bandersnatch key."""
+    peer_id, _, address = text.partition("@")
     try:
-        host, _, port = address.decode("ascii").rpartition(":")
-        if not 0 < int(port) < 1 << 16:
-            raise ValueError(f"port {port} is outside 1 to 65535")
-        async with asyncio.timeout(SILENCE_TIMEOUT_SECS):
-            entries = await asyncio.get_running_loop().getaddrinfo(
-                host.strip("[]"), None, type=socket.SOCK_DGRAM
-            )
-    except (OSError, ValueError) as error:
-        raise UnavailableError(f"cannot resolve address {address!r}: {error!r}") from error
-    hosts = [str(entry[4][0]) for entry in entries[:_MAX_RESOLVED_ADDRESSES]]
-    return [
-        replace(validator, address=IPv6Address(ip if ":" in ip else f"::ffff:{ip}"), port=int(port))
-        for ip in hosts
-    ]
+        host, port = split_host_port(address)
+        return Validator(parse_alternative_name(peer_id), bytes(32), parse_ip(host), port)
+    except ValueError as error:
+        raise ValueError(
+            f"bootstrap peer {text!r} is not ID@IP:PORT, as `coreguard network peers` prints it"
+        ) from error

@@ -8,6 +8,7 @@ from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .addresses import parse_bootstrap_peer
 from .bundle import Bundle, fetch_bundle, verify_bundle
 from .certificate import collect_receipt
 from .check import ReportCheck, ReportChecker
@@ -40,11 +41,21 @@ class Client:
 
     Nothing that a validator sends is returned before it is verified. With `binary`, the path of the
     `coreguard` executable, the report check runs its erasure coding there, and not in NumPy.
+    `bootstrap_peers` are lines of `coreguard network peers`, for a network whose first validators
+    have all moved or left. They are not trusted.
     """
 
-    def __init__(self, network: Network, *, binary: str | Path | None = None) -> None:
+    def __init__(
+        self,
+        network: Network,
+        *,
+        binary: str | Path | None = None,
+        bootstrap_peers: Sequence[str] = (),
+    ) -> None:
+        if isinstance(bootstrap_peers, str):
+            raise TypeError("bootstrap_peers must be a sequence of strings, not one string")
         self._binary = binary
-        self._peers = Peers(network)
+        self._peers = Peers(network, [parse_bootstrap_peer(peer) for peer in bootstrap_peers])
 
     async def __aenter__(self) -> Self:
         return self

@@ -59,9 +59,10 @@ class Holder:
 class Peers:
     """The validators of a network, as one client knows them."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, bootstrap_peers: Sequence[Validator] = ()) -> None:
         self.network = network
-        self._dialer = Dialer(lambda: self.network)
+        self._bootstrap_peers = bootstrap_peers
+        self._dialer = Dialer(lambda: self.network, bootstrap_peers)
         self._pool = ConnectionPool(self._dial_validator)
         self._unreachable: set[Validator] = set()
         self._failure_times: dict[Validator, float] = {}
@@ -153,7 +154,9 @@ class Peers:
                 raise UnavailableError(f"the schedule ends at epoch {gap_start}")
 
         while not self.network.find_record(epoch):
-            validators = self.sort_validators(self.network.records[-1].roster.validators)
+            # All validators of the last known record may have left.
+            validators = self.sort_validators(self._bootstrap_peers)
+            validators += self.sort_validators(self.network.records[-1].roster.validators)
             await self.query_validators(validators, request_records)
 
     def sort_validators(self, validators: Iterable[Validator]) -> list[Validator]:
@@ -294,10 +297,12 @@ class Peers:
         semaphore = asyncio.Semaphore(_MAX_POLL_CONNECTIONS)
 
         async def poll_validator(validator: Validator) -> T:
-            async with semaphore, asyncio.timeout(_POLL_TIMEOUT_SECS):
+            async with semaphore:
+                # The dial has its own timeouts, and its DNS lookup may take longer than a poll.
                 connection = await self._dial_validator(validator)
                 try:
-                    return await request(connection, validator)
+                    async with asyncio.timeout(_POLL_TIMEOUT_SECS):
+                        return await request(connection, validator)
                 finally:
                     connection.disconnect()
 

@@ -41,9 +41,10 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
         indices = {each.index for each in holders if each.validator in confirming_validators}
         return len(guarantees) == 1 and len(indices) > parameters.max_faulty_count
 
-    validators = dict.fromkeys(holder.validator for holder in holders)
+    validators, has_reply = dict.fromkeys(holder.validator for holder in holders), False
     async with aclosing(peers.poll_validators(validators, look_up_package)) as replies:
         async for _ in replies:
+            has_reply = True
             if len(pending_validators) <= parameters.max_faulty_count:
                 if not guarantees:
                     raise UnavailableError(f"package 0x{package_hash.hex()} is unknown")
@@ -65,6 +66,11 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
     try:
         return await _ReportSelector(peers, holders, package_hash).select_guarantee()
     except UnavailableError as error:
+        if not has_reply:
+            raise UnavailableError(
+                f"no validator answered the lookup of package 0x{package_hash.hex()}; check the "
+                "network, or pass bootstrap_peers if its first validators have moved or left"
+            ) from error
         problem = "conflicting reports" if len(guarantees) > 1 else "too few reachable holders"
         raise UnavailableError(f"package 0x{package_hash.hex()} has {problem}: {error}") from error
 

@@ -32,6 +32,7 @@ _LOOPBACK_DATAGRAM_SIZE = 16_000
 _RECEIVE_BUFFER_SIZE = 4 << 20
 # Above the largest quorum, and below the usual limit of 1,024 open files.
 _MAX_POOL_SIZE = 768
+_NAME_ALPHABET = "abcdefghijklmnopqrstuvwxyz234567"
 
 
 def get_alpn(network_id: bytes) -> str:
@@ -42,9 +43,16 @@ def get_alpn(network_id: bytes) -> str:
 def get_alternative_name(public_key: bytes) -> str:
     """Returns the name that a certificate for `public_key` must carry."""
     number = int.from_bytes(public_key, "little")
-    return "e" + "".join(
-        "abcdefghijklmnopqrstuvwxyz234567"[number >> 5 * i & 31] for i in range(52)
-    )
+    return "e" + "".join(_NAME_ALPHABET[number >> 5 * i & 31] for i in range(52))
+
+
+def parse_alternative_name(name: str) -> bytes:
+    """Returns the public key for which `get_alternative_name` gives `name`."""
+    number = sum(_NAME_ALPHABET.index(letter) << 5 * i for i, letter in enumerate(name[1:]))
+    public_key = (number % 2**256).to_bytes(32, "little")
+    if get_alternative_name(public_key) != name:
+        raise ValueError(f"{name!r} is not the name of a key")
+    return public_key
 
 
 class Stream:

@@ -1,19 +1,13 @@
 //! `coreguard node`.
 
 use std::{
-    convert::Infallible,
-    future::pending,
-    io,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    os::fd::AsFd,
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
+    convert::Infallible, future::pending, io, net::SocketAddr, os::fd::AsFd, path::PathBuf,
+    sync::Arc, time::Duration,
 };
 
 use anyhow::{Context, Result};
 use coreguard_node::{Config, Environment, Node};
-use coreguard_protocol::{HostPort, Network, Seed, hex::to_hex};
+use coreguard_protocol::{Network, Seed, hex::to_hex};
 use coreguard_rpc::Server;
 use tokio::{net::unix::pipe, time::sleep};
 
@@ -46,18 +40,13 @@ pub fn run(args: Args) -> Result<Report> {
 async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
     let shutdown_signal = listen_for_shutdown()?;
     let (network, seed) = (load_network(&config.network_file)?, load_seed(&config.key_file)?);
-    let address = (config.listen_address)
-        .or(config.settings.public_address.as_ref().map(get_wildcard_address))
-        .map_or_else(|| find_address(&network, &seed), Ok)?;
-    let environment = Environment::bind(address).with_context(|| {
-        format!("cannot listen on {address} (stop the process that uses the port, or set listen_address)")
-    })?;
+    let environment = bind_environment(&config, &network, &seed)?;
     let data_directory = config.data_directory;
     let node = Arc::new(
         Node::start(network, seed, data_directory.clone(), config.settings, environment).await?,
     );
     let server = Server::start_configured(node.clone(), data_directory, config.rpc)?;
-    tracing::info!(%address, "listening");
+    tracing::info!(address = %node.local_address(), "listening");
     let shutdown = async {
         tokio::select! {
             biased;
@@ -116,11 +105,24 @@ async fn log_health_changes(node: &Node) -> Infallible {
     }
 }
 
-/// Behind NAT, `public_address` itself belongs to no local interface.
-fn get_wildcard_address(public_address: &HostPort) -> SocketAddr {
-    let is_ipv6 = public_address.to_literal().is_some_and(|address| address.is_ipv6());
-    let ip = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-    SocketAddr::new(ip, public_address.get_port())
+fn bind_environment(config: &Config, network: &Network, seed: &Seed) -> Result<Environment> {
+    let (result, description) = match (config.listen_address, &config.settings.public_address) {
+        // Behind NAT, `public_address` itself belongs to no local interface.
+        (None, Some(public_address)) => {
+            let port = public_address.get_port();
+            (Environment::bind_wildcard(port), format!("port {port}"))
+        }
+        (listen_address, _) => {
+            let address = listen_address.map_or_else(|| find_address(network, seed), Ok)?;
+            (Environment::bind(address), address.to_string())
+        }
+    };
+    result.with_context(|| {
+        format!(
+            "cannot listen on {description} (stop the process that uses the port, or set \
+             listen_address)"
+        )
+    })
 }
 
 fn find_address(network: &Network, seed: &Seed) -> Result<SocketAddr> {

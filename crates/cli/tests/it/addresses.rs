@@ -1,9 +1,13 @@
 //! Validators that move, DNS names, and the authority's metrics and pending changes.
 
-use std::{fs, net::SocketAddr, sync::Arc};
+use std::{
+    fs,
+    net::{Ipv6Addr, SocketAddr},
+    sync::Arc,
+};
 
 use coreguard_client::Client;
-use coreguard_protocol::{AddressAnnouncement, Network, Seed, SigningKey};
+use coreguard_protocol::{AddressAnnouncement, Network, PeerDetails, Seed, SigningKey};
 use coreguard_recovery::AddressBook;
 use coreguard_runtime::SystemClock;
 use serde_json::json;
@@ -171,4 +175,31 @@ fn status_shows_a_signed_change_of_the_rollups_before_it_takes_effect() {
             [&json!(core), &before["schedule_end_epoch"]]
         );
     }
+}
+
+#[test]
+fn network_that_was_created_on_ipv4_is_reached_after_a_move_to_ipv6() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    let _others = [1, 2, 3, 4, 5].map(|index| start_node(&workspace, index, ""));
+    let port = bind_fixed_port().local_addr().unwrap().port();
+    let _moved = start_node(&workspace, 0, &format!("settings.public_address = '[::1]:{port}'"));
+    wait_until_all_answer(&workspace);
+}
+
+#[test]
+fn validator_that_announces_a_name_listens_on_ipv6() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    let network = Network::from_json(&workspace.read_text("network.json")).unwrap();
+    let port = bind_fixed_port().local_addr().unwrap().port();
+    let _node = start_node(&workspace, 0, &format!("settings.public_address = 'localhost:{port}'"));
+    let id = network.first_record().roster.validators[0].to_peer().id;
+    let peer = PeerDetails { id, addr: SocketAddr::from((Ipv6Addr::LOCALHOST, port)).into() };
+    wait_until(|| is_reachable(&network, &peer));
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn is_reachable(network: &Network, peer: &PeerDetails) -> bool {
+    Client::connect(network.clone()).unwrap().endpoint().connect(peer).await.is_ok()
 }

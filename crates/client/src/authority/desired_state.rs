@@ -18,6 +18,8 @@ use serde_with::{DeserializeFromStr, SerializeDisplay, serde_as};
 
 use super::Target;
 
+use super::resolver::Lookup;
+
 /// A record that fits no message could be signed but never sent, and receipts embed several.
 const MAX_ROSTER_LEN: usize = MAX_RECORD_LIST_LEN / 8;
 
@@ -108,18 +110,17 @@ impl DesiredState<ValidatorEntry> {
     }
 
     /// Returns the result for each of [`Self::list_addresses`]. It blocks for DNS names.
-    pub(super) fn resolve_blocking(&self) -> Vec<io::Result<SocketAddr>> {
+    pub(super) fn resolve_blocking(&self) -> Vec<Lookup> {
         self.validators.iter().map(|entry| entry.address.resolve()).collect()
     }
 
     /// Overwrites each of `validators` whose entry has an address in `lookups`.
-    pub(super) fn copy_resolved(
-        &self,
-        lookups: &[io::Result<SocketAddr>],
-        validators: &mut [Validator],
-    ) {
+    pub(super) fn copy_resolved(&self, lookups: &[Lookup], validators: &mut [Validator]) {
         for ((entry, lookup), validator) in self.validators.iter().zip(lookups).zip(validators) {
-            if let (&ValidatorEntry { ed25519, bandersnatch, .. }, &Ok(address)) = (entry, lookup) {
+            if let (&ValidatorEntry { ed25519, bandersnatch, .. }, Ok(addresses)) = (entry, lookup)
+                && let Ok(address) =
+                    HostPort::select_address(addresses.clone(), Some(validator.address.into()))
+            {
                 *validator = Validator { ed25519, bandersnatch, address: address.into() };
             }
         }
@@ -129,12 +130,15 @@ impl DesiredState<ValidatorEntry> {
     /// not resolve keeps its address, so that one expired domain cannot stop the authority.
     pub(super) fn apply_lookups(
         self,
-        lookups: Vec<io::Result<SocketAddr>>,
+        lookups: Vec<Lookup>,
         scheduled: &[Validator],
     ) -> Result<DesiredState, DesiredStateError> {
         let Self { programs, next_authority, next_authority_proof, rollups, validators } = self;
-        let apply_lookup = |(index, (entry, lookup)): (_, (_, io::Result<SocketAddr>))| {
+        let apply_lookup = |(index, (entry, lookup)): (usize, (_, Lookup))| {
             let ValidatorEntry { ed25519, bandersnatch, address } = entry;
+            // A successor takes the IP version of its predecessor.
+            let previous = scheduled.get(index).map(|old| old.address.into());
+            let lookup = lookup.and_then(|addresses| HostPort::select_address(addresses, previous));
             let address = match (lookup, scheduled.iter().find(|old| old.ed25519 == ed25519)) {
                 (Ok(resolved), _) => resolved.into(),
                 (Err(error), Some(old)) => {

@@ -3,6 +3,7 @@
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use coreguard_protocol::{Public, Roster};
+use coreguard_recovery::Resolver;
 use tokio::{sync::watch, time::sleep};
 
 use super::{
@@ -10,7 +11,7 @@ use super::{
     exchange::count_indices,
     format_error,
     preview::list_changes,
-    resolver::{Resolver, resolve_addresses},
+    resolver::resolve_addresses,
     target::{parse_state, read_state_file},
 };
 use crate::Client;

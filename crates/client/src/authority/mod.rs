@@ -25,6 +25,8 @@ use coreguard_protocol::{
     EpochIndex, Public, RecordList, RosterError, Schedule, ScheduleError, ScheduleRecord,
     SigningKey, codec::DecodeError, hex::to_hex,
 };
+pub use coreguard_recovery::Resolver;
+use coreguard_recovery::create_system_resolver;
 use coreguard_runtime::Clock;
 use coreguard_runtime::{Pool, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
@@ -34,7 +36,6 @@ use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
 use replacements::{Holders, list_replaced};
-pub use resolver::Resolver;
 pub use target::{Target, prove_possession};
 use tokio::{sync::watch, time::sleep};
 
@@ -133,7 +134,7 @@ impl Authority {
             client,
             planner,
             records_path: resolved_path,
-            resolver: resolver::create_system_resolver(),
+            resolver: create_system_resolver(),
             is_published: false,
             ignores_incomplete_successors: false,
             status: watch::Sender::default(),

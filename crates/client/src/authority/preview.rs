@@ -6,12 +6,12 @@ use coreguard_protocol::{
     AuthorizerHash, CoreIndex, EpochIndex, Public, Quota, Roster, ScheduleRecord, ValIndex,
     Validator,
 };
+use coreguard_recovery::create_system_resolver;
 
 use super::{
     AuthorityError, Planner, ProgramId, check_answers, check_key, load_records,
     loader::Loader,
     replacements::{Holders, list_replaced},
-    resolver::create_system_resolver,
     target::read_state_file,
 };
 use crate::Client;

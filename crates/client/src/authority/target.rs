@@ -1,6 +1,6 @@
 //! What the authority moves the schedule towards, and the checks of it against the schedule.
 
-use std::{collections::BTreeMap, fs::File, io, net::SocketAddr, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs::File, path::Path, sync::Arc};
 
 use coreguard_protocol::{
     ChainView, EpochIndex, Public, Roster, RosterError, Schedule, Signature, SignedMessage,
@@ -10,6 +10,7 @@ use coreguard_runtime::read_limited_text;
 
 use super::{
     AuthorityError, DesiredState, desired_state::ValidatorEntry, replacements::list_replaced,
+    resolver::Lookup,
 };
 
 /// What the authority moves the schedule towards.
@@ -51,7 +52,7 @@ impl Target {
     pub(super) fn build(
         path: &Path,
         state: DesiredState<ValidatorEntry>,
-        lookups: Vec<io::Result<SocketAddr>>,
+        lookups: Vec<Lookup>,
         schedule: &Schedule,
         own_key: Public,
     ) -> Result<Self, AuthorityError> {

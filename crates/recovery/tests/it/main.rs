@@ -1,5 +1,6 @@
 //! Runs `Recovery` over real QUIC against mock validators, on a simulated network in virtual time.
 
+mod addresses;
 mod bundles;
 mod cluster;
 mod hedging;

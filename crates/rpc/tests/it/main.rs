@@ -1,6 +1,7 @@
 //! Tests of the HTTP port, against six validators on loopback.
 #![allow(clippy::unwrap_used)]
 
+mod addresses;
 mod fixture;
 mod http;
 mod jip2;

@@ -2,11 +2,17 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use coreguard_client::{Client, ClientConfig};
 use coreguard_network::{Endpoint, EndpointConfig, Role, simulation::get_address};
-use coreguard_protocol::{AddressAnnouncement, ChainView, Hash, codec, messages::kind};
+use coreguard_protocol::{
+    AddressAnnouncement, ChainView, Hash, PeerDetails, codec,
+    messages::{GuaranteeKey, kind},
+};
+use coreguard_runtime::{Clock, TokioClock};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_peer};
+use futures::FutureExt;
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -86,5 +92,86 @@ fn status_reaches_a_replaced_validator_at_its_announced_address() {
         client.schedule().extend(cluster.schedule.get_records(0, usize::MAX)).unwrap();
         let status = client.fetch_network_status().await.unwrap();
         assert!(status.replaced_validators[0].may_stop, "{:?}", status.replaced_validators);
+    });
+}
+
+fn get_moved_peer(host: HostIndex) -> PeerDetails {
+    PeerDetails { addr: get_address(NEW_HOST + host).into(), ..get_peer(host) }
+}
+
+/// Restarts `host` at the address of [`get_moved_peer`], and announces `public_address`.
+async fn move_host(cluster: &mut Cluster, host: HostIndex, public_address: String) {
+    cluster.hosts[usize::from(host)].settings.public_address = public_address.parse().ok();
+    cluster.start_node_at(host, NEW_HOST + host).await.unwrap();
+}
+
+fn get_client_config(cluster: &Cluster) -> ClientConfig {
+    let time_ms = cluster.get_host(5).get_status().unwrap().sync.time_ms;
+    let clock: Arc<dyn Clock> = Arc::new(TokioClock::new(Duration::from_millis(time_ms)));
+    let socket = cluster.network.bind(1_000, cluster.link);
+    ClientConfig {
+        clock,
+        seed: [1; 32].into(),
+        ..ClientConfig::new(cluster.schedule.clone(), socket)
+    }
+}
+
+#[test]
+fn validators_that_all_move_at_once_connect_through_one_bootstrap_peer() {
+    run(async |cluster| {
+        // In the second move, every stored announcement is stale.
+        for first_host in [NEW_HOST, 2 * NEW_HOST] {
+            cluster.kill(0..9);
+            let peer = PeerDetails { addr: get_address(first_host).into(), ..get_peer(0) };
+            for host in 0..9 {
+                let settings = &mut cluster.hosts[usize::from(host)].settings;
+                settings.public_address = get_address(first_host + host).to_string().parse().ok();
+                settings.bootstrap_peers = vec![peer.clone()];
+                cluster.start_node_at(host, first_host + host).await.unwrap();
+            }
+            sleep(Duration::from_secs(30)).await;
+            for host in 0..9 {
+                let status = cluster.get_host(host).get_status().unwrap();
+                assert_eq!(status.network.connected_validators, 8, "host {host}");
+            }
+            certify_small(cluster, 0).await;
+        }
+    });
+}
+
+#[test]
+fn status_asks_every_bootstrap_peer_that_is_silent_at_its_scheduled_address() {
+    run(async |cluster| {
+        cluster.kill(0..9);
+        for host in 0..9 {
+            move_host(cluster, host, get_address(NEW_HOST + host).to_string()).await;
+        }
+        let bootstrap_peers = (0..9).map(get_moved_peer).collect();
+        let client = Client::new(ClientConfig { bootstrap_peers, ..get_client_config(cluster) });
+        let status = client.unwrap().fetch_network_status().await.unwrap();
+        assert!(status.validators.iter().all(Result::is_ok), "{:?}", status.validators);
+    });
+}
+
+#[test]
+fn one_shot_calls_wait_for_a_slow_name_server() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let key = GuaranteeKey::Package(certify_small(cluster, 0).await.signed.hash());
+        let guarantee = cluster.create_client().find_guarantee(key).await.unwrap();
+        // The validators look nothing up, because host 0 dials them.
+        move_host(cluster, 0, "localhost:9000".into()).await;
+        sleep(Duration::from_secs(30)).await;
+        // The quorum now needs host 0.
+        cluster.kill([1]);
+        let create_client = || {
+            let resolver = Arc::new(|_| {
+                sleep(Duration::from_secs(10)).map(|()| Ok(vec![get_address(NEW_HOST)])).boxed()
+            });
+            Client::new(ClientConfig { resolver, ..get_client_config(cluster) }).unwrap()
+        };
+        let status = create_client().fetch_network_status().await.unwrap();
+        assert!(status.validators[0].is_ok(), "{:?}", status.validators[0]);
+        create_client().collect_receipt(&guarantee).await.unwrap();
+        assert_eq!(create_client().list_guarantees(0, 0..u32::MAX).await.unwrap().len(), 1);
     });
 }

@@ -521,3 +521,21 @@ fn silent_name_server_delays_no_record() {
         run_beside(&mut authority, &state_path, check_records).await;
     });
 }
+
+#[test]
+fn address_record_of_another_ip_version_moves_no_validator() {
+    run_with_operator(async |cluster, mut operator| {
+        let [ipv4, ipv6] = [get_address(5), "[2001:db8::5]:9000".parse().unwrap()];
+        operator.state.validators[5].address = ipv6.into();
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.wait_slots(cluster.parameters().epoch_slots).await;
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        write_dns_name(&state_path, ipv6);
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        authority.set_resolver(Arc::new(move |_| Box::pin(ready(Ok(vec![ipv4, ipv6])))));
+        authority.run_once(&state_path).await.unwrap();
+        let record = client.schedule().get_last_record();
+        assert_eq!((record.first_epoch, record.roster.validators[5].address), (3, ipv6.into()));
+    });
+}
