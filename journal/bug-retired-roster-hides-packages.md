@@ -1,13 +1,15 @@
-Status: open
+# Retired validators on empty disks denied certified data
 
-# Retired validators on empty disks deny certified data
+An independent tester of the known issues found it, with `known/retired_roster_hides_packages`. A new client that had only `network.json` got an empty listing and a 404.
 
-Found by an independent tester of the known issues, with `known/retired_roster_hides_packages`. A new client that has only `network.json` gets an empty listing and a 404.
+**Cause.** The unanimous word of the last known record's validators proves that the schedule has ended. Honest validators on empty disks gave that word, closed every slot among themselves, and called their empty history synced.
 
-**Cause.** The unanimous word of the last known record's validators proves that the schedule has ended.
+**Fix.** A validator that starts after its last known record, with no entry and no closed slot, knows no history (`Seals::knows_history`). It refuses clients' seals and calls no listing synced. It closes slots only together with a peer that has closed one. So empty disks still sync after a real end of the schedule, as long as one validator kept its disk. Both clients, the RPC and the gateway then fail without any change.
 
-**Attempt.** None was built. If all those keys lie, the client sees exactly what it sees after a real end of the schedule, so only a second source can separate the cases. Refusing every negative answer after the last record is safe, but ends complete listings after a real end, unless the user can state that end. Requiring that those validators hold some package would cover accidents only.
+Refusing every negative answer after the last record was rejected, because it ends complete listings after a real end.
 
-**Test.** The script still fails.
+**Tests.** `replaced_validators_on_empty_disks_deny_no_package` fails without the rule. `empty_disks_sync_after_the_schedule_has_ended_if_a_peer_kept_its_disk` checks its limit.
 
-**What remains.** After all original validators were replaced, clients need `--bootstrap-peer`.
+**Cost.** If all disks are lost after the schedule has ended, there is no final answer until the authority extends it.
+
+**What remains.** If every validator of that record lies, or is restored from a backup that predates the later records, a client sees exactly what it sees after a real end. Only a second source, `--bootstrap-peer`, separates the cases. docs/guarantees.md states that trust.

@@ -1,11 +1,11 @@
-Status: open
-
 # `replaced_may_stop` outlived the successor's disk
 
 An independent tester of the operator's procedures found it (`procedures/stale_may_stop`), after restoring a successor from a backup.
 
 **Cause:** if a pass took over a second, CE 236 answered with the previous one, however old.
 
-**Attempt:** that result counts only if no successor has restarted since its pass began. The script still failed in its one run with that change, for a reason that is not known.
+**Fix:** that result counts only if no successor has restarted since its pass began, and none counts a missing shard that the predecessor may have. The second condition covers damage that a running successor finds. An earlier run of the script with only the first condition had failed for a reason that was never found, and that did not recur.
 
-**Cost:** one more round trip for such an answer. After a successor's restart, the answer is "still needed" for one pass.
+**Test:** `earlier_pass_does_not_release_a_validator_whose_successor_has_lost_a_shard` fails without the conditions.
+
+**Cost:** two more requests for such an answer. After a successor's restart, the answer is "still needed" for one pass.

@@ -10,4 +10,10 @@ A review of custody found it in simulation seeds 500346 and 501047: an `Expired`
 
 **Cost:** at a takeover, old slots are refused for one second plus the comparison.
 
-**What remains:** a successor counts as a validator that has not caught up if its predecessor is silent, or if it learns of a report only after the takeover.
+**A report that arrives after the takeover.** The successor counted its own statement among the two thirds that have not excluded it. Unless its predecessor answers without an exclusion, two thirds of the *other* validators must now not exclude it (`Votes::decide_as_successor`). The test is `successor_assures_no_expired_report_that_it_learns_of_after_its_takeover`.
+
+**A silent predecessor.** The successor claims and assures nothing in that key's slots until a quorum's seals pass the same test for each report that it holds. A report that fails becomes unsure, and is [quarantined](bug-split-report-blocks-release.md) until a round decides. The test is `successor_of_a_silent_validator_assures_no_expired_report_that_it_already_holds`. The model has both rules for six and nine validators. It found one race: a client reads the predecessor's exclusion, and reads the others only after the successor's verification. As with a lost disk, the fault limit covers a client's whole reading.
+
+**Cost:** such a successor reads its history's seals once more, is incomplete meanwhile, and needs a quorum for that.
+
+**What remains:** the rules tolerate one silent predecessor besides a lying third. Each further one counts as a lost disk, and no rule can avoid that in general: if the V/3 + 1 honest excluders all disappear, nothing records the exclusion.

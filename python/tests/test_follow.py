@@ -4,14 +4,16 @@ import asyncio
 import json
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
+from unittest.mock import AsyncMock
 
 import pytest
 from harness import Deployment, assert_idle_until, run_cli, start_cli, start_devnet
 
 from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
-from coreguard.listing import Listing, _request_page
+from coreguard.listing import Listing, _request_held, _request_page
 from coreguard.order import sort_by_imports
 from coreguard.report import Position
 from coreguard.search import fetch_header
@@ -30,7 +32,28 @@ async def read_hashes(follower, count):
         return [(await anext(follower)).report.hash for _ in range(count)]
 
 
-async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_path):
+async def test_follower_returns_closed_history_with_a_third_down():
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
+        async with Client(devnet.network) as client:
+            receipt = await client.submit_package(devnet.build_package(0, b"history"))
+            async with asyncio.timeout(60):
+                while len(await list_confirmers(client, receipt.report.position)) < 6:
+                    await asyncio.sleep(0.5)
+            devnet.kill_validators([0, 1])
+            follower = client.follow_packages(Cursor.create(devnet.network, [0]))
+            assert await read_hashes(follower, 1) == [receipt.report.hash]
+            assert [each.is_certified for each in await client.list_packages(0)] == [True]
+
+
+async def list_confirmers(client, position):
+    peers, request = client._peers, partial(_request_held, [position], kind=243)
+    replies = peers.poll_pooled(await peers.fetch_current_validators(), request)
+    return [reply async for reply in replies if reply]
+
+
+async def test_follower_returns_each_package_once_across_kills_and_the_cli(tmp_path, monkeypatch):
+    # Validators' earlier counts would otherwise confirm packages as their slots happen to close.
+    monkeypatch.setattr("coreguard.listing._select_confirmed", AsyncMock(return_value=set()))
     with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
         network, cursor_path = devnet.network, tmp_path / "cursor"
         new_cursor = Cursor.create(network, [0, 1])

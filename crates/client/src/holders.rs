@@ -1,4 +1,4 @@
-//! Asks all validators which guarantees they hold their shards of (CE 232 and 251).
+//! Asks all validators which guarantees they hold their shards of (CE 232, 243 and 251).
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use coreguard_protocol::{
     ChainView, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
     messages::{HoldingsRequest, ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::methods::{CheckShards, ConfirmHoldings};
+use coreguard_request::methods::{CheckCertified, CheckShards, ConfirmHoldings};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -36,7 +36,8 @@ struct HolderCounts {
 impl Client {
     /// Returns whether each of `guarantees` is certified: `true` if a quorum of validators confirms,
     /// over authenticated connections, that it holds the shards, and `false` if two thirds deny it.
-    /// Otherwise it is `None`, since validators that are down or lost a disk may have assured it.
+    /// It is also `true` if more than a third have counted such a quorum earlier. Otherwise it is
+    /// `None`, since validators that are down or lost a disk may have assured it.
     pub async fn check_certified(
         &self,
         guarantees: &[VerifiedGuarantee],
@@ -57,7 +58,35 @@ impl Client {
             let hashes = page.iter().map(VerifiedGuarantee::report_hash);
             results.extend(hashes.zip(self.poll_holders(&epoch, page, mode).await));
         }
+        let settled_end = self.parameters().get_settled_anchor_end(self.get_current_slot());
+        let unknown = Vec::from_iter(sorted.iter().map(ListPosition::from).filter(|position| {
+            position.anchor_slot < settled_end && results[&position.report_hash].is_none()
+        }));
+        for page in unknown.chunks(MAX_REQUESTED_POSITIONS).filter(|_| mode == PollMode::Complete) {
+            let confirmed = Box::pin(self.select_confirmed(&epoch, page.to_vec())).await;
+            results.extend(confirmed.iter().map(|position| (position.report_hash, Some(true))));
+        }
         Ok(guarantees.iter().map(|guarantee| results[&guarantee.report_hash()]).collect())
+    }
+
+    /// Keeps the `positions` of which more than a third of the validators have counted a quorum of holders.
+    async fn select_confirmed(
+        &self,
+        epoch: &Epoch,
+        positions: Vec<ListPosition>,
+    ) -> Vec<ListPosition> {
+        let ask = async |_, peer| self.call::<CheckCertified>(peer, &positions).await.map_err(drop);
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let replies = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, &ask).await;
+        let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
+        let is_confirmed = |index: usize| {
+            let confirmations = replies.iter().filter(|reply| reply.get(index) == Some(&true));
+            confirmations.count() >= self.parameters().confirmation_threshold()
+        };
+        (0..positions.len())
+            .filter(|&index| is_confirmed(index))
+            .map(|index| positions[index])
+            .collect()
     }
 
     async fn poll_holders(

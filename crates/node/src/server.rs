@@ -197,6 +197,8 @@ impl Server {
             GetShard: Validators => reads.serve_shard,
             CopyShards: Validators => reads.serve_shard_copies,
             CheckShards: Anyone => reads.serve_shard_check,
+            CheckCertified: Anyone => reads.serve_certification_check,
+            ListMissingShards: Validators => synchronizer.serve_missing_shards,
             ConfirmHoldings: Anyone => reads.serve_holdings_check,
             ConfirmHandover: Anyone => reads.serve_handover_check,
             GetBundleShard: Anyone => reads.serve_bundle_shard,

@@ -65,7 +65,7 @@ impl Recovery {
         shard_index: u16,
         options: FetchOptions,
     ) -> Result<Shard, Error> {
-        self.check_shard(guarantee, shard_index)?;
+        self.check_shard_index(shard_index)?;
         let (parameters, fetch) = (self.parameters(), Fetch::start(options));
         let validator = parameters.get_shard_holder(guarantee.core(), shard_index);
         let mut holders = self.rank_assurers(self.get_guarantee_epoch(guarantee))?;
@@ -96,17 +96,17 @@ impl Recovery {
         shard_index: u16,
         options: FetchOptions,
     ) -> Result<Shard, Error> {
-        self.check_shard(guarantee, shard_index)?;
+        self.check_shard_index(shard_index)?;
         let encoded = self.rebuild_package(guarantee, Fetch::start(options)).await?.encoded;
         Ok(encoded.copy_shard(shard_index).expect("shard_index was checked"))
     }
 
-    fn check_shard(&self, guarantee: &VerifiedGuarantee, index: u16) -> Result<(), Error> {
+    fn check_shard_index(&self, index: u16) -> Result<(), Error> {
         let shard_count = self.parameters().validator_count;
         if index >= shard_count {
             return Err(Error::ShardIndexOutOfRange { index, shard_count });
         }
-        self.check_retention(guarantee)
+        Ok(())
     }
 
     /// Boxed, since its future takes tens of kilobytes of each caller's stack frame.

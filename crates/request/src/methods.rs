@@ -3,9 +3,11 @@
 //! The streams that carry a bundle or a pushed shard are not here: their recipient acts on each
 //! message, or reserves its memory, before the next arrives.
 
+use std::ops::Range;
+
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, CoreIndex, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
-    MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, SegmentTreeRoot, Signature,
+    MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, SegmentTreeRoot, Signature, Slot,
     WorkPackageHash, WorkReport, WorkReportHash, messages::*,
 };
 
@@ -74,6 +76,9 @@ define_methods! {
     /// It has one reply per position.
     CopyShards = COPY_SHARDS: Positions => Encoded<Option<ShardParts>, MAX_DATA_LEN>;
     CheckShards = CHECK_SHARDS: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
+    CheckCertified = CHECK_CERTIFIED: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
+    ListMissingShards = LIST_MISSING_SHARDS:
+        Small<Range<Slot>> => Encoded<Vec<ListPosition>, MAX_LIST_RESPONSE_LEN>;
     ConfirmHoldings = CONFIRM_HOLDINGS: Small<HoldingsRequest> => Small<bool>;
     GetBundleShard = GET_BUNDLE_SHARD: Small<ShardRequest> => (Data, Justification);
     GetSegmentShards = GET_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;

@@ -228,7 +228,7 @@ class Follower:
         }
         for position, count in counts.items():
             # Repair may certify the others at any time during retention.
-            if count.minimum < self._parameters.quorum:
+            if not count.decide_certified(parameters):
                 continue
             validators = await peers.fetch_current_validators()
             guarantee = await fetch_guarantee(peers, validators, position.report_hash)
@@ -252,7 +252,7 @@ class Follower:
             for position in positions:
                 if position not in counts:
                     self._cursor = self._cursor.mark_done(position)
-                elif counts[position].minimum >= self._parameters.quorum:
+                elif counts[position].decide_certified(self._parameters):
                     certified.append(guarantees[position])
                 elif slot < closed_end_slot:
                     self._cursor = self._cursor.mark_undecided(position)

@@ -1,6 +1,7 @@
-"""Lists the guarantees of cores (CE 208), and counts the validators that hold them (CE 232)."""
+"""Lists the guarantees of cores (CE 208), and counts validators that hold them (CE 232, 243)."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, IncompleteListingError, InvalidDataError, UnavailableError
 from .lookup import KeyKind, fetch_confirmed_validators, request_lookups
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
+from .outcome import get_settled_slot
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position
@@ -43,10 +45,12 @@ class HolderCount:
 
     minimum: int
     maximum: int
+    is_confirmed: bool = False
+    """Whether more than a third of them have counted a quorum of holders earlier."""
 
     def decide_certified(self, parameters: Parameters) -> bool | None:
         """Validators that are down or have lost a disk may have assured the report."""
-        if self.minimum >= parameters.quorum:
+        if self.is_confirmed or self.minimum >= parameters.quorum:
             return True
         return False if self.maximum <= parameters.max_faulty_count else None
 
@@ -170,20 +174,50 @@ async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Pos
                 if not any(c.minimum < parameters.quorum <= c.maximum for c in counts.values()):
                     # Further answers can only turn an unknown result into a denial.
                     timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_TIMEOUT_SECS)
+    unknown = [
+        position
+        for position, count in counts.items()
+        if count.decide_certified(parameters) is None
+        and get_settled_slot(parameters, position.anchor_slot) <= parameters.get_current_slot()
+    ]
+    for position in await _select_confirmed(peers, unknown):
+        counts[position].is_confirmed = True
     return counts
 
 
+async def _select_confirmed(peers: Peers, positions: Sequence[Position]) -> set[Position]:
+    """Returns those for which more than a third have counted a quorum of holders (CE 243)."""
+    if not positions:
+        return set()
+    parameters, counts = peers.network.parameters, Counter[Position]()
+    validators = await peers.fetch_current_validators()
+    request, answer_count = partial(_request_held, positions, kind=243), 0
+    with suppress(TimeoutError):
+        async with (
+            asyncio.timeout(None) as timeout,
+            aclosing(peers.poll_pooled(validators, request)) as replies,
+        ):
+            async for confirmed in replies:
+                counts.update(confirmed)
+                answer_count += 1
+                if all(counts[each] > parameters.max_faulty_count for each in positions):
+                    break
+                if answer_count >= parameters.validator_count - parameters.max_faulty_count:
+                    timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_TIMEOUT_SECS)
+    return {position for position, count in counts.items() if count > parameters.max_faulty_count}
+
+
 async def _request_held(
-    positions: Sequence[Position], connection: Connection, _: Validator
+    positions: Sequence[Position], connection: Connection, _: Validator, kind: int = 232
 ) -> set[Position]:
     held: set[Position] = set()
     for start in range(0, len(positions), _MAX_CHECK_LENGTH):
         batch = positions[start : start + _MAX_CHECK_LENGTH]
         request = b"".join(map(Position.encode, batch))
-        [reply] = await connection.send_request(232, [request], 1, 2 + len(batch))
+        [reply] = await connection.send_request(kind, [request], 1, 2 + len(batch))
         flags = decode_exact(reply, Reader.read_blob)
         if len(flags) != len(batch) or max(flags) > 1:
-            raise InvalidDataError(f"CE 232 reply is not {len(batch)} booleans")
+            raise InvalidDataError(f"CE {kind} reply is not {len(batch)} booleans")
         held.update(compress(batch, flags))
     return held
 

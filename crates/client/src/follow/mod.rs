@@ -43,7 +43,7 @@ const MAX_CORE_SLOTS_PER_POLL: Slot = 16_384;
 const MIN_SLOTS_PER_POLL: Slot = 256;
 /// A poll ends with the anchor slot in which it has found this many guarantees, of up to 50 KB each.
 const MAX_GUARANTEES_PER_POLL: usize = 2_048;
-/// While the end of the schedule is unconfirmed, the boundary stays, so each package enlarges the cursor.
+/// Without a quorum of current validators, the boundary stays, so each package enlarges the cursor.
 const MAX_UNCONFIRMED_FINISHED_COUNT: usize = 4_096;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 /// Guarantors get this fraction of the retention to return with the shards of an uncertified report.
@@ -169,7 +169,7 @@ impl Follower {
                     tracing::warn!("{error}; retrying");
                     self.max_scope_slots = (self.max_scope_slots / 2).max(MIN_SLOTS_PER_POLL);
                     // Its other errors add nothing to the one above.
-                    if matches!(error, Error::UnknownEpoch { .. })
+                    if matches!(error, Error::UnknownEpoch { .. } | Error::TooFewAnswers { .. })
                         && let Err(error @ Error::ExpiredCursor { .. }) =
                             self.run_unconfirmed_poll().boxed().await
                     {
@@ -210,8 +210,8 @@ impl Follower {
         }
     }
 
-    /// Finds the packages that a quorum of the last known validators holds. They may have been
-    /// replaced, so their listings move no boundary.
+    /// Finds the certified packages that two thirds of the last known validators list. They are too
+    /// few to exclude a report, or may have been replaced, so their listings move no boundary.
     async fn run_unconfirmed_poll(&mut self) -> Result<(), Error> {
         let (client, slot) = (self.client.clone(), self.client.get_current_slot());
         let mut proven_slot = slot;

@@ -289,6 +289,7 @@ impl Synchronizer {
             let positions = batch.iter().map(|&(position, _)| position).collect();
             let guarantees = self.copy_from_holders(tally, positions).await?;
             let guarantees = self.select_within_quota(guarantees, &mut counts).await?;
+            self.mark_unconfirmed(&Vec::from_iter(guarantees.iter().map(Into::into))).await?;
             let positions = self.store_guarantees(Origin::Admitted, guarantees).await?;
             self.update_quarantine(&[], &positions).await?;
             stored.extend(positions);
@@ -377,7 +378,7 @@ impl Synchronizer {
     }
 
     /// Unlike with a `Pacer`, a wait that is cancelled delays no later query.
-    async fn wait_for_query_turn(&self, limiter: &tokio::sync::Mutex<RateLimiter>) {
+    pub(super) async fn wait_for_query_turn(&self, limiter: &tokio::sync::Mutex<RateLimiter>) {
         let pair_count = u32::from(self.chain.parameters().validator_count).pow(2);
         let mut limiter = limiter.lock().await;
         self.load.pace_background(1).await;
@@ -394,6 +395,7 @@ impl Synchronizer {
         tally: &SealTally,
         positions: &[ListPosition],
     ) -> Result<Vec<ListPosition>, RequestError> {
+        self.mark_unconfirmed(positions).await?;
         let mut copies = Vec::new();
         for batch in positions.chunks(COPY_BATCH_SIZE) {
             copies.push(async move {

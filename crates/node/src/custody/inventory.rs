@@ -12,7 +12,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Slot, ValIndex,
+    Reason, Slot, ValIndex,
     messages::{CustodyStatus, ListPosition},
 };
 use coreguard_request::methods::GetCustodyStatus;
@@ -50,7 +50,7 @@ pub struct Inventory {
 /// The counting for one validator index.
 struct Scan {
     own_index: Option<ValIndex>,
-    /// Earlier anchor slots have expired by the local clock, and are not counted.
+    /// Earlier anchor slots are not repaired.
     first_anchor: Slot,
     stale_slots: BTreeSet<Slot>,
 }
@@ -98,17 +98,21 @@ impl State {
         removed
     }
 
-    fn summarize(&self, verdicts: &Verdicts) -> Summary {
-        let unrecoverable_count = verdicts.count_matching(0..Slot::MAX, Verdict::is_unrecoverable);
+    /// Covers the slots from `oldest_anchor` on. Peers may have deleted the earlier ones.
+    fn summarize(&self, verdicts: &Verdicts, oldest_anchor: Slot) -> Summary {
+        let unrecoverable_count =
+            verdicts.count_matching(oldest_anchor..Slot::MAX, Verdict::is_unrecoverable);
+        let expired_count: usize =
+            self.missing_counts.range(..oldest_anchor).map(|(_, count)| count).sum();
         let find_first_anchor = |is_ignored| {
-            (self.missing_counts.iter())
+            (self.missing_counts.range(oldest_anchor..))
                 .find(|&(&slot, &count)| {
                     count > verdicts.count_matching(slot..slot + 1, is_ignored)
                 })
                 .map_or(Slot::MAX, |(&slot, _)| slot)
         };
         Summary {
-            missing_count: self.total_count.saturating_sub(unrecoverable_count),
+            missing_count: self.total_count.saturating_sub(expired_count + unrecoverable_count),
             unrecoverable_count,
             first_missing_anchor: find_first_anchor(Verdict::is_proven_unrecoverable),
             first_handover_anchor: find_first_anchor(Verdict::rules_out_handover),
@@ -188,10 +192,10 @@ impl Synchronizer {
             Scan { own_index, first_anchor: Slot::MAX, stale_slots: BTreeSet::new() }
         });
         // The range is empty except in a new scan, and after the clock went back.
-        let (oldest, stored) = (self.get_oldest_anchor(), store.get_anchor_slots());
+        let (oldest, stored) = (self.get_first_repaired_anchor(), store.get_anchor_slots());
         stale_slots
             .extend(oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end));
-        let unsure_slots = self.custody.seals.list_incomplete_slots(oldest);
+        let unsure_slots = self.custody.seals.list_incomplete_slots(self.get_oldest_anchor());
         stale_slots.extend(store.take_changed_slots());
         stale_slots.extend(mem::take(&mut inventory.verdicts.lock().new_slots));
         *stale_slots = stale_slots.split_off(&oldest);
@@ -206,7 +210,7 @@ impl Synchronizer {
             stale_slots.split_off(&first);
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
-        state.summary = Some(state.summarize(&verdicts));
+        state.summary = Some(state.summarize(&verdicts, self.get_oldest_anchor()));
         state.unsure_slots = unsure_slots;
         if !state.queues[Queue::Repair as usize].is_empty() {
             inventory.slot_queued.notify_one();
@@ -227,7 +231,7 @@ impl Synchronizer {
             self.inventory.state.lock().queues[queue as usize].pop_last()
         });
         stream::iter(
-            slots.filter(move |slot| (self.get_oldest_anchor()..anchor_end).contains(slot)),
+            slots.filter(move |slot| (self.get_first_repaired_anchor()..anchor_end).contains(slot)),
         )
         // After an error, the next refill queues the slot again.
         .then(move |slot| self.list_missing(slot..slot + 1))
@@ -239,8 +243,32 @@ impl Synchronizer {
         self.chain.get_own_index().is_some() && !self.custody.catalog.get_stats().is_failing
     }
 
+    /// A jump of the network's time ends no custody, so repair continues until deletion.
+    fn get_first_repaired_anchor(&self) -> Slot {
+        self.get_oldest_anchor().min(self.chain.get_deletable_anchor_end())
+    }
+
     pub(super) fn get_oldest_anchor(&self) -> Slot {
         self.chain.parameters().get_oldest_retained_anchor(self.chain.get_current_slot())
+    }
+
+    /// As [`Self::list_missing`], for what was stored before the call. It scans only the slots in which
+    /// a shard is missing, and fails if some of `anchors` are not counted.
+    pub(super) async fn list_counted_missing(
+        &self,
+        anchors: Range<Slot>,
+    ) -> Result<Vec<ListPosition>, RequestError> {
+        self.refresh_inventory().await?;
+        if anchors.start < self.get_first_repaired_anchor() || self.chain.get_own_index().is_none()
+        {
+            return Err(Reason::NotSynced.into());
+        }
+        let has_missing =
+            |slot: &Slot| self.inventory.state.lock().missing_counts.contains_key(slot);
+        match anchors.clone().find(has_missing).zip(anchors.clone().rfind(has_missing)) {
+            Some((first, last)) => self.list_missing(first..last + 1).await,
+            None => Ok(Vec::new()),
+        }
     }
 
     /// Returns the reports in `anchors` without this validator's shard, newest first.

@@ -17,6 +17,7 @@ mod admission;
 mod adoption;
 mod cache;
 mod catalog;
+mod certification;
 mod checkpoint;
 mod digests;
 mod divergence;

@@ -26,6 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     Catalog,
+    certification::Certifications,
     digests::{CachedDigests, DigestCache},
     inheritance::{Inheritance, get_inherited_end},
     progress::load_state,
@@ -84,6 +85,7 @@ pub struct Seals {
     state: Mutex<State>,
     pub(super) inheritance: Mutex<Inheritance>,
     pub(super) quarantine: Quarantine,
+    pub(super) certifications: Certifications,
     start_slot: Slot,
 }
 
@@ -131,6 +133,7 @@ impl Seals {
         let inheritance = Inheritance::load(catalog.store.files(), &state.closure.withdrawn);
         Self {
             quarantine: Quarantine::load(catalog.store.files()),
+            certifications: Certifications::load(catalog.store.files().clone(), &state.closure),
             start_slot: chain.get_current_slot(),
             chain,
             catalog,
@@ -163,6 +166,27 @@ impl Seals {
         Ok(claims.collect())
     }
 
+    /// Returns whether this validator has counted a quorum of holders of each of `positions`. It
+    /// blocks on the disk.
+    pub fn check_certified(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
+        // A report is marked as unconfirmed before it becomes held, so that mark is read last.
+        let summaries = self.catalog.summarize_all(positions)?;
+        let (closure, quarantined) = (self.get_closure(), self.quarantine.get_positions());
+        let oldest_anchor = self
+            .chain
+            .parameters()
+            .get_oldest_retained_anchor(self.chain.get_current_slot())
+            .max(self.chain.get_expired_anchor_end());
+        let results = positions.iter().zip(summaries).map(|(position, summary)| {
+            summary.is_some()
+                && position.anchor_slot >= oldest_anchor
+                && !closure.withdrawn.contains(position)
+                && !quarantined.contains(position)
+                && self.certifications.is_confirmed(*position)
+        });
+        Ok(results.collect())
+    }
+
     /// Returns whether no earlier key of this index can have excluded the report at `position`.
     pub fn may_assure(&self, position: ListPosition) -> bool {
         !self.get_unverified_slots().contains(&position.anchor_slot) && !self.is_unclaimed(position)
@@ -189,7 +213,7 @@ impl Seals {
     }
 
     /// Returns the anchor slots in which a held report may be one that a predecessor has excluded.
-    fn get_unverified_slots(&self) -> Range<Slot> {
+    pub(super) fn get_unverified_slots(&self) -> Range<Slot> {
         match self.get_uninherited_end() {
             0 => self.inheritance.lock().unverified_slots.clone(),
             uninherited_end => 0..uninherited_end,
@@ -379,6 +403,7 @@ impl Seals {
 
     /// Continues like an empty disk, which has sealed and closed nothing. It blocks on the disk.
     pub(super) fn reopen(&self) -> Result<(), RequestError> {
+        self.certifications.rewind(0)?;
         let withdrawn = self.get_closure().withdrawn.clone();
         self.publish(Closure { withdrawn, ..Closure::default() })?;
         self.sealed_end.store(0, Ordering::SeqCst);

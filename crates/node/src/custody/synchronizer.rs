@@ -10,6 +10,7 @@
 //! | `inheritance` | Takes over the exclusions of the index's previous holder |
 //! | `quarantine` | Stores that holder's undecided reports, without a statement about them |
 //! | `divergence` | Announces held reports to the validators that have excluded them |
+//! | `certification` | Records which reports had a quorum of holders |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Copies those shards in bulk from the index's earlier holders |
@@ -52,6 +53,7 @@ impl Synchronizer {
         supervisor.spawn_service("quarantine", this.clone().copy_undecided_reports());
         supervisor.spawn_service("divergences", this.clone().announce_divergences());
         supervisor.spawn_service("announced slots", this.clone().revisit_announced_slots());
+        supervisor.spawn_service("certification", this.clone().count_certified());
         supervisor.spawn_service("repair", this.clone().repair_shards());
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());

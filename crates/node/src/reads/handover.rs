@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{HandoverReply, ListPosition, ShardParts},
 };
-use coreguard_request::methods::{CheckShards, ConfirmHandover, CopyShards};
+use coreguard_request::methods::{CheckCertified, CheckShards, ConfirmHandover, CopyShards};
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
@@ -46,6 +46,17 @@ impl Reads {
         let seals = self.custody.seals.clone();
         let is_held = read.run_job(move |_| seals.check_shards(&positions)).await?;
         read.reply(&is_held).await
+    }
+
+    /// Serves CE 243, from the index alone.
+    pub async fn serve_certification_check(
+        &self,
+        mut call: Call<'_, CheckCertified>,
+    ) -> Result<(), RequestError> {
+        let positions = call.receive().await?;
+        let (read, seals) = (self.start_read(call), self.custody.seals.clone());
+        let is_certified = read.run_job(move |_| seals.check_certified(&positions)).await?;
+        read.reply(&is_certified).await
     }
 
     /// Serves CE 235, from the index alone.

@@ -111,6 +111,10 @@ pub const CHECK_MAY_STOP: u8 = 236;
 pub const FINISH_HANDOVER: u8 = 237;
 /// `-> FIN`, `<- FormerHolders`.
 pub const GET_FORMER_HOLDERS: u8 = 238;
+/// `-> Slot ++ Slot`, `<- len++[ListPosition]`: the stored reports of that range that lack their shard.
+pub const LIST_MISSING_SHARDS: u8 = 239;
+/// `-> [ListPosition]`, `<- len++[Bool]`: whether the acceptor has counted a quorum of holders.
+pub const CHECK_CERTIFIED: u8 = 243;
 
 /// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;

@@ -5,6 +5,8 @@
 //! validators that have not recovered are at most a third at a time, but their total has no limit.
 //! A successor that ran before its term is no fault, and may hold a shard that its index has
 //! excluded. A disk that has lost only this report reopens its slot, like an empty one.
+//! If its predecessor is silent, it verifies the report against the other seals. That is checked for
+//! one such successor besides a fixed set of liars.
 //! A revision is two steps, its reading and its commit, and a client reads one validator per step.
 //! The fault limit covers the whole of a revision or of a client's reading.
 
@@ -29,6 +31,8 @@ struct Validator {
     is_counted: bool,
     /// Whether it stores a shard that it neither claims nor assures, because of an inherited exclusion.
     has_unclaimed_shard: bool,
+    /// Whether its predecessor is silent, and no reading has shown that no quorum excluded the report.
+    is_unverified: bool,
 }
 
 const NEW_VALIDATOR: Validator = Validator {
@@ -38,6 +42,7 @@ const NEW_VALIDATOR: Validator = Validator {
     is_revising: false,
     is_counted: false,
     has_unclaimed_shard: false,
+    is_unverified: false,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +59,7 @@ struct State {
     is_certified: bool,
     /// Whether a client has been told that it never gets a certificate.
     is_expired: bool,
+    has_silent_predecessor: bool,
 }
 
 impl State {
@@ -93,6 +99,10 @@ struct Model {
     /// The stored shards that reverse a withdrawal, whatever the seals say.
     get_restoring_shard_count: fn(&Parameters) -> usize,
     inherits_exclusions: bool,
+    /// How a successor whose predecessor is silent decides. With this rule, no disk is lost and no
+    /// liar recovers.
+    decide_as_successor: Option<fn(&Votes, &Parameters, bool) -> Decision>,
+    is_verified: fn(&Votes, &Parameters) -> bool,
     /// What a holder states while it cannot read the report. By default it is silent.
     unreadable_statement: Option<Statement>,
 }
@@ -108,6 +118,8 @@ const MODEL: Model = Model {
     is_silent_in_revision: true,
     get_restoring_shard_count: Parameters::quorum,
     inherits_exclusions: true,
+    decide_as_successor: None,
+    is_verified: Votes::is_unexcluded_by_others,
     unreadable_statement: None,
 };
 
@@ -160,13 +172,15 @@ impl Model {
         let empty_disk = Validator { statement, is_recovering: true, ..NEW_VALIDATOR };
         let fault_count = self.count_liars(state) + state.count_honest(|other| other.is_recovering);
         let mut successors = Vec::new();
-        if self.count_liars(state) > 0 {
+        let can_recover = self.decide_as_successor.is_none();
+        if self.count_liars(state) > 0 && can_recover {
             let validators = [state.validators.as_slice(), &[empty_disk]].concat();
             successors.push(State { validators, ..state.clone() });
         }
         for (index, validator) in state.validators.iter().enumerate() {
             if validator.is_recovering || fault_count < usize::from(self.validator_count / 3) {
-                successors.push(state.replace_validator(index, Some(empty_disk)));
+                successors
+                    .extend(can_recover.then(|| state.replace_validator(index, Some(empty_disk))));
                 successors.extend(self.has_liars.then(|| state.replace_validator(index, None)));
             }
         }
@@ -192,6 +206,20 @@ impl Model {
                 Open | Absent => None,
             };
             successors.extend(next.map(|next| state.replace_validator(index, Some(next))));
+            if self.decide_as_successor.is_some()
+                && !state.has_silent_predecessor
+                && state.is_witnessed
+                && (validator.statement, validator.is_revising) == (Excluded, false)
+            {
+                // The successor either holds the report already, or learns of it later.
+                for statement in [Held, Absent] {
+                    let next = Validator { statement, is_unverified: true, ..validator };
+                    let mut next = state.replace_validator(index, Some(next));
+                    // As after any other fault, a client starts its reading again.
+                    next.validators.iter_mut().for_each(|validator| validator.is_counted = false);
+                    successors.push(State { has_silent_predecessor: true, ..next });
+                }
+            }
         }
         successors
     }
@@ -226,6 +254,19 @@ impl Model {
             has_unclaimed_shard: validator.has_unclaimed_shard && statement != Held,
             ..validator
         };
+        if let Some(decide) = self.decide_as_successor.filter(|_| validator.is_unverified) {
+            let verify = |statement| Validator { is_unverified: false, ..change(statement) };
+            let steps = tallies.iter().filter_map(|votes| match decide(votes, parameters, false) {
+                _ if statement == Held && (self.is_verified)(votes, parameters) => {
+                    Some(verify(Held))
+                }
+                _ if statement == Held => Some(Validator { statement: Absent, ..validator }),
+                Decision::Admit | Decision::AdmitWithinQuota => Some(verify(Held)),
+                Decision::Exclude => Some(verify(Excluded)),
+                Decision::Restore | Decision::Undecided => None,
+            });
+            return Vec::from_iter(BTreeSet::from_iter(steps));
+        }
         if validator.is_revising {
             return vec![
                 change(if statement == Held { Excluded } else { Held }),
@@ -241,7 +282,10 @@ impl Model {
             || !is_unrecoverable
             || state.count_honest(|other| other.statement == Open) > 0;
         let claim_count = state.count_honest(|other| {
-            other.statement == Held && other.has_shard && self.is_answering(other)
+            other.statement == Held
+                && other.has_shard
+                && !other.is_unverified
+                && self.is_answering(other)
         });
         let can_restore =
             !self.restores_by_shards || claim_count + liar_count >= parameters.two_thirds();
@@ -501,4 +545,61 @@ fn model_detects_a_successor_that_inherits_no_exclusions() {
 fn model_detects_an_unreadable_report_that_is_stated_as_unsure() {
     let model = Model { unreadable_statement: Some(Absent), ..MODEL };
     assert_violation(model, Violation::CertifiedReportExcluded);
+}
+
+const SILENT_PREDECESSOR_MODEL: Model =
+    Model { decide_as_successor: Some(Votes::decide_as_successor), ..MODEL };
+
+#[test]
+fn successor_of_a_silent_validator_violates_no_final_answer() {
+    for validator_count in [6, 9] {
+        assert_no_violation(Model { validator_count, ..SILENT_PREDECESSOR_MODEL });
+    }
+}
+
+#[test]
+fn model_detects_a_successor_that_counts_its_own_statement() {
+    let model = Model { decide_as_successor: Some(Votes::decide), ..MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_a_successor_that_does_not_verify_a_held_report() {
+    let model = Model { is_verified: |_, _| true, ..SILENT_PREDECESSOR_MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+/// Three holders and three excluders of six stay undecided, even if all of them answer.
+#[test]
+fn model_detects_either_decision_of_an_even_split() {
+    let should_withdraw = |votes: &Votes, parameters: &Parameters| {
+        votes.count_all() == 6 && votes.get_count(Excluded) == 3
+            || votes.is_excluded_by_two_thirds(parameters)
+    };
+    assert_violation(Model { should_withdraw, ..MODEL }, Violation::ExpiredReportCertified);
+    let decide = |votes: &Votes, parameters: &Parameters, has_excluded| {
+        if votes.count_all() == 6 && votes.get_count(Held) == 3 {
+            return Decision::Admit;
+        }
+        votes.decide(parameters, has_excluded)
+    };
+    assert_violation(Model { decide, ..MODEL }, Violation::ExpiredReportCertified);
+}
+
+/// Two holders, three validators without the report and a silent one stay undecided.
+#[test]
+fn model_detects_either_decision_with_one_silent_validator() {
+    fn is_tied(votes: &Votes) -> bool {
+        [Held, Open, Absent, Excluded].map(|statement| votes.get_count(statement)) == [2, 0, 3, 0]
+    }
+    let decide = |votes: &Votes, parameters: &Parameters, has_excluded| match is_tied(votes) {
+        true => Decision::Exclude,
+        false => votes.decide(parameters, has_excluded),
+    };
+    assert_violation(Model { decide, ..MODEL }, Violation::CertifiedReportExcluded);
+    let decide = |votes: &Votes, parameters: &Parameters, has_excluded| match is_tied(votes) {
+        true => Decision::Admit,
+        false => votes.decide(parameters, has_excluded),
+    };
+    assert_violation(Model { decide, ..MODEL }, Violation::LateReportStored);
 }

@@ -79,7 +79,7 @@ impl Recovery {
         fetch: Fetch,
     ) -> Result<Segments, Error> {
         for SegmentSelection { guarantees, indices } in &missing.0 {
-            self.check_exporter(&guarantees[0], indices)?;
+            self.check_exporter(&guarantees[0], indices, fetch)?;
         }
         let required = self.parameters().recovery_threshold();
         let mut segments = Segments::new();

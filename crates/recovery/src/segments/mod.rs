@@ -16,6 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ProvenSegment, SEGMENT_LEN, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
     messages::MAX_REQUESTED_SEGMENTS,
@@ -87,7 +88,7 @@ impl Recovery {
         options: FetchOptions,
     ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
         let fetch = Fetch::start(options);
-        let mut missing = self.normalize_selections(selections)?;
+        let mut missing = self.normalize_selections(selections, fetch)?;
         let cached = self.find_cached_segments(&missing.0, fetch.source).into_iter();
         let mut segments: Segments = cached.map(|segment| (segment.id(), segment)).collect();
 
@@ -126,7 +127,8 @@ impl Recovery {
         options: FetchOptions,
         sink: &SegmentSink<'_>,
     ) -> Result<(), Error> {
-        let (fetch, missing) = (Fetch::start(options), self.normalize_selections(selections)?);
+        let fetch = Fetch::start(options);
+        let missing = self.normalize_selections(selections, fetch)?;
         if missing.0.is_empty() {
             return Ok(());
         }
@@ -147,7 +149,7 @@ impl Recovery {
             None => {
                 let (guarantees, indices) = (vec![guarantee.clone()], (0..export_count).collect());
                 let selections =
-                    self.normalize_selections(&[SegmentSelection { guarantees, indices }])?;
+                    self.normalize_selections(&[SegmentSelection { guarantees, indices }], fetch)?;
                 let segments = self.collect_segments(&selections, fetch).await?;
                 run_blocking(fetch.select_pool(Pool::Short), move || {
                     let parts: Vec<&[u8]> = segments.values().map(|s| &s.data()[..]).collect();
@@ -219,18 +221,29 @@ impl Recovery {
     }
 
     /// Checks that `guarantee` may be read and has the exports at `indices`.
-    fn check_exporter(&self, guarantee: &VerifiedGuarantee, indices: &[u16]) -> Result<(), Error> {
+    fn check_exporter(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        indices: &[u16],
+        fetch: Fetch,
+    ) -> Result<(), Error> {
         let export_count = guarantee.export_count();
         match indices.iter().max() {
             Some(&index) if index >= export_count => {
                 Err(Error::SegmentIndexOutOfRange { index, export_count })
             }
+            // Repair continues until deletion, which can be long after the slot of expiry.
+            _ if fetch.class == TrafficClass::Background => Ok(()),
             _ => self.check_readable(guarantee),
         }
     }
 
     /// Checks `selections`, and merges those with the same root.
-    fn normalize_selections(&self, selections: &[SegmentSelection]) -> Result<Selections, Error> {
+    fn normalize_selections(
+        &self,
+        selections: &[SegmentSelection],
+        fetch: Fetch,
+    ) -> Result<Selections, Error> {
         let mut by_root = BTreeMap::<_, (Vec<VerifiedGuarantee>, BTreeSet<u16>)>::new();
         for selection in selections.iter().filter(|selection| !selection.indices.is_empty()) {
             let root = selection.guarantees.first().ok_or(Error::NoGuarantee)?.segments_root();
@@ -243,9 +256,10 @@ impl Recovery {
             let indices = Vec::from_iter(indices);
             guarantees.sort_by_key(|g| (Reverse(g.anchor_slot()), g.report_hash()));
             guarantees.dedup_by_key(|guarantee| guarantee.report_hash());
-            guarantees.sort_by_key(|guarantee| self.check_exporter(guarantee, &indices).is_err());
+            guarantees
+                .sort_by_key(|guarantee| self.check_exporter(guarantee, &indices, fetch).is_err());
             if let [only] = &guarantees[..] {
-                self.check_exporter(only, &indices)?;
+                self.check_exporter(only, &indices, fetch)?;
             }
             Ok(SegmentSelection { guarantees, indices })
         };

@@ -135,6 +135,18 @@ impl<'a> SealReader<'a> {
         self.update(|state| state.tally.add_index(seal));
     }
 
+    /// Asks `peer` alone for its index, then awaits `follow_up`, and counts the seal only if that has a
+    /// result.
+    pub async fn query_key_if<T>(
+        &self,
+        peer: PeerDetails,
+        follow_up: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
+        let (current, result) = (self.query_key(peer).await?, follow_up.await?);
+        self.update(|state| state.tally.add_index(IndexSeal { current, predecessors: Vec::new() }));
+        Some(result)
+    }
+
     async fn are_predecessors_lost(&self, peer: &PeerDetails) -> bool {
         if peer.id == self.endpoint.local_id() {
             return self.has_lost_predecessors;

@@ -126,17 +126,35 @@ fn guarantee_without_shards_is_listed_as_uncertified_and_not_followed() {
     });
 }
 
+/// Makes `host` deny its shard of one package, both to clients and to validators that count holders.
+fn deny_shards(cluster: &Cluster, host: u16) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+        Some(match context.kind {
+            _ if context.is_initiator => message,
+            kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => codec::encode(&vec![false]),
+            kind::LIST_MISSING_SHARDS => codec::encode(&u8::MAX),
+            _ => message,
+        })
+    }));
+}
+
+#[test]
+fn follower_returns_closed_history_with_a_third_down() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(36).await;
+        cluster.kill(0..3);
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+    });
+}
+
 #[test]
 fn settled_package_is_returned_once_a_quorum_confirms_it_again() {
     run(async |cluster| {
         let package = certify_small(cluster, 0).await;
+        (0..3).for_each(|host| deny_shards(cluster, host));
         cluster.wait_slots(20).await;
-        for host in 0..3 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                let is_check = context.kind == kind::CHECK_SHARDS;
-                Some(if is_check { codec::encode(&vec![false]) } else { message })
-            }));
-        }
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
         cluster.get_host(0).behavior.lock().rewrite = None;
@@ -248,13 +266,8 @@ fn package_that_expires_unconfirmed_is_an_error() {
     config.parameters.retention_slots = 60;
     run_with(config, async |cluster| {
         certify_small(cluster, 0).await;
+        (0..2).for_each(|host| deny_shards(cluster, host));
         cluster.wait_slots(30).await;
-        for host in 0..2 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                let is_check = context.kind == kind::CHECK_SHARDS && !context.is_initiator;
-                Some(if is_check { codec::encode(&vec![false]) } else { message })
-            }));
-        }
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         let deadline = Instant::now() + cluster.parameters().slot_duration() * 45;
         let error = timeout_at(deadline, follower.next_package()).await.unwrap().unwrap_err();

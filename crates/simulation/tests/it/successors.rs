@@ -8,10 +8,10 @@ use coreguard_client::{SubmitError, SubmitOptions};
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Slot, codec,
-    messages::{GuaranteeKey, MAX_REQUESTED_POSITIONS, kind},
+    messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS, kind},
 };
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Route, TestPackage,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
 };
 
 use crate::support::*;
@@ -260,19 +260,19 @@ fn uncertified_guarantee_leaves_no_successor_incomplete_after_a_release() {
 }
 
 #[test]
-fn slots_close_after_the_loss_of_half_the_keys_only_once_operators_declare_it() {
-    run_with(create_config(24), async |cluster| {
+fn slots_close_after_the_loss_of_most_keys_only_once_operators_declare_it() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 9) }, async |cluster| {
         let package = certify_small(cluster, 0).await;
         cluster.wait_slots(2).await;
-        let successors = Vec::from_iter((0..3).map(|index| cluster.replace_validator(index, 1)));
+        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
         cluster.append_record(100, |_| {});
         cluster.publish_schedule().await;
-        cluster.kill(0..3);
+        cluster.kill(0..5);
         cluster.restart(successors.clone()).await;
         cluster.wait_for_slot(100).await;
         let unsent_package = prepare_small(cluster, 0);
         cluster.wait_slots(40).await;
-        assert!(!cluster.get_host(3).get_status().unwrap().custody.is_complete_before(100));
+        assert!(!cluster.get_host(5).get_status().unwrap().custody.is_complete_before(100));
 
         for &host in &successors {
             cluster.hosts[usize::from(host)].settings.is_predecessor_lost = true;
@@ -299,5 +299,81 @@ fn package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lo
         cluster.publish_schedule().await;
         cluster.wait_for_slot(60).await;
         expect_expiry(cluster, &package).await;
+    });
+}
+
+#[test]
+fn shard_that_a_shared_clock_jump_has_overtaken_is_repaired() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 200;
+    run_with(config, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        cluster.set_clocks_ahead(1_000);
+        cluster.wait_slots(10).await;
+        cluster.damage_shard(0, &package);
+        assert!(!is_assured_by(cluster, 0, &package).await);
+        assert!(!cluster.has_shards(0, from_ref(&package)));
+        wait_for_shards(cluster, 0, from_ref(&package), 20).await;
+    });
+}
+
+#[test]
+fn certified_package_is_confirmed_with_a_third_down_and_an_uncertified_one_is_not() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let certified = certify(cluster, &package).await.guarantee().clone();
+        // Four validators store the shards of a second report, which are not one encoding.
+        let (pair, others) = (cluster.get_pair(0), list_non_guarantors(cluster, 0));
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        for &host in others.iter().chain([&pair[1]]) {
+            peer.push_shard(host, &forgery).await.unwrap();
+        }
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+        cluster.wait_slots(40).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.restart(others.into_iter().chain([pair[1]])).await;
+        cluster.wait_slots(8).await;
+
+        let client = cluster.create_client();
+        let results = client.check_certified(&[certified, forgery.guarantee]).await;
+        assert_eq!(results.unwrap(), [Some(true), None]);
+    });
+}
+
+#[test]
+fn report_that_is_admitted_after_the_count_of_its_slot_is_not_confirmed() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let others = list_non_guarantors(cluster, 0);
+        cluster.kill(others.clone());
+        submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap_err();
+        cluster.kill([group[2]]);
+        cluster.wait_slots(30).await;
+        // With two holders, these three are unsure.
+        cluster.restart(others.clone()).await;
+        cluster.wait_slots(16).await;
+        // They admit the report once the third holder is back, but never get a shard.
+        for &host in &others {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (context.kind >= 200 || !context.is_initiator).then_some(message)
+            }));
+        }
+        cluster.restart([group[2]]).await;
+        cluster.wait_slots(16).await;
+        let client = cluster.create_client();
+        let position = ListPosition {
+            anchor_slot: package.signed.anchor_slot,
+            report_hash: package.report.hash(),
+        };
+        for host in others {
+            let request = codec::encode(&package.report.hash());
+            exchange(client.endpoint(), host, kind::GET_REPORT, &[&request]).await.unwrap();
+            let request = codec::encode(&position);
+            let reply = exchange(client.endpoint(), host, kind::CHECK_CERTIFIED, &[&request]).await;
+            assert_eq!(reply, Ok(vec![codec::encode(&vec![false])]));
+        }
     });
 }
