@@ -1,7 +1,7 @@
-"""After an outage, one of six honest validators runs for 7 s without its data volume.
+"""After an outage, two of six honest validators run for 7 s without their data volumes.
 
 Once all six are up with their disks, a resumed `submit` must end in a receipt or `Expired`.
-With --control, the outage is the same and the volume stays attached.
+With --control, the outage is the same and the volumes stay attached.
 """
 
 from harness import IS_CONTROL, create_split_report, run_script

@@ -98,6 +98,10 @@ impl Synchronizer {
         if closed_end > start {
             return Ok(closed_end >= end);
         }
+        let uncopied = start.max(copy_cursor.load(Ordering::Relaxed))..end;
+        if self.custody.seals.is_awaiting_quorum() && !uncopied.is_empty() {
+            copy_cursor.store(self.copy_history(uncopied).await?, Ordering::Relaxed);
+        }
         // The slot may be waiting for room among the unsure reports.
         self.revisit_unsure(unsure_cursor).await?;
         Err(Reason::NotSynced.into())

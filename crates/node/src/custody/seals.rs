@@ -317,6 +317,15 @@ impl Seals {
         end.max(self.sealed_end.fetch_max(end, Ordering::SeqCst))
     }
 
+    /// Returns whether this validator states no slot as sealed yet. An empty disk may stand in for one
+    /// that returns with a report, which would then stay undecided if the others had excluded it on
+    /// this one's word. No final answer is possible without a quorum anyway.
+    pub(super) fn is_awaiting_quorum(&self) -> bool {
+        self.get_closure().closed_end <= self.chain.get_expired_anchor_end()
+            && self.chain.agreement.get_first_signable_anchor().is_none()
+            && self.chain.get_epoch_at(self.chain.get_current_slot()).is_some()
+    }
+
     /// Precedes the reading of any list, which may only gain reports afterwards.
     fn take_snapshot(&self) -> (SealBounds, Arc<Closure>) {
         let sealed_end = match self.commit_lock.try_lock() {
@@ -324,6 +333,7 @@ impl Seals {
             None => self.sealed_end.load(Ordering::SeqCst),
         };
         let closure = self.get_closure();
+        let sealed_end = if self.is_awaiting_quorum() { closure.closed_end } else { sealed_end };
         let current_slot = self.chain.get_current_slot();
         (SealBounds { current_slot, sealed_end, closed_end: closure.closed_end }, closure)
     }

@@ -21,9 +21,9 @@ fn listing_with_an_unsure_report_is_not_synced() {
         cluster.kill([5]);
         let first_slot = certify_small(cluster, 0).await.signed.anchor_slot;
         cluster.wait_slots(30).await;
-        cluster.kill([2, 3]);
+        cluster.kill([3]);
         [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
-        cluster.restart([0, 1, 5]).await;
+        start_with_quorum(cluster, [0, 1, 5], 2).await;
         cluster.wait_slots(20).await;
         let client = cluster.create_client();
         for (first_slot, is_synced) in [(first_slot + 1, true), (first_slot, false)] {

@@ -317,9 +317,9 @@ fn unsure_validators_call_only_other_packages_unknown() {
         cluster.kill([0]);
         let (package, unsent) = (certify_small(cluster, 0).await, prepare_small(cluster, 1));
         cluster.wait_slots(30).await;
-        cluster.kill([4, 5]);
+        cluster.kill([5]);
         [1, 2].into_iter().for_each(|host| cluster.wipe_disk(host));
-        cluster.restart(0..3).await;
+        start_with_quorum(cluster, 0..3, 4).await;
         cluster.wait_slots(4).await;
         for host in 0..3 {
             let lookup = look_up(cluster, host, &encode_key(&package)).await;
@@ -329,6 +329,7 @@ fn unsure_validators_call_only_other_packages_unknown() {
                 GuaranteeLookup::Unknown
             );
         }
+        cluster.get_host(4).behavior.lock().rewrite = None;
         cluster.restart([4, 5]).await;
         wait_for_shards(cluster, 0, &[package], 12).await;
     });

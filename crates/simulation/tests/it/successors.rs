@@ -32,19 +32,24 @@ async fn expect_expiry(cluster: &mut Cluster, package: &TestPackage) {
     assert!(matches!(result, Err(SubmitError::Expired(_))), "{result:?}");
 }
 
-/// Leaves a package with three holders, which it returns, and three validators that have excluded it.
-async fn create_split_report(cluster: &mut Cluster) -> (Arc<TestPackage>, [HostIndex; 3]) {
+/// Leaves a package with three holders, which it returns. The three other validators first run
+/// with only `detached_count` holders, on empty disks. With two, they exclude the package.
+async fn create_split_report(
+    cluster: &mut Cluster,
+    detached_count: usize,
+) -> (Arc<TestPackage>, [HostIndex; 3]) {
     let (package, holders) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
     let others = list_non_guarantors(cluster, 0);
     cluster.kill(others.clone());
     submit_to(&cluster.create_client(), holders[0], &package.signed).await.unwrap_err();
     cluster.kill(holders);
     cluster.wait_slots(30).await;
-    let disk = cluster.get_host(holders[0]).disk.clone();
-    cluster.wipe_disk(holders[0]);
-    cluster.restart(others.into_iter().chain([holders[0]])).await;
+    let (detached, disks) =
+        (&holders[..detached_count], holders.map(|host| cluster.get_host(host).disk.clone()));
+    detached.iter().for_each(|&host| cluster.wipe_disk(host));
+    cluster.restart(others.iter().chain(detached).copied()).await;
     cluster.wait_slots(12).await;
-    cluster.replace_disk(holders[0], disk);
+    detached.iter().zip(disks).for_each(|(&host, disk)| cluster.replace_disk(host, disk));
     cluster.restart(holders).await;
     cluster.wait_slots(12).await;
     (package, holders)
@@ -60,7 +65,7 @@ fn validator_that_excluded_a_package_gets_its_shard_after_repair_has_certified_i
         assert!(cluster.wait_until_signing(100).await);
         cluster.wait_slots(20).await;
         cluster.wait_for_rotation().await;
-        let (package, holders) = create_split_report(cluster).await;
+        let (package, holders) = create_split_report(cluster, 2).await;
         let excluders = Vec::from_iter(cluster.list_hosts().filter(|host| !holders.contains(host)));
         for &host in &excluders[..2] {
             assert!(!cluster.has_shards(host, from_ref(&package)));
@@ -77,7 +82,7 @@ fn validator_that_excluded_a_package_gets_its_shard_after_repair_has_certified_i
 #[test]
 fn successor_takes_over_the_shard_of_an_undecided_report_and_does_not_assure_it() {
     run_with(create_config(120), async |cluster| {
-        let (package, holders) = create_split_report(cluster).await;
+        let (package, holders) = create_split_report(cluster, 2).await;
         let successor = cluster.replace_validator(holders[1], 100);
         cluster.publish_schedule().await;
         cluster.restart([successor]).await;
@@ -375,5 +380,13 @@ fn report_that_is_admitted_after_the_count_of_its_slot_is_not_confirmed() {
             let reply = exchange(client.endpoint(), host, kind::CHECK_CERTIFIED, &[&request]).await;
             assert_eq!(reply, Ok(vec![codec::encode(&vec![false])]));
         }
+    });
+}
+
+#[test]
+fn empty_disk_among_two_thirds_leaves_no_package_undecided() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, _) = create_split_report(cluster, 1).await;
+        certify(cluster, &package).await;
     });
 }
