@@ -11,3 +11,5 @@ An independent tester of the known issues found it, with `known/snapshot_rollbac
 A related lead, which was not reproduced: pauses with stopped clocks that add up to two thirds of the validators make the others give up their floors. That is a rollback of two thirds of the clocks. The signing logs survive it, so a second report also needs a lost disk.
 
 **Test.** The script.
+
+A second reading of this argument found no gap. The restored validators are deterministic functions of their disks, clocks and messages, and all three can equal those of the first history. A witness outside the rollback, such as the authority or a client, would have to be asked before the first signature after every start, and a snapshot of memory has no start.

@@ -29,10 +29,9 @@ from coreguard import (
     build_package,
 )
 from coreguard.journal import JournalEntry
-from coreguard.outcome import get_settled_slot
 from coreguard.peers import Peers
 from coreguard.report import Position
-from coreguard.seals import ClosedSlots, fetch_closed_slots
+from coreguard.seals import ClosedSlots, fetch_closed_slots, get_settled_slot
 
 CRASHING_BUILDER = """
 import asyncio, os, signal, sys

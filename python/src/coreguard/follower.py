@@ -16,12 +16,17 @@ from .errors import ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
 from .lookup import fetch_guarantee
 from .order import sort_by_imports
-from .outcome import get_settled_slot
 from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position, Report
-from .seals import ClosedSlots, fetch_closed_slots, get_max_scope_slots, skip_expiring_slots
+from .seals import (
+    ClosedSlots,
+    fetch_closed_slots,
+    get_max_scope_slots,
+    get_settled_slot,
+    skip_expiring_slots,
+)
 
 _logger = logging.getLogger(__name__)
 

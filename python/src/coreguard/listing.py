@@ -13,11 +13,10 @@ from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, IncompleteListingError, InvalidDataError, UnavailableError
 from .lookup import KeyKind, fetch_confirmed_validators, request_lookups
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
-from .outcome import get_settled_slot
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Position
-from .seals import fetch_closed_slots, get_max_scope_slots, skip_expiring_slots
+from .seals import fetch_closed_slots, get_max_scope_slots, get_settled_slot, skip_expiring_slots
 from .transport import Connection
 
 _PAGE_LENGTH = 4096

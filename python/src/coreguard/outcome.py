@@ -11,16 +11,14 @@ from .failover import Failover, GuaranteeCallback
 from .hedging import cancel_tasks
 from .imports import find_import_beyond_exports
 from .lookup import fetch_guarantee, request_guarantees
-from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
+from .network import Validator
 from .package import Package, PackageHeader, verify_package
 from .peers import Peers
 from .receipt import Guarantee, Receipt
-from .seals import fetch_closed_slots
+from .seals import fetch_closed_slots, get_settled_slot
 from .search import find_guarantee
 from .transport import Connection
 
-# How long after the signing window a validator may still accept a pushed shard.
-_DISTRIBUTION_SLOTS = 7
 # A watch usually ends sooner, and spares the other validators a lookup.
 _LOOKUP_DELAY_SECS = 0.5
 
@@ -69,12 +67,6 @@ async def wait_for_receipt(
     finally:
         await cancel_tasks(tasks)
     raise failover.build_unknown_error()
-
-
-def get_settled_slot(parameters: Parameters, anchor_slot: int) -> int:
-    """Returns the first slot in which validators refuse every push of `anchor_slot`."""
-    end_slot = parameters.get_signing_window(anchor_slot).stop + _DISTRIBUTION_SLOTS
-    return end_slot + 2 * MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1
 
 
 class _Resolver:

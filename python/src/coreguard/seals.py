@@ -13,7 +13,7 @@ from .codec import Reader, decode_exact, encode_int, encode_list
 from .crypto import compute_hash
 from .errors import InvalidDataError, UnavailableError
 from .lookup import fetch_confirmed_validators
-from .network import Parameters, Validator
+from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .peers import Peers
 from .report import Position
 from .transport import Connection
@@ -27,6 +27,8 @@ _MAX_LISTS_SIZE = 2 << 20
 _CORE_SLOTS_PER_REQUEST = 8192
 # Validators may drop the seal of a slot that expires this soon, before a quorum has been read.
 _EXPIRY_MARGIN_SLOTS = 8
+# How long after the signing window a validator may still accept a pushed shard.
+_DISTRIBUTION_SLOTS = 7
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,12 @@ def get_max_scope_slots(parameters: Parameters, cores: Collection[int]) -> int:
         _MAX_SELECTED_CORE_SLOTS // len(cores),
         _MAX_SCANNED_CORE_SLOTS // parameters.core_count,
     )
+
+
+def get_settled_slot(parameters: Parameters, anchor_slot: int) -> int:
+    """Returns the first slot in which validators refuse every push of `anchor_slot`."""
+    end_slot = parameters.get_signing_window(anchor_slot).stop + _DISTRIBUTION_SLOTS
+    return end_slot + 2 * MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1
 
 
 def skip_expiring_slots(parameters: Parameters, slots: range, current_slot: int) -> range:
