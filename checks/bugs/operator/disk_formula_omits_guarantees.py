@@ -13,8 +13,9 @@ from harness import IS_CONTROL, SetupError, log_message, run_scenario
 PACKAGE_COUNT, SEGMENT_BYTES = 20, 4104
 
 
-def estimate_bytes(bundle_bytes, export_count, recovery_threshold):
-    return (bundle_bytes + export_count * SEGMENT_BYTES) / recovery_threshold * 9 / 8
+def estimate_bytes(bundle_bytes, export_count, output_bytes, recovery_threshold):
+    shard_bytes = (bundle_bytes + export_count * SEGMENT_BYTES) / recovery_threshold
+    return (shard_bytes + output_bytes + 6_000) * 9 / 8
 
 
 def measure_ratio(cluster, description, byte_count, options):
@@ -41,6 +42,7 @@ def measure_ratio(cluster, description, byte_count, options):
     expected_bytes = estimate_bytes(
         (cluster.directory / "bundle").stat().st_size,
         result["export_count"],
+        byte_count if "--program" in options else 0,
         cluster.get_status()["recovery_threshold"],
     )
     actual_bytes = (get_store_bytes() - initial_bytes) / PACKAGE_COUNT

@@ -159,6 +159,7 @@ impl Server {
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         let Self {
+            chain,
             guarantor,
             floor_keeper,
             reads,
@@ -211,6 +212,7 @@ impl Server {
 
             GetNodeStatus: Anyone => self.serve_status,
             GetNetworkTime: Anyone => floor_keeper.serve_time,
+            GetRetentionTime: Validators => chain.serve_retention_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
             FinishHandover: Anyone => synchronizer.handle_handover_end,

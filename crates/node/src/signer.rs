@@ -9,7 +9,7 @@ use coreguard_protocol::{
     SigningKey, Slot, WorkReportHash, get_guarantee_message,
     messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_store::{SigningError, SigningLog};
 use coreguard_tickets::{Lottery, RingProver};
 use jam_std_common::bandersnatch::{Secret, vrf};
@@ -92,7 +92,7 @@ impl Signer {
             (self.log.clone(), package.hash(), package.anchor_slot());
         let record =
             move || log.record(package_hash.0, report_hash.0, anchor_slot, first_signable_anchor);
-        run_blocking(Pool::Short, record).await.map_err(|error| match error {
+        run_durable_write(record).await.map_err(|error| match error {
             SigningError::Conflict { .. } => {
                 tracing::error!(%error, "refused to sign a second report for one package");
                 Reason::ConflictingReport.into()

@@ -96,6 +96,7 @@ define_methods! {
 
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
     GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
+    GetRetentionTime = GET_RETENTION_TIME: () => Small<Option<u64>>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
     ConfirmHandover = CONFIRM_HANDOVER:
         Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<HandoverReply>;

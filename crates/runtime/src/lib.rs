@@ -20,5 +20,5 @@ pub use reading::{read_limited, read_limited_text};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,
     enable_inline_execution_with_latency, get_cpu_count, release_free_memory, run_blocking,
-    start_validator_pools,
+    run_durable_write, start_validator_pools,
 };

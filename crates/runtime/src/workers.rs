@@ -34,6 +34,8 @@ const SHORT_THREAD_COUNT: usize = 8;
 /// A validator refines and encodes on a [`PausablePool`]. It uses [`Pool::Long`] only to verify what
 /// its RPC server fetches.
 const VALIDATOR_LONG_THREAD_COUNT: usize = 1;
+/// Each file is written by one job at a time, and a validator often writes about this many files.
+const WRITE_THREAD_COUNT: usize = 4;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// It is added to that of a [`PausablePool`].
 const BACKGROUND_NICENESS: i32 = 10;
@@ -42,6 +44,8 @@ const BACKGROUND_NICENESS: i32 = 10;
 const SINGLE_CPU_NICENESS: i32 = 5;
 
 static POOLS: [OnceLock<ThreadPool>; 4] = [const { OnceLock::new() }; 4];
+static WRITE_POOL: LazyLock<ThreadPool> =
+    LazyLock::new(|| ThreadPool::new("write", WRITE_THREAD_COUNT, || ()));
 
 impl Pool {
     /// `long_thread_count` applies to [`Pool::Long`], unless that pool exists.
@@ -64,6 +68,7 @@ pub fn start_validator_pools() -> io::Result<()> {
         for pool in [Pool::Short, Pool::Long, Pool::Background, Pool::Idle] {
             pool.get_or_create(VALIDATOR_LONG_THREAD_COUNT).start_threads(usize::MAX)?;
         }
+        WRITE_POOL.start_threads(usize::MAX)?;
     }
     Ok(())
 }
@@ -93,6 +98,15 @@ pub async fn run_blocking<T: Send + 'static>(
     }
     let threads = pool.get_or_create(get_cpu_count());
     threads.run(matches!(pool, Pool::Short | Pool::Long), job).await
+}
+
+/// As [`run_blocking`] on [`Pool::Short`], for a job that waits for a sync. It has other threads, because
+/// a stalled disk blocks each such job, also a cancelled one, and reads must continue.
+pub async fn run_durable_write<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    match INLINE_LATENCY.get() {
+        Some(_) => run_blocking(Pool::Short, job).await,
+        None => WRITE_POOL.run(true, job).await,
+    }
 }
 
 /// Returns the C allocator's free pages to the kernel. Each thread's arena would otherwise stay at

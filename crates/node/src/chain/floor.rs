@@ -18,7 +18,7 @@ use coreguard_request::{
     Decision, Fanout,
     methods::{GetNetworkTime, GetNodeStatus},
 };
-use coreguard_runtime::{Clock, Pool, TokioClock, run_blocking};
+use coreguard_runtime::{Clock, TokioClock, run_durable_write};
 use coreguard_store::{SigningLog, StateFiles};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -162,6 +162,7 @@ impl FloorKeeper {
         let resume_floor = Mutex::new(saved.floor);
         let this = Arc::new(Self { chain, peers, files, proven_floor, resume_floor });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
+        supervisor.spawn_service("retention time", this.peers.clone().follow_retention_times());
         supervisor.spawn_service("time floor storage", this.clone().save_periodically());
         this
     }
@@ -377,7 +378,7 @@ impl FloorKeeper {
         let value = codec::encode(&[floor, self.chain.clock.get_offset()].map(to_milliseconds));
         let files = self.files.clone();
         // The store reports a failing disk, and peers supply the floor after a restart.
-        let _ = run_blocking(Pool::Short, move || files.append_state(FLOOR_STATE, &value)).await;
+        let _ = run_durable_write(move || files.append_state(FLOOR_STATE, &value)).await;
     }
 }
 

@@ -6,6 +6,7 @@
 //! | `clock` | Compares the clock with those of peers |
 //! | `floor` | Keeps the time from going back |
 //! | `retention` | Counts the running time, without which no data is deleted |
+//! | `retention_poll` | Takes missed running time from peers |
 //! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
 //! | `schedule_log` | Keeps the records on disk |
 //! | `peers` | Samples and queries connected validators |
@@ -15,6 +16,7 @@ mod clock;
 mod floor;
 mod peers;
 mod retention;
+mod retention_poll;
 mod schedule;
 mod schedule_log;
 

@@ -78,6 +78,13 @@ impl RetentionClock {
         Some(self.marks.first()?.extrapolate_time(self.running_time))
     }
 
+    /// Counts the time up to `time` as running time, because enough peers have run through it.
+    pub(super) fn advance_time(&mut self, time: Duration) {
+        for mark in &mut self.marks {
+            mark.confirmed_time += time.saturating_sub(mark.extrapolate_time(self.running_time));
+        }
+    }
+
     /// Counts one tick that took `elapsed` by the raw clock.
     fn add_tick(&mut self, parameters: &Parameters, elapsed: Duration) {
         let elapsed = elapsed.min(parameters.slot_duration() * MAX_TICK_SLOTS);

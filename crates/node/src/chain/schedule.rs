@@ -16,7 +16,7 @@ use coreguard_request::{
         GetNodeStatus, GetProposal, GetSchedule, GetScheduleRange, OfferProposal, OfferSchedule,
     },
 };
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
@@ -236,7 +236,7 @@ impl ScheduleFollower {
     /// Returns the epoch at which the durable records end.
     async fn save_schedule(&self) -> Result<EpochIndex, RequestError> {
         let log = self.log.clone();
-        Ok(run_blocking(Pool::Short, move || log.save()).await?)
+        Ok(run_durable_write(move || log.save()).await?)
     }
 
     async fn follow_epochs(self: Arc<Self>) {

@@ -223,6 +223,16 @@ impl Plan {
     }
 }
 
+/// Returns `expired_end`, but no later slot than has expired in `confirmed_slot`. This validator's
+/// confirmed time follows its monotonic clock, which a clocksource can move by months.
+fn limit_expired_end(
+    parameters: &Parameters,
+    expired_end: Slot,
+    confirmed_slot: Option<Slot>,
+) -> Slot {
+    confirmed_slot.map_or(0, |slot| expired_end.min(parameters.get_oldest_retained_anchor(slot)))
+}
+
 impl Synchronizer {
     /// Runs one round on the first slots of `anchors`, and closes them if the earlier ones are.
     /// Returns the end of the slots for which two thirds answered.
@@ -247,8 +257,9 @@ impl Synchronizer {
 
         let Plan { answered_end, needs_revision, .. } = plan;
         let (closure, untimely) = (Closure::clone(&seals.get_closure()), take(&mut plan.untimely));
-        let closure =
-            plan.apply(closure, tally.anchor_slots(), self.chain.get_expired_anchor_end());
+        let expired_end = self.chain.get_expired_anchor_end();
+        let oldest_anchor = limit_expired_end(parameters, expired_end, tally.get_confirmed_slot());
+        let closure = plan.apply(closure, tally.anchor_slots(), oldest_anchor);
         run_blocking(Pool::Short, move || seals.publish(closure)).await?;
         self.custody.seals.add_untimely(untimely);
         self.publish_progress().await;
@@ -484,5 +495,30 @@ impl Synchronizer {
             }
         }
         Ok(positions)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn slots_expire_from_the_closure_only_at_a_time_that_peers_confirm() {
+        let parameters = Parameters { retention_slots: 100, ..Parameters::new(6, Duration::ZERO) };
+        let position = ListPosition::from_slot(480);
+        let closure =
+            Closure { closed_end: 490, withdrawn: [position].into(), ..Closure::default() };
+        for (confirmed_slot, closed_end, is_kept) in
+            [(None, 490, true), (Some(510), 490, true), (Some(2_000), 1_000, false)]
+        {
+            let oldest_anchor = limit_expired_end(&parameters, 1_000, confirmed_slot);
+            let closure = Plan::default().apply(closure.clone(), 1_000..1_010, oldest_anchor);
+            assert_eq!(
+                (closure.closed_end, closure.withdrawn.contains(&position)),
+                (closed_end, is_kept)
+            );
+        }
     }
 }

@@ -70,6 +70,7 @@ impl Closure {
         let fields = (self.closed_end, &self.unsure, &self.withdrawn);
         let checkpoint = (fields, self.unswept_start, Bytes::from(store.encode_checkpoint()?));
         store.files().write_state(CHECKPOINT_STATE, &codec::encode(&checkpoint))?;
+        store.confirm_checkpoint(&checkpoint.2);
         store.files().write_state(CLOSURE_STATE, &codec::encode(&fields))
     }
 
@@ -91,6 +92,10 @@ impl Synchronizer {
             && Instant::now() < deadline
         {
             let anchors = self.get_sweep_step(start);
+            // Only a round can confirm that all closed slots have expired.
+            if anchors.start > self.custody.seals.get_closure().closed_end {
+                break;
+            }
             let end = self.check_slots(anchors.clone()).await?;
             let (seals, _round) =
                 (self.custody.seals.clone(), self.transfers.round_lock.lock().await);

@@ -55,6 +55,7 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
             .remove_before(chain.parameters().get_oldest_retained_anchor(expired_anchor_end)),
         chain.save_running_time(store.files()),
         store.maintain(),
+        store.relocate_records(expired_anchor_end),
         store.scrub(scrub_bytes as usize).map(drop),
     ];
     let damaged_count = store.take_damaged().len();

@@ -12,7 +12,7 @@ use coreguard_protocol::{
     Reason, Signature, ValIndex,
     messages::{TicketEnvelope, TicketId},
 };
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::run_durable_write;
 use coreguard_tickets::{Entry, VerifiedTicket};
 use parking_lot::Mutex;
 use tokio::{
@@ -203,7 +203,7 @@ impl Session {
             }
             Ok(())
         };
-        run_blocking(Pool::Short, commit).await
+        run_durable_write(commit).await
     }
 }
 

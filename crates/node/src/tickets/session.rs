@@ -8,7 +8,7 @@ use coreguard_protocol::{
     messages::{LotteryStatus, OwnTicket, TicketEnvelope, TicketId},
 };
 use coreguard_request::{Method, ReplyOf, RequestOf, start_call};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_tickets::{Entry, Lottery, Penalties, RingVerifier, TicketPool, VerifiedTicket};
 use parking_lot::Mutex;
 use tokio::{
@@ -226,7 +226,7 @@ impl Session {
     /// Makes `entry` durable now.
     pub async fn store(&self, entry: Entry) -> Result<(), RequestError> {
         let pool = self.pool.clone();
-        run_blocking(Pool::Short, move || pool.commit(vec![entry])).await?;
+        run_durable_write(move || pool.commit(vec![entry])).await?;
         Ok(())
     }
 

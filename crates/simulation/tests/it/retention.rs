@@ -90,6 +90,22 @@ fn shared_clock_jump_neither_shortens_retention_nor_prevents_expiry() {
 }
 
 #[test]
+fn old_backup_deletes_what_two_thirds_of_its_peers_have_outlasted() {
+    run_with(build_config(), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(2).await;
+        let backup = cluster.get_host(0).disk.snapshot();
+        cluster.wait_slots(2 * RETENTION_SLOTS).await;
+        let later = [certify_small(cluster, 0).await];
+        cluster.replace_disk(0, backup);
+        assert!(cluster.has_shards(0, &packages));
+        cluster.restart([0]).await;
+        cluster.wait_slots(RETENTION_SLOTS * 3 / 4).await;
+        assert!(!cluster.has_shards(0, &packages) && cluster.has_shards(0, &later));
+    });
+}
+
+#[test]
 fn read_by_root_prefers_a_package_that_outlasts_it() {
     run_with(build_config(), async |cluster| {
         let (work, client) = (build_work(cluster, 100), cluster.create_client());

@@ -52,6 +52,7 @@ struct Disk {
     locks: BTreeMap<PathBuf, Weak<()>>,
     fault: Option<Fault>,
     removal_hook: fn(),
+    sync_hook: Arc<dyn Fn() + Send + Sync>,
     operation_count: u64,
     /// Handles that were opened before the latest crash fail.
     crash_count: u64,
@@ -85,6 +86,7 @@ impl MemoryFileSystem {
             locks: BTreeMap::new(),
             fault: None,
             removal_hook: || (),
+            sync_hook: Arc::new(|| ()),
             operation_count: 0,
             crash_count: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -149,6 +151,11 @@ impl MemoryFileSystem {
     /// Calls `hook` in each removal of a file, so that a simulation can give removals a duration.
     pub fn set_removal_hook(&self, hook: fn()) {
         self.0.lock().removal_hook = hook;
+    }
+
+    /// Calls `hook` before each sync of a file. It may block without delaying other operations.
+    pub fn set_sync_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
+        self.0.lock().sync_hook = Arc::new(hook);
     }
 
     /// Returns an independent disk that durably holds the current content of this one.
@@ -394,6 +401,8 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let hook = self.disk.lock().sync_hook.clone();
+        hook();
         self.access(|disk, inode| {
             let result = disk.begin_operation(FaultKind::SyncError);
             match result.as_ref().map_err(io::Error::kind) {

@@ -57,12 +57,17 @@ impl ExpiredRoots {
         expiring.retain(|_, totals| totals.max_anchor_slot < anchor_slot_end);
         for (section, totals) in expiring {
             if saved_counts.get(&section).unwrap_or(&0) != &totals.record_count {
-                let name = format!("{NAME_PREFIX}{:08x}-{section:08x}", totals.max_anchor_slot);
-                self.save_section(section, &name)?;
+                self.save_section(section, totals.max_anchor_slot)?;
                 saved_counts.insert(section, totals.record_count);
             }
         }
         Ok(())
+    }
+
+    /// Saves the roots of a relocated `section`, whose records before `anchor_slot_end` have no copy.
+    pub(crate) fn save_relocated(&self, section: u32, anchor_slot_end: u32) -> Result<(), Error> {
+        let _writing = self.saved_counts.lock();
+        self.save_section(section, anchor_slot_end.saturating_sub(1))
     }
 
     /// Removes the files whose anchors are all before `anchor_slot_end`, and opens any other that
@@ -92,9 +97,10 @@ impl ExpiredRoots {
         keys.iter().map(find_key).collect()
     }
 
-    /// Writes the rows of `section` as `name`, together with those of the preceding files that are
+    /// Writes the rows of `section` under `max_anchor_slot`, together with those of the preceding files that are
     /// not much larger. That keeps the number of files logarithmic.
-    fn save_section(&self, section: u32, name: &str) -> Result<(), Error> {
+    fn save_section(&self, section: u32, max_anchor_slot: u32) -> Result<(), Error> {
+        let name = &*format!("{NAME_PREFIX}{max_anchor_slot:08x}-{section:08x}");
         let mut rows = BTreeSet::new();
         let range = Location::new(section, 0)..Location::new(section.saturating_add(1), 0);
         self.sections.scan(range, |record| {

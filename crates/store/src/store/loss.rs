@@ -21,16 +21,37 @@ const CHECKPOINT_ROW_LEN: usize = 4 + 8 + 4 + 4;
 impl Store {
     /// Describes the acknowledged records, for [`Self::has_lost_records`] after a restart.
     pub fn encode_checkpoint(&self) -> Result<Vec<u8>, Error> {
+        // The copies precede this call, so the counts below include them.
+        let copied_sections = self.list_copied_sections();
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
         let mut checkpoint = self.index.get_end().0.to_be_bytes().to_vec();
-        for (&section, totals) in self.sections.table.read().iter() {
+        let table = self.sections.table.read();
+        for (&section, totals) in
+            table.iter().filter(|(section, _)| !copied_sections.contains(section))
+        {
             checkpoint.put_u32(section);
             checkpoint.put_u64(self.sections.get_salt(Location::new(section, 0)).0);
             checkpoint.put_u32(totals.max_anchor_slot);
             checkpoint.put_u32(totals.record_count);
         }
         Ok(checkpoint)
+    }
+
+    /// Notes that `checkpoint` is durable. The next [`Self::expire`] then removes the relocated sections
+    /// that it omits, whose absence a start would otherwise take for a loss.
+    pub fn confirm_checkpoint(&self, checkpoint: &[u8]) {
+        let Some((end, rows)) = checkpoint.split_first_chunk() else { return };
+        let last_section = Location(u64::from_be_bytes(*end)).get_section();
+        let counted =
+            Vec::from_iter(rows.chunks_exact(CHECKPOINT_ROW_LEN).map(|mut row| row.get_u32()));
+        let mut sections = self.list_copied_sections();
+        sections.retain(|section| *section <= last_section && !counted.contains(section));
+        if !sections.is_empty() {
+            let mut pending_removals = self.pending_removals.lock();
+            self.sections.table.write().retain(|section, _| !sections.contains(section));
+            pending_removals.extend(sections);
+        }
     }
 
     /// Returns whether the index lacks an unexpired record that it had at `checkpoint`. Call it

@@ -6,6 +6,7 @@ mod loss;
 mod read;
 mod recent_heads;
 mod recovery;
+mod relocation;
 mod scrub;
 mod write;
 
@@ -18,6 +19,7 @@ use parking_lot::{Mutex, RwLock};
 
 use self::damage::{Damage, DamageSet};
 use self::recent_heads::RecentHeads;
+use self::relocation::Relocations;
 use self::scrub::ScrubState;
 use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};
@@ -53,6 +55,7 @@ pub struct Store {
     initial_anchor_limit: OnceLock<u32>,
     /// Expired sections whose files still exist.
     pending_removals: Mutex<BTreeSet<u32>>,
+    relocations: Mutex<Relocations>,
     files: Arc<StateFiles>,
     signing_log: Arc<SigningLog>,
 }
@@ -103,6 +106,7 @@ impl Store {
             pinned_paths,
             initial_anchor_limit: OnceLock::new(),
             pending_removals: Mutex::default(),
+            relocations: Mutex::default(),
             files: Arc::new(StateFiles::new(directory.clone(), header.salt)),
             signing_log: Arc::new(SigningLog::open(directory, header.salt)?),
         };

@@ -9,7 +9,7 @@ use crate::append_file::AppendFile;
 use crate::directory::{SECTIONS, allow_absent};
 use crate::error::check_max_len;
 use crate::sections::{Location, SectionTotals, get_section_name};
-use crate::{Error, Record, identity};
+use crate::{Error, Record, StoredRecord, identity};
 
 /// With the section size limit, this keeps every offset within 32 bits.
 const MAX_BATCH_LEN: usize = 1 << 30;
@@ -38,6 +38,15 @@ struct ActiveSection {
     /// A record with this anchor or a later one starts the next section.
     anchor_slot_end: u32,
     remaining_direct_batches: u32,
+    /// The length of its records whose anchors are much older than its first batch's.
+    backfilled_len: u64,
+}
+
+/// What an append does with a record that is already stored intact.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Duplicates {
+    Skip,
+    Keep,
 }
 
 impl Writer {
@@ -56,6 +65,13 @@ impl Writer {
         self.next_section = self.next_section.max(section.saturating_add(1));
     }
 
+    /// Returns whether `section` has all the records that it will ever have.
+    pub fn is_closed(&self, section: u32) -> bool {
+        self.unconfirmed_batch.is_none()
+            && self.unfinished_section.is_none()
+            && self.active.as_ref().is_none_or(|active| active.number != section)
+    }
+
     /// Stops writing to `section`. Returns false if it may hold records that are not yet indexed.
     pub fn release_section(&mut self, section: u32) -> bool {
         self.active.take_if(|active| active.number == section);
@@ -68,11 +84,19 @@ impl Store {
     ///
     /// After an error, none of the new records is visible and the call may be retried.
     pub fn append(&self, records: &[Record]) -> Result<(), Error> {
+        self.append_batch(records, Duplicates::Skip)
+    }
+
+    pub(super) fn append_batch(
+        &self,
+        records: &[Record],
+        duplicates: Duplicates,
+    ) -> Result<(), Error> {
         let record_lens = records.iter().map(Record::validate).collect::<Result<Vec<_>, _>>()?;
         let batch_len = record_lens.iter().sum();
         check_max_len("a batch", batch_len, MAX_BATCH_LEN)?;
         let is_direct = record_lens.iter().any(|&len| len >= self.direct_record_bytes);
-        let result = self.commit_batch(records, batch_len, is_direct);
+        let result = self.commit_batch(records, batch_len, is_direct, duplicates);
         result.inspect_err(|_| self.write_failures.mark_failing())
     }
 
@@ -90,6 +114,7 @@ impl Store {
         records: &[Record],
         batch_len: usize,
         is_direct: bool,
+        duplicates: Duplicates,
     ) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
@@ -99,7 +124,7 @@ impl Store {
         for record in records {
             let shard_index = record.shard.as_ref().map(|shard| shard.index);
             if seen.insert((record.entry.report_hash, shard_index))
-                && !self.is_stored(record, &mut superseded)
+                && (duplicates == Duplicates::Keep || !self.is_stored(record, &mut superseded))
             {
                 new_records.push(record);
             }
@@ -133,6 +158,11 @@ impl Store {
         } else {
             section.file.append(max_len, encode_batch)?;
         }
+        let first_anchor_slot = section.anchor_slot_end.saturating_sub(self.section_slots);
+        let backfilled = stored
+            .iter()
+            .filter(|record| self.is_backfilled(record.entry.anchor_slot, first_anchor_slot));
+        section.backfilled_len += backfilled.map(StoredRecord::get_encoded_len).sum::<u64>();
         self.index.insert(&stored);
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
         Ok(())
@@ -168,7 +198,8 @@ impl Store {
         if let Some(active) = &mut writer.active
             && active.file.get_len() > 0
             && (active.file.get_len() >= self.section_bytes.into()
-                || anchor_slot >= active.anchor_slot_end)
+                || anchor_slot >= active.anchor_slot_end
+                || self.is_backfill_full(active.backfilled_len))
         {
             // Recovery examines only the last section, so this one must end cleanly first.
             active.file.trim()?;
@@ -195,6 +226,7 @@ impl Store {
                     file: AppendFile::new_aligned(file),
                     anchor_slot_end,
                     remaining_direct_batches: 0,
+                    backfilled_len: 0,
                 }
             }
         };

@@ -148,3 +148,78 @@ fn a_disk_is_failing_while_a_sync_is_stalled() {
     assert!(run_during_io(&disk, check_failing, sign) > 0);
     assert!(!store.get_stats().is_failing);
 }
+
+/// Returns record `index` of `slot`, of about 23 KB.
+fn create_sized_record(slot: u32, index: u32) -> Record {
+    let mut record = create_record((4 * slot + index).into(), slot);
+    record.shard.as_mut().unwrap().bundle_shard = vec![7; 20_000].into();
+    record
+}
+
+/// Stores four records per slot from slot 80 on, and those of the 80 slots before during the first
+/// eight. Calls `check` after each slot with its oldest retained anchor and the saved checkpoint.
+fn run_refill(is_ascending: bool, mut check: impl FnMut(&MemoryFileSystem, u32, &[u8])) {
+    let disk = MemoryFileSystem::new(1);
+    let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    let mut old_slots = (0..80).map(|slot| if is_ascending { slot } else { 79 - slot });
+    let mut checkpoint = store.encode_checkpoint().unwrap();
+    for slot in 80..200 {
+        for slot in [slot].into_iter().chain(old_slots.by_ref().take(10)) {
+            store.append(&[0, 1, 2, 3].map(|index| create_sized_record(slot, index))).unwrap();
+        }
+        store.relocate_records(slot - 79).unwrap();
+        if slot % 3 == 0 {
+            checkpoint = store.encode_checkpoint().unwrap();
+            store.confirm_checkpoint(&checkpoint);
+        }
+        store.expire(slot - 79).unwrap();
+        check(&disk, slot - 79, &checkpoint);
+    }
+}
+
+#[test]
+fn a_refilled_disk_needs_little_more_than_the_retention_window() {
+    for is_ascending in [false, true] {
+        run_refill(is_ascending, |disk, first_slot, _| {
+            let ratio = disk.get_used_bytes() as f64 / f64::from(80 * 4 * 23_500);
+            assert!(ratio < 1.5, "{ratio} times the retained bytes from slot {first_slot}");
+        });
+    }
+}
+
+#[test]
+fn relocation_keeps_every_retained_record_and_is_no_loss() {
+    run_refill(false, |disk, first_slot, checkpoint| {
+        if first_slot > 8 && first_slot % 4 == 0 {
+            let store = Store::open(Arc::new(disk.snapshot()), create_config()).unwrap();
+            assert!(!store.has_lost_records(checkpoint).unwrap(), "from slot {first_slot}");
+            let slots = first_slot..first_slot + 80;
+            let records = slots.flat_map(|slot| (0..4).map(move |n| create_sized_record(slot, n)));
+            assert_stored(&store, &Vec::from_iter(records));
+        }
+    });
+}
+
+#[test]
+fn a_section_with_a_record_that_cannot_be_copied_is_kept() {
+    for damaged_offset in [None, Some(-1), Some(0)] {
+        let disk = MemoryFileSystem::new(1);
+        let store = open_store(&disk);
+        let records = [80, 0, 1, 100].map(|slot| create_sized_record(slot, 0));
+        records.chunks(1).for_each(|batch| store.append(batch).unwrap());
+        let ShardLocation { path, range, .. } = locate_shard(&disk, &records[0]);
+        if let Some(offset) = damaged_offset {
+            flip_byte(&disk, &path, range.start.saturating_add_signed(offset));
+        }
+        store.relocate_records(21).unwrap();
+        store.confirm_checkpoint(&store.encode_checkpoint().unwrap());
+        store.expire(21).unwrap();
+        assert_eq!(list_files(&disk, "sections").contains(&path), damaged_offset.is_some());
+        let roots =
+            store.expired_roots().find_roots(&[Key::Package(records[1].entry.package_hash)]);
+        assert_eq!(
+            roots.unwrap()[0].contains(&records[1].entry.segments_root),
+            damaged_offset.is_none()
+        );
+    }
+}

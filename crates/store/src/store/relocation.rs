@@ -1,0 +1,182 @@
+//! Frees sections that hold mostly expired records, by copying the others.
+//!
+//! A validator that refills its disk appends old and new anchors to the same sections. Waiting for
+//! their newest anchors to expire would keep each old shard for a second retention period.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, Range};
+
+use super::Store;
+use super::read::select_current;
+use super::write::Duplicates;
+use crate::index::SlotRow;
+use crate::sections::Location;
+use crate::{Error, Record, StoredRecord};
+
+/// A record is *backfilled* if it is older than its section's newest by this many section spans.
+const BACKFILL_SPAN_COUNT: u32 = 2;
+/// A section closes once its backfilled records are this fraction of the store. They arrive in the
+/// order of their anchors, and so expire at about the same time.
+const BACKFILL_FRACTION_DIVISOR: u64 = 16;
+const MIN_BACKFILL_LEN: u64 = 1 << 20;
+/// One step reads this many heads, and a live append waits for one batch.
+const MAX_STEP_RECORD_COUNT: usize = 512;
+const MAX_BATCH_LEN: u64 = 4 << 20;
+/// The batches of one call. At one call per slot, they exceed the full load's rate.
+const MAX_BATCH_COUNT: usize = 16;
+
+#[derive(Default)]
+pub struct Relocations {
+    /// The index rows before this anchor slot have been searched for candidates.
+    searched_slot_end: u32,
+    /// The sections with an expired backfilled record.
+    sections: BTreeMap<u32, Stage>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unexamined,
+    /// It expires as any other section.
+    Kept,
+    /// Once `due_slot` is the oldest retained anchor, the records from `offset` on are copied.
+    /// `record_count` heads precede `offset`.
+    Copying {
+        due_slot: u32,
+        offset: u64,
+        record_count: u32,
+    },
+    /// It stays until a saved checkpoint counts the copies instead.
+    Copied,
+}
+
+impl Store {
+    /// Copies some of the records from `anchor_slot_end` on out of sections whose backfilled records
+    /// have expired. Call it about once per slot. [`Self::confirm_checkpoint`] completes the work.
+    pub fn relocate_records(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        self.find_backfilled_sections(anchor_slot_end)?;
+        let stages = self.relocations.lock().sections.clone();
+        let mut remaining_batch_count = MAX_BATCH_COUNT;
+        for (section, mut stage) in stages {
+            if stage == Stage::Unexamined && self.writer.lock().is_closed(section) {
+                stage = self.examine_section(section)?;
+                self.relocations.lock().sections.insert(section, stage);
+            }
+            while let Stage::Copying { due_slot, .. } = stage
+                && due_slot <= anchor_slot_end
+                && remaining_batch_count > 0
+            {
+                remaining_batch_count -= 1;
+                stage = self.copy_batch(section, stage, anchor_slot_end)?;
+                self.relocations.lock().sections.insert(section, stage);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the sections whose unexpired records all have a durable copy in a later one.
+    pub(super) fn list_copied_sections(&self) -> BTreeSet<u32> {
+        let sections = &self.relocations.lock().sections;
+        sections.iter().filter(|(_, stage)| **stage == Stage::Copied).map(|(&n, _)| n).collect()
+    }
+
+    pub(super) fn is_backfilled(&self, anchor_slot: u32, newest_anchor_slot: u32) -> bool {
+        newest_anchor_slot.saturating_sub(anchor_slot) > BACKFILL_SPAN_COUNT * self.section_slots
+    }
+
+    /// Returns whether a section with `backfilled_len` bytes of backfilled records must close.
+    pub(super) fn is_backfill_full(&self, backfilled_len: u64) -> bool {
+        backfilled_len >= MIN_BACKFILL_LEN
+            && backfilled_len >= self.get_stats().section_bytes / BACKFILL_FRACTION_DIVISOR
+    }
+
+    fn find_backfilled_sections(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        let (start, mut found) = (self.relocations.lock().searched_slot_end, BTreeSet::new());
+        let first = SlotRow::encode_bound((start, [0; 32]), 0);
+        let last = SlotRow::encode_bound((anchor_slot_end, [0; 32]), 0);
+        self.index.visit_reports(first, last, |rows| {
+            found.extend(rows.iter().map(|row| row.location.get_section()));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let table = self.sections.table.read().clone();
+        let mut relocations = self.relocations.lock();
+        for section in found {
+            let newest = table.get(&section).map_or(0, |totals| totals.max_anchor_slot);
+            if self.is_backfilled(anchor_slot_end.saturating_sub(1), newest) {
+                relocations.sections.entry(section).or_insert(Stage::Unexamined);
+            }
+        }
+        relocations.sections.retain(|section, _| table.contains_key(section));
+        relocations.searched_slot_end = anchor_slot_end;
+        Ok(())
+    }
+
+    /// A relocation copies no more than it frees. Otherwise the copies, which are backfilled in their
+    /// new section, could cause ever larger ones.
+    fn examine_section(&self, section: u32) -> Result<Stage, Error> {
+        let totals = self.sections.table.read().get(&section).copied().unwrap_or_default();
+        let (mut backfilled_len, mut other_len, mut due_slot) = (0, 0, 0);
+        self.sections.scan(get_range_from(Location::new(section, 0)), |record| {
+            if self.is_backfilled(record.entry.anchor_slot, totals.max_anchor_slot) {
+                backfilled_len += record.get_encoded_len();
+                due_slot = due_slot.max(record.entry.anchor_slot + 1);
+            } else {
+                other_len += record.get_encoded_len();
+            }
+            Ok(())
+        })?;
+        let is_worthwhile = backfilled_len >= other_len;
+        Ok(if is_worthwhile {
+            Stage::Copying { due_slot, offset: 0, record_count: 0 }
+        } else {
+            Stage::Kept
+        })
+    }
+
+    /// Copies the next current, unexpired records of `section`, and returns the stage after `stage`.
+    fn copy_batch(&self, section: u32, stage: Stage, anchor_slot_end: u32) -> Result<Stage, Error> {
+        let Stage::Copying { due_slot, mut offset, mut record_count } = stage else {
+            return Ok(stage);
+        };
+        let range = get_range_from(Location::new(section, offset));
+        let records = self.sections.read_first_records(range, MAX_STEP_RECORD_COUNT)?;
+        if records.is_empty() {
+            // A damaged or unreadable head may belong to a record that has no copy.
+            let totals = self.sections.table.read().get(&section).copied().unwrap_or_default();
+            let is_complete =
+                record_count == totals.record_count && !self.sections.is_partly_scanned(section);
+            if !is_complete {
+                return Ok(Stage::Kept);
+            }
+            self.expired_roots.save_relocated(section, anchor_slot_end)?;
+            return Ok(Stage::Copied);
+        }
+        let (mut copies, mut batch_len) = (Vec::new(), 0);
+        for record in records {
+            (offset, record_count) = (record.get_blocks_range().end, record_count + 1);
+            if record.entry.anchor_slot >= anchor_slot_end && self.is_current(&record)? {
+                let shard = match record.shard_index().map(|_| self.read_shard(&record)).transpose()
+                {
+                    Err(Error::Damaged { .. }) => return Ok(Stage::Kept),
+                    result => result?,
+                };
+                batch_len += record.get_encoded_len();
+                copies.push(Record { entry: record.entry, shard });
+            }
+            if batch_len >= MAX_BATCH_LEN {
+                break;
+            }
+        }
+        self.append_batch(&copies, Duplicates::Keep)?;
+        Ok(Stage::Copying { due_slot, offset, record_count })
+    }
+
+    fn is_current(&self, record: &StoredRecord) -> Result<bool, Error> {
+        let rows = self.index.get_rows((record.entry.anchor_slot, record.entry.report_hash))?;
+        Ok(select_current(&rows).any(|row| row.location == record.location))
+    }
+}
+
+/// Returns the rest of the section of `start`.
+fn get_range_from(start: Location) -> Range<Location> {
+    start..Location::new(start.get_section(), u64::MAX)
+}
