@@ -89,7 +89,10 @@ fn program_resumes_from_its_journal_after_an_import_has_expired() {
     let first = workspace.build_command(&line).stdout(writer).output().unwrap();
     assert!(String::from_utf8_lossy(&first.stderr).contains("the package is certified"));
 
-    wait_for_slot(end_slot + 2);
+    // An expired package stays readable until it is deleted.
+    wait_for_slot(end_slot);
+    let fetch = format!("fetch file {NETWORK} --receipt parent --output copy");
+    wait_until(|| !workspace.run_command(&fetch).status.success());
     let resumed = workspace.run_command(&line);
     assert!(resumed.status.success(), "{}", String::from_utf8_lossy(&resumed.stderr));
     let receipt = Receipt::from_bytes(&resumed.stdout).unwrap();
