@@ -13,12 +13,10 @@ use crate::index::SlotRow;
 use crate::sections::Location;
 use crate::{Error, Record, StoredRecord};
 
-/// A record is *backfilled* if it is older than its section's newest by this many section spans.
-const BACKFILL_SPAN_COUNT: u32 = 2;
 /// A section closes once its backfilled records are this fraction of the store. They arrive in the
 /// order of their anchors, and so expire at about the same time.
 const BACKFILL_FRACTION_DIVISOR: u64 = 16;
-const MIN_BACKFILL_LEN: u64 = 1 << 20;
+const MIN_BACKFILL_LEN: u64 = 128 << 10;
 /// One step reads this many heads, and a live append waits for one batch.
 const MAX_STEP_RECORD_COUNT: usize = 512;
 const MAX_BATCH_LEN: u64 = 4 << 20;
@@ -79,8 +77,9 @@ impl Store {
         sections.iter().filter(|(_, stage)| **stage == Stage::Copied).map(|(&n, _)| n).collect()
     }
 
+    /// A record is *backfilled* if it is older than its section's newest by more than a section's span.
     pub(super) fn is_backfilled(&self, anchor_slot: u32, newest_anchor_slot: u32) -> bool {
-        newest_anchor_slot.saturating_sub(anchor_slot) > BACKFILL_SPAN_COUNT * self.section_slots
+        newest_anchor_slot.saturating_sub(anchor_slot) > self.section_slots
     }
 
     /// Returns whether a section with `backfilled_len` bytes of backfilled records must close.

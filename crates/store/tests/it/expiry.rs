@@ -182,7 +182,7 @@ fn a_refilled_disk_needs_little_more_than_the_retention_window() {
     for is_ascending in [false, true] {
         run_refill(is_ascending, |disk, first_slot, _| {
             let ratio = disk.get_used_bytes() as f64 / f64::from(80 * 4 * 23_500);
-            assert!(ratio < 1.5, "{ratio} times the retained bytes from slot {first_slot}");
+            assert!(ratio < 1.3, "{ratio} times the retained bytes from slot {first_slot}");
         });
     }
 }
