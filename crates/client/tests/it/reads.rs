@@ -92,6 +92,8 @@ async fn builder_without_state_lists_its_packages_and_collects_a_receipt() {
 
 #[tokio::test]
 async fn listing_of_a_long_history_is_split_into_requests_that_validators_accept() {
+    /// Exceeds the slots in which a package can still be distributed.
+    const UNSETTLED_SLOT_COUNT: Slot = 2_000;
     let mut parameters =
         Parameters { epoch_slots: 1 << 20, retention_slots: 1 << 22, ..get_parameters(6) };
     let max_slots = ListRequest::get_max_core_slots(&parameters);
@@ -100,6 +102,15 @@ async fn listing_of_a_long_history_is_split_into_requests_that_validators_accept
     let receipt = cluster.certify(0, PackageBuilder::compute(1)).await;
     let (client, anchor_slot) = (&cluster.client, receipt.guarantee().anchor_slot());
     let nodes = cluster.nodes.iter().flatten();
+    // Closing 1.5 million slots takes as long as the machine's load makes it, so the timeout applies
+    // to each step of the slowest validator.
+    let get_closed_end =
+        || nodes.clone().map(|node| node.get_status().custody.complete_anchor_end).min().unwrap();
+    let mut closed_end = 0;
+    while closed_end < anchor_slot - UNSETTLED_SLOT_COUNT {
+        wait_until(|| get_closed_end() > closed_end).await;
+        closed_end = get_closed_end();
+    }
     wait_until(|| nodes.clone().all(|node| node.get_status().sync.first_synced_anchor == 0)).await;
 
     // The first range takes several requests; the others are about as long as one may be.
