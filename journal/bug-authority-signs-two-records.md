@@ -4,7 +4,7 @@ An independent tester of the operator's tools found it, with `operator/authority
 
 **Cause.** The authority signed once a quorum lacked a record, which says nothing about the other validators.
 
-**Fix.** A quorum stores each record as a `Proposal` (CE 227) before it is signed. Before that, the authority asks a quorum for stored proposals (CE 226), and takes the one with the highest sequence. The sequence exceeds every one that it saw, and is at least the validators' median time, so it also exceeds that of a proposal which only silent validators store. This is Paxos with one proposer at a time.
+**Fix.** A quorum stores each record as a `Proposal` (CE 227) before it is signed. Before that, the authority asks a quorum for stored proposals (CE 229), and takes the one with the highest sequence. The sequence exceeds every one that it saw, and is at least the validators' median time, so it also exceeds that of a proposal which only silent validators store. This is Paxos with one proposer at a time.
 
 **Test.** `moved_authority_signs_the_record_that_only_a_stopped_validator_holds`.
 

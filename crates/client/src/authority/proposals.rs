@@ -1,4 +1,4 @@
-//! Has a quorum store each record before it is signed (CE 226 and 227).
+//! Has a quorum store each record before it is signed (CE 227 and 229).
 
 use coreguard_protocol::{Proposal, Reason, ScheduleRecord, SigningKey, codec};
 use coreguard_request::methods::{GetProposal, OfferProposal};

@@ -98,7 +98,7 @@ impl ScheduleFollower {
         run_blocking(Pool::Short, move || (encode(&schedule), permit)).await.0
     }
 
-    /// Serves CE 226.
+    /// Serves CE 229.
     pub async fn serve_proposal(
         &self,
         mut call: Call<'_, GetProposal>,

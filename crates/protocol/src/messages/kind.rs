@@ -59,7 +59,7 @@ pub const GET_SCHEDULE: u8 = 210;
 /// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
 pub const OFFER_SCHEDULE: u8 = 211;
 /// `-> Epoch Index`, `<- Proposal` of a record that starts there, or an empty message.
-pub const GET_PROPOSAL: u8 = 226;
+pub const GET_PROPOSAL: u8 = 229;
 /// `-> Proposal`, `<- Bool`: whether it is durable, or else superseded.
 pub const OFFER_PROPOSAL: u8 = 227;
 /// `-> ReportGuarantee`, `-> len++[Validator Index ++ ShardParts]` for the acceptor's row, then any
