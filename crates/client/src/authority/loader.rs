@@ -80,6 +80,10 @@ impl<'a> Loader<'a> {
                 (read_state_file(self.path)?, self.client.get_current_epoch_index());
             let settle_timer = sleep(SETTLE_DURATION);
             let target = self.load_text(&text).await?;
+            // A pipe can be read only once, and its end shows that the text is complete.
+            if self.path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+                return Ok(target);
+            }
             if !self.is_schedule_fetched || !target.is_reached(&self.client.schedule) {
                 settle_timer.await;
             }

@@ -160,7 +160,7 @@ impl ScheduleFollower {
         run_blocking(Pool::Short, move || (job(&log), permit)).await.0
     }
 
-    /// Fetches the records of enough peers to include a member of every quorum. A validator that
+    /// Fetches the records of enough validators to include a member of every quorum. A validator that
     /// has missed a change of authority would otherwise accept the retired key's records.
     ///
     /// Silent peers are dialed at their addresses in `offered`, which may correct the schedule's.
@@ -195,7 +195,10 @@ impl ScheduleFollower {
             members.sort_by_cached_key(|peer| !is_connected(peer));
             let requests = Vec::from_iter(members.into_iter().map(&fetch_records));
             let fanout = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
-            if fanout.collect_answers(required_count).await.len() == required_count {
+            // This validator may have lost records, so it counts only once no further peer answers.
+            // The schedule must continue when exactly a third of the keys are left.
+            let own_count = usize::from(epoch.find_validator(&chain.own_key).is_some());
+            if fanout.collect_answers(required_count).await.len() + own_count >= required_count {
                 return Ok(());
             }
             // New records may name validators that do answer.

@@ -5,10 +5,10 @@
 use std::{
     fs,
     future::{pending, poll_fn, ready},
-    io,
+    io::{self, Write},
     net::SocketAddr,
     num::NonZeroU32,
-    os::unix::fs::symlink,
+    os::{fd::AsRawFd, unix::fs::symlink},
     path::{Path, PathBuf},
     sync::Arc,
     task::Poll,
@@ -537,5 +537,34 @@ fn address_record_of_another_ip_version_moves_no_validator() {
         authority.run_once(&state_path).await.unwrap();
         let record = client.schedule().get_last_record();
         assert_eq!((record.first_epoch, record.roster.validators[5].address), (3, ipv6.into()));
+    });
+}
+
+#[test]
+fn third_of_the_keys_suffices_to_replace_the_lost_ones() {
+    run_with_operator(async |cluster, mut operator| {
+        cluster.kill(0..4);
+        for validator in 0..4 {
+            start_successor(cluster, &mut operator.state, validator).await;
+        }
+        run_authority_each_epoch(cluster, &operator, 4).await;
+        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
+        let end_epoch = cluster.get_host(5).get_status().unwrap().sync.schedule_end_epoch;
+        assert_eq!(end_epoch, cluster.schedule.end_epoch());
+    });
+}
+
+#[test]
+fn desired_state_is_read_once_from_a_pipe() {
+    run_with_operator(async |cluster, operator| {
+        let (client, records_path, _) = operator.prepare_process(cluster).await;
+        let (reader, mut writer) = io::pipe().unwrap();
+        writer.write_all(operator.state.to_toml().as_bytes()).unwrap();
+        drop(writer);
+        let path = format!("/dev/fd/{}", reader.as_raw_fd());
+        let mut authority =
+            Authority::open(client.clone(), operator.planner, records_path).unwrap();
+        authority.run_once(path.as_ref()).await.unwrap();
+        assert_eq!(client.schedule().end_epoch(), 3);
     });
 }
