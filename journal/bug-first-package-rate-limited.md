@@ -8,6 +8,6 @@ Found by an independent tester who reproduced earlier notes, with `known/first_p
 
 **Fix.** A package with a reservation in the `ReportBudget` (`bug-honest-group-exceeds-quota.md`) never waits for the backlog. There are four reservations per slot, which is all that the assurers' quota leaves. No admission rule can serve more builders in every slot, so the authority warns about a core that accepts more than four.
 
-**Tests.** `first_packages_within_the_capacity_are_admitted_during_a_flood`. Two unit tests of `rate_limit.rs` asserted the old limits for first packages, 16 and eight. They now assert that a reserved package passes any backlog, also with three builders, and that one without a reservation is limited to eight.
+**Tests.** `first_packages_within_the_capacity_are_admitted_during_a_flood` and `core_with_more_than_four_builders_is_reported`. Two unit tests of `rate_limit.rs` asserted the old limits for first packages, 16 and eight. They now assert that a reserved package passes any backlog, also with three builders, and that one without a reservation is limited to eight.
 
 **Cost.** Four builders can store four packages per slot on one core, where they could store two and their bursts.

@@ -14,7 +14,7 @@ use rustix::{
     io::ioctl_fionread,
 };
 
-use crate::cursor_file::CursorFile;
+use crate::{cursor_file::CursorFile, process::Cleanup};
 
 /// The kernel has no event for a pipe that was drained.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -60,6 +60,7 @@ impl Delivery {
     /// Waits while the reader takes the remaining lines, and saves its position. It fails if the
     /// reader pauses, since that may still read lines which the next run repeats.
     pub fn finish(mut self) -> Result<()> {
+        let _cleanup = Cleanup::begin();
         let (mut unread_len, mut deadline) = (u64::MAX, Instant::now());
         loop {
             let is_closed = is_stdout_closed()?;

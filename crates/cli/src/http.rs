@@ -4,6 +4,7 @@ use std::{convert::Infallible, fmt::Display, io, net::SocketAddr, sync::Arc, tim
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use coreguard_rpc::discard_input;
 use http_body_util::Full;
 use hyper::{
     StatusCode,
@@ -16,10 +17,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
-    io::{AsyncReadExt, copy, sink},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 pub type Request = hyper::Request<Incoming>;
@@ -29,9 +29,6 @@ pub type Response = hyper::Response<Full<Bytes>>;
 const MAX_CONNECTIONS: usize = 1_024;
 /// A client that reads nothing for this long is disconnected, which frees its response.
 const SEND_TIMEOUT_MS: u32 = 30_000;
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Ten times the largest input.
-const MAX_DISCARDED_LEN: u64 = 128 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on `address`, which is the value of the command-line option `option_name`.
@@ -72,12 +69,6 @@ pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
             drop(permit);
         });
     }
-}
-
-/// Reads the rest of a refused request. Closing a socket with unread data resets its connection,
-/// and a client that is still writing would lose the response.
-async fn discard_input(socket: TcpStream) {
-    _ = timeout(DISCARD_TIMEOUT, copy(&mut socket.take(MAX_DISCARDED_LEN), &mut sink())).await;
 }
 
 async fn accept_connection(listener: &TcpListener) -> io::Result<TcpStream> {

@@ -28,7 +28,7 @@ use crate::{
         submit, tickets, verify,
     },
     output::Report,
-    process::run_interruptible,
+    process::{run_interruptible, start_watchdog},
 };
 
 #[global_allocator]
@@ -111,7 +111,8 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
     match command {
         Command::Demo(args) => run_interruptible(demo::run(args)),
         Command::Devnet(args) => commands::devnet::run(args),
-        Command::Node(args) => node::run(args),
+        // A validator's signal handlers outlive it, and the error line may block.
+        Command::Node(args) => node::run(args).inspect_err(|_| drop(start_watchdog())),
         Command::Run(args) => run::run(args, is_json),
         Command::Submit(args) => submit::run(args, is_json),
         Command::Fetch(command) => run_interruptible(fetch::run(command)),

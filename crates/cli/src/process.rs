@@ -1,6 +1,6 @@
 //! The process's runtime, signals and resource limits.
 
-use std::{num::NonZeroUsize, thread, time::Duration};
+use std::{num::NonZeroUsize, sync::LazyLock, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use coreguard_runtime::{build_client_executor, build_executor};
@@ -8,12 +8,15 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
-    sync::oneshot,
-    time::sleep,
+    sync::watch,
+    time::{sleep, timeout},
 };
 
 /// How long a blocked thread may leave SIGINT or SIGTERM unhandled.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whether a [`Cleanup`] exists.
+static IS_CLEANING_UP: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_open_file_limit() {
@@ -53,32 +56,64 @@ pub fn run_on_runtime<T>(
     runtime: Runtime,
     task: impl Future<Output = Result<T>>,
 ) -> Result<Option<T>> {
-    runtime.block_on(async {
+    let mut cleanup = None;
+    let result = runtime.block_on(async {
+        let wait_for_shutdown = async {
+            let shutdown = listen_for_shutdown()?;
+            start_watchdog()?;
+            shutdown.await;
+            cleanup = Some(Cleanup::begin());
+            Ok(None)
+        };
         tokio::select! {
             biased;
             result = task => result.map(Some),
-            result = async { wait_for_shutdown().await.map(|()| None) } => result,
+            result = wait_for_shutdown => result,
         }
-    })
+    });
+    drop((runtime, cleanup));
+    result
 }
 
-/// Completes on SIGINT or SIGTERM. If the caller's thread is blocked, as in a write to a full pipe,
-/// another thread ends the process [`SIGNAL_TIMEOUT`] after the signal.
-async fn wait_for_shutdown() -> Result<()> {
-    let shutdown = listen_for_shutdown()?;
-    let (_guard, dropped) = oneshot::channel::<()>();
-    let run_watchdog = move || -> Result<()> {
+/// While it exists, the process is ending in order, and only a second signal forces its exit.
+pub struct Cleanup(());
+
+impl Cleanup {
+    pub fn begin() -> Self {
+        IS_CLEANING_UP.send_replace(true);
+        Self(())
+    }
+}
+
+impl Drop for Cleanup {
+    fn drop(&mut self) {
+        IS_CLEANING_UP.send_replace(false);
+    }
+}
+
+/// Starts a thread that ends the process [`SIGNAL_TIMEOUT`] after SIGINT or SIGTERM, for when the main
+/// thread is blocked, as in a write to a full pipe. It lasts as long as the process, because tokio
+/// never restores the default action of a signal.
+pub fn start_watchdog() -> Result<()> {
+    let run_watchdog = || -> Result<()> {
         Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let shutdown = listen_for_shutdown()?;
+            listen_for_shutdown()?.await;
+            let mut is_cleaning_up = IS_CLEANING_UP.subscribe();
+            let wait_until_blocked = async {
+                while timeout(SIGNAL_TIMEOUT, is_cleaning_up.changed()).await.is_ok()
+                    || *is_cleaning_up.borrow()
+                {}
+            };
+            let second_signal = listen_for_shutdown()?;
             tokio::select! {
                 biased;
-                _ = dropped => Ok(()),
-                () = async { shutdown.await; sleep(SIGNAL_TIMEOUT).await } => std::process::exit(1),
+                () = wait_until_blocked => {}
+                () = async { second_signal.await; sleep(SIGNAL_TIMEOUT).await } => {}
             }
+            std::process::exit(1)
         })
     };
     thread::Builder::new().spawn(run_watchdog).context("cannot start the signal thread")?;
-    shutdown.await;
     Ok(())
 }
 

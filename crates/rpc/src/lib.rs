@@ -23,4 +23,5 @@ mod server;
 mod submissions;
 mod views;
 
+pub use limits::{discard_input, wait_for_eviction};
 pub use server::{Server, StartError};

@@ -27,7 +27,7 @@ use crate::{
     jip2::Jip2Server,
     limits::{
         Admission, Clients, MAX_HTTP_CONNECTIONS, MeteredSocket, UnsentResponses,
-        build_server_config,
+        build_server_config, discard_input,
     },
     methods::CoreguardServer,
     routes::Router,
@@ -171,12 +171,18 @@ async fn accept_connections(listener: TcpListener, router: Arc<Router>, mut clie
             router.clone().route(request, body_account.clone(), rpc_service.clone())
         });
         // With a timer, hyper closes a connection that sends no request header for 30 s.
-        let connection = (http1::Builder::new().timer(TokioTimer::new()))
+        let mut connection = (http1::Builder::new().timer(TokioTimer::new()))
             .serve_connection(TokioIo::new(socket), service)
             .with_upgrades();
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%error, "an HTTP connection failed");
+            match (&mut connection).await {
+                Err(error) => tracing::debug!(%error, "an HTTP connection failed"),
+                // A WebSocket has taken the socket with it.
+                Ok(()) => {
+                    if let Some(parts) = connection.into_parts() {
+                        discard_input(parts.io.into_inner()).await;
+                    }
+                }
             }
             drop(permit);
         });

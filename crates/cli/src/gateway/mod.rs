@@ -9,12 +9,16 @@ mod readiness;
 
 use std::{
     fmt::Display,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder};
+use coreguard_rpc::wait_for_eviction;
 use http_body_util::BodyExt;
 use hyper::{
     Method, StatusCode,
@@ -64,19 +68,27 @@ pub struct Operation {
     name: &'static str,
     max_count: usize,
     permits: Arc<Semaphore>,
+    refusal_count: AtomicU64,
     metrics: OperationMetrics,
 }
 
 impl Operation {
     pub fn new(name: &'static str, max_count: usize) -> Self {
         let permits = Arc::new(Semaphore::new(max_count));
-        Self { name, max_count, permits, metrics: OperationMetrics::default() }
+        Self {
+            name,
+            max_count,
+            permits,
+            refusal_count: AtomicU64::new(0),
+            metrics: OperationMetrics::default(),
+        }
     }
 
     /// A batcher takes 503 for an outage and may fail over to its L1, so the limit gives 429.
     fn acquire_permit(&self) -> Result<OwnedSemaphorePermit, Failure> {
         let Self { name, max_count, .. } = self;
         self.permits.clone().try_acquire_owned().map_err(|_| {
+            self.refusal_count.fetch_add(1, Relaxed);
             let message = format!("the limit of --max-{name}s, {max_count}, is reached; retry");
             Failure::new(StatusCode::TOO_MANY_REQUESTS, message)
         })
@@ -160,7 +172,16 @@ impl Gateway {
             // Submissions keep their permits during an outage, which must not look like load.
             Err(failure) => return self.readiness.check_quorum().await.and(Err(failure)),
         };
-        let input = timeout(self.timeout, receive_input(body)).await.map_err(|_| {
+        let received_len = AtomicUsize::new(0);
+        let input = tokio::select! {
+            biased;
+            input = timeout(self.timeout, receive_input(body, &received_len)) => input,
+            () = wait_for_eviction(&received_len, || self.puts.refusal_count.load(Relaxed)) => {
+                let message = "the body is too slow, and other puts are refused for --max-puts";
+                return Err(Failure::new(StatusCode::REQUEST_TIMEOUT, message));
+            }
+        };
+        let input = input.map_err(|_| {
             let message = format!("the body did not arrive within {:?}", self.timeout);
             Failure::new(StatusCode::REQUEST_TIMEOUT, message)
         })??;
@@ -188,7 +209,7 @@ impl Gateway {
 
     fn collect_metrics(&self) -> Registry {
         let mut registry = Registry::with_prefix("coreguard_gateway");
-        for Operation { name, max_count, permits, metrics } in [&self.puts, &self.gets] {
+        for Operation { name, max_count, permits, metrics, .. } in [&self.puts, &self.gets] {
             let active_count = max_count - permits.available_permits();
             metrics.register(registry.sub_registry_with_prefix(name), active_count);
         }
@@ -196,7 +217,7 @@ impl Gateway {
     }
 }
 
-async fn receive_input(mut body: Incoming) -> Result<Bytes, Failure> {
+async fn receive_input(mut body: Incoming, received_len: &AtomicUsize) -> Result<Bytes, Failure> {
     let max_len = PackageBuilder::max_file_len();
     let check_len = |len: u64| match len <= max_len as u64 {
         true => Ok(len as usize),
@@ -211,6 +232,7 @@ async fn receive_input(mut body: Incoming) -> Result<Bytes, Failure> {
         let data = frame.into_data().unwrap_or_default();
         check_len((input.len() + data.len()) as u64)?;
         input.extend_from_slice(&data);
+        received_len.store(input.len(), Relaxed);
     }
     match input.is_empty() {
         true => Err(Failure::new(StatusCode::BAD_REQUEST, "the input is empty")),

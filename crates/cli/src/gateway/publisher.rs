@@ -7,7 +7,7 @@ use coreguard_client::{
     Cause, Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions, Work,
 };
 use coreguard_protocol::{
-    CoreIndex, Reason, SigningKey, VerifiedReceipt, WorkPackageHash, hex::to_hex,
+    CoreIndex, Reason, SigningKey, Slot, VerifiedReceipt, WorkPackageHash, hex::to_hex,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
@@ -16,10 +16,7 @@ use futures::{
 };
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{OwnedSemaphorePermit, watch},
-    time::Instant,
-};
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use super::{Failure, backlog::Backlog, commitment::Commitment, readiness::Readiness};
 
@@ -35,6 +32,16 @@ pub struct Publisher {
     core_loads: Mutex<Vec<(CoreIndex, usize)>>,
     /// Running and recently certified submissions, by their package hash on core 0 at slot 0.
     submissions: Mutex<BTreeMap<WorkPackageHash, Submission>>,
+    /// The last package of each submission that failed although it may still be certified.
+    undecided_packages: Mutex<BTreeMap<WorkPackageHash, SentPackage>>,
+}
+
+/// What is needed to sign a work again as the same package.
+#[derive(Clone, Copy)]
+struct SentPackage {
+    core: CoreIndex,
+    anchor_slot: Slot,
+    is_guaranteed: bool,
 }
 
 impl Publisher {
@@ -47,8 +54,17 @@ impl Publisher {
         readiness: Arc<Readiness>,
     ) -> Self {
         let core_loads = Mutex::new(cores.into_iter().map(|core| (core, 0)).collect());
-        let (backlog, submissions) = Default::default();
-        Self { client, key, timeout, readiness, backlog, core_loads, submissions }
+        let (backlog, submissions, undecided_packages) = Default::default();
+        Self {
+            client,
+            key,
+            timeout,
+            readiness,
+            backlog,
+            core_loads,
+            submissions,
+            undecided_packages,
+        }
     }
 
     /// Returns the commitment of `input` once its receipt has verified.
@@ -87,7 +103,7 @@ impl Publisher {
     ) -> Result<Commitment, Failure> {
         let input_len = input.len() as u32;
         let hash_input = run_blocking(Pool::Short, move || blake3::hash(&input).into());
-        let (result, input_hash) = tokio::join!(self.submit_work(&work), hash_input);
+        let (result, input_hash) = tokio::join!(self.submit_work(id, &work), hash_input);
         let receipt = result.inspect_err(|_| drop(self.submissions.lock().remove(&id)))?;
         let guarantee = receipt.guarantee();
         tracing::info!(
@@ -107,26 +123,48 @@ impl Publisher {
 
     /// Anchors `work` again whenever its package is too old to be signed. All packages of an input
     /// have one commitment, so that need not wait for proof that the last one has expired.
-    async fn submit_work(&self, work: &Work) -> Result<VerifiedReceipt, Failure> {
+    ///
+    /// After a failed put of the same input, it first submits that put's package again.
+    async fn submit_work(
+        &self,
+        id: WorkPackageHash,
+        work: &Work,
+    ) -> Result<VerifiedReceipt, Failure> {
         let start_time = Instant::now();
         // The puts in the backlog end by their own timeouts.
         let update_backlog = self.backlog.wait_for_turn().await;
         loop {
-            let (is_guaranteed, update_backlog) =
-                (watch::Sender::new(false), update_backlog.clone());
-            let window_end = self.wait_for_unsigned_window(is_guaranteed.subscribe());
-            let on_event = move |event: SubmitEvent<'_>| {
-                if matches!(event.kind, EventKind::Guaranteed(_)) {
-                    is_guaranteed.send_replace(true);
+            let resumed = self.take_undecided_package(id);
+            let (last_package, update_backlog) =
+                (Arc::new(Mutex::new(resumed)), update_backlog.clone());
+            let anchor_slot =
+                resumed.map_or(self.client.get_current_slot(), |package| package.anchor_slot);
+            let window_end = self.wait_for_unsigned_window(anchor_slot, &last_package);
+            let on_event = {
+                let last_package = last_package.clone();
+                move |event: SubmitEvent<'_>| {
+                    record_package(&mut last_package.lock(), &event);
+                    update_backlog(event);
                 }
-                update_backlog(event);
             };
             let timeout = self.timeout.saturating_sub(start_time.elapsed());
             let options =
                 SubmitOptions { timeout, on_event: Some(Arc::new(on_event)), ..Default::default() };
-            let (core, fallback_cores) = self.acquire_core();
-            let submission =
-                self.client.submit_work(work, &self.key, core, &fallback_cores, options);
+            let (core, fallback_cores) = self.acquire_core(resumed.map(|package| package.core));
+            let submission = async {
+                if resumed.is_none() {
+                    return (self.client.submit_work(
+                        work,
+                        &self.key,
+                        core,
+                        &fallback_cores,
+                        options,
+                    ))
+                    .await;
+                }
+                let package = work.sign(self.client.network(), core, anchor_slot, &self.key);
+                self.client.submit(&package, options).await
+            };
             let result = tokio::select! {
                 biased;
                 result = submission => Some(result),
@@ -135,25 +173,43 @@ impl Publisher {
             self.release_core(core);
             match result {
                 None | Some(Err(SubmitError::Expired(Cause::Refused(_) | Cause::NoAnswer))) => {}
+                Some(Err(error @ (SubmitError::Timeout { .. } | SubmitError::Unknown { .. }))) => {
+                    let package = *last_package.lock();
+                    self.undecided_packages.lock().extend(package.map(|package| (id, package)));
+                    return Err(convert_error(error));
+                }
                 Some(result) => return result.map_err(convert_error),
             }
         }
     }
 
-    /// Returns once the signing window of the current slot has ended, unless `is_guaranteed`.
-    async fn wait_for_unsigned_window(&self, is_guaranteed: watch::Receiver<bool>) {
-        let window = self.client.parameters().get_signing_window(self.client.get_current_slot());
+    /// Removes the package of `id`, and forgets all whose signing window has ended.
+    fn take_undecided_package(&self, id: WorkPackageHash) -> Option<SentPackage> {
+        let (parameters, slot) = (self.client.parameters(), self.client.get_current_slot());
+        let mut packages = self.undecided_packages.lock();
+        packages.retain(|_, package| slot < parameters.get_signing_window(package.anchor_slot).end);
+        packages.remove(&id)
+    }
+
+    /// Returns once the signing window of `anchor_slot` has ended, unless `last_package` is guaranteed.
+    async fn wait_for_unsigned_window(
+        &self,
+        anchor_slot: Slot,
+        last_package: &Mutex<Option<SentPackage>>,
+    ) {
+        let window = self.client.parameters().get_signing_window(anchor_slot);
         // A guarantee from the window's last slot may still be in transit.
         self.client.wait_for_slot(window.end.saturating_add(1)).await;
-        if *is_guaranteed.borrow() {
+        if last_package.lock().is_some_and(|package| package.is_guaranteed) {
             pending().await
         }
     }
 
-    /// Returns the core with the fewest running submissions, and the other cores.
-    fn acquire_core(&self) -> (CoreIndex, Vec<CoreIndex>) {
+    /// Returns `required_core`, or else the core with the fewest running submissions, and the others.
+    fn acquire_core(&self, required_core: Option<CoreIndex>) -> (CoreIndex, Vec<CoreIndex>) {
         let mut loads = self.core_loads.lock();
-        let index = (0..loads.len()).min_by_key(|&index| loads[index].1);
+        let index = (0..loads.len())
+            .min_by_key(|&index| (Some(loads[index].0) != required_core, loads[index].1));
         let (core, load) = loads.remove(index.expect("there is at least one core"));
         let other_cores = loads.iter().map(|&(core, _)| core).collect();
         loads.push((core, load + 1));
@@ -175,6 +231,17 @@ impl Publisher {
             join_all(cores.iter().map(|&core| client.warm_up(core))).await;
             client.wait_for_slot(rotation.end).await;
         }
+    }
+}
+
+/// Keeps the first package that is guaranteed, and until then the last one that was sent.
+fn record_package(last_package: &mut Option<SentPackage>, event: &SubmitEvent<'_>) {
+    let is_guaranteed = matches!(event.kind, EventKind::Guaranteed(_));
+    if (is_guaranteed || matches!(event.kind, EventKind::Started))
+        && !last_package.is_some_and(|package| package.is_guaranteed)
+    {
+        let (core, anchor_slot) = (event.package.core, event.package.anchor_slot);
+        *last_package = Some(SentPackage { core, anchor_slot, is_guaranteed });
     }
 }
 

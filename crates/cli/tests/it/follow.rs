@@ -1,7 +1,7 @@
 //! `follow`, and what a follower then does with a package.
 
 use std::{
-    io::{BufRead, BufReader, Read},
+    io::{BufRead, BufReader, Read, Write},
     thread,
     time::Duration,
 };
@@ -12,7 +12,7 @@ use rustix::{
 };
 use serde_json::{Value, json};
 
-use crate::harness::{Workspace, get_text, wait_until};
+use crate::harness::{Process, Workspace, get_text, wait_until};
 
 const NETWORK: &str = "--network net/network.json";
 
@@ -115,6 +115,24 @@ fn unread_pipe_neither_moves_the_cursor_nor_blocks_signals() {
 
     let package_hash = get_text(&submitted, "package_hash");
     stop_unread(&format!("fetch file {NETWORK} --package {package_hash} --output -"));
+}
+
+#[test]
+fn result_that_waits_for_a_full_pipe_does_not_block_signals() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    workspace.generate_file("file", 1);
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let mut filler = writer.try_clone().unwrap();
+    thread::spawn(move || filler.write_all(&vec![0; 2 << 20]));
+    let arguments = "--key net/builder.key --file file --receipt receipt --core 0";
+    let mut command = workspace.build_command(&format!("submit {NETWORK} {arguments}"));
+    let mut process = Process(command.stdout(writer).spawn().unwrap());
+    wait_until(|| workspace.get_path("receipt").exists());
+    // An earlier signal would only interrupt the submission.
+    thread::sleep(Duration::from_secs(1));
+    kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+    wait_until(|| process.0.try_wait().unwrap().is_some());
 }
 
 #[test]

@@ -224,6 +224,17 @@ fn client_that_writes_its_whole_body_first_gets_the_refusal() {
 }
 
 #[test]
+fn stalled_put_gives_its_permit_to_a_put_that_was_refused() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let gateway = Gateway::start(&workspace, &format!("{WRITER} --max-puts 1 --timeout-secs 600"));
+    let stalled = gateway.start_put(1);
+    wait_until(|| get_metric(gateway.address, "coreguard_gateway_put_active") == 1.0);
+    wait_until(|| gateway.send_put(b"").status == 400);
+    read_response(stalled).assert_status(408, "other puts");
+}
+
+#[test]
 fn puts_that_wait_beyond_their_signing_window_are_anchored_again() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 500 --rotation-slots 6");
@@ -236,9 +247,19 @@ fn puts_that_wait_beyond_their_signing_window_are_anchored_again() {
 
 #[test]
 fn retry_after_an_outage_joins_its_submission() {
+    check_retry_after_pause("", "the quorum is 5");
+}
+
+#[test]
+fn retry_after_a_timeout_submits_the_same_package() {
+    check_retry_after_pause("--timeout-secs 2", "no receipt within");
+}
+
+/// Fails a put with `expected_message` while two validators are paused, and then retries it.
+fn check_retry_after_pause(options: &str, expected_message: &str) {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 1000 --rotation-slots 600");
-    let gateway = Gateway::start(&workspace, "--key net/builder.key --core 0");
+    let gateway = Gateway::start(&workspace, &format!("--key net/builder.key --core 0 {options}"));
     let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
     let group = Schedule::new(network).get_epoch(0).unwrap().get_guarantors(0, 0).unwrap();
     let send_signal = |signal| {
@@ -249,8 +270,8 @@ fn retry_after_an_outage_joins_its_submission() {
     send_signal(Signal::STOP);
     let response = gateway.send_put(b"batch");
     send_signal(Signal::CONT);
-    response.assert_status(503, "the quorum is 5");
+    response.assert_status(503, expected_message);
     wait_until(|| get_path(gateway.address, "/ready").status == 200);
-    gateway.put_input(b"batch");
+    wait_until(|| gateway.send_put(b"batch").status == 200);
     assert_eq!(count_packages(&workspace, 0), 1);
 }

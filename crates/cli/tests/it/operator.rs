@@ -8,6 +8,28 @@ use serde_json::json;
 use crate::harness::{Process, Workspace, wait_until};
 
 #[test]
+fn core_with_more_than_four_builders_is_reported() {
+    let workspace = Workspace::new();
+    workspace.run_json("keygen --output authority.key");
+    let generate_entry = |index| {
+        workspace.run_text(&format!("keygen --output {index}.key --address 127.0.0.1:1{index}"))
+    };
+    let mut desired_state: String = (0..6).map(generate_entry).collect();
+    for count in 1..=5 {
+        desired_state += &workspace.run_text(&format!("keygen --output b{count}.key --cores 1"));
+        desired_state += "quota = { packages_per_slot = 1 }\n";
+        workspace.write_file("desired.toml", &desired_state);
+        let output = workspace.run_command(&format!(
+            "network create --key authority.key --desired-state desired.toml --output {count}.json"
+        ));
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{log}");
+        assert_eq!(log.contains("core 1 has 5"), count == 5, "{log}");
+        assert_eq!(log.contains("builders"), count == 5, "{log}");
+    }
+}
+
+#[test]
 fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let workspace = Workspace::new();
     let sockets = [(); 6].map(|()| bind_fixed_port());

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, fmt, io, net::SocketAddr, str::FromStr, sync::Arc};
 
 use coreguard_protocol::{
-    CodeHash, CoreIndex, HostPort, Parameters, Public, Quota, Roster, RosterError, Signature,
-    Validator,
+    CORE_BUILDER_CAPACITY, CodeHash, CoreIndex, HostPort, Parameters, Public, Quota, Roster,
+    RosterError, Signature, Validator,
     codec::Encode,
     development,
     hex::{Hex, parse_hex, to_hex},
@@ -219,6 +219,7 @@ impl DesiredState {
                 return Err(DesiredStateError::DevelopmentKey(key));
             }
         }
+        report_oversubscribed_cores(&roster);
         Ok(roster)
     }
 
@@ -235,6 +236,21 @@ impl DesiredState {
             }
         }
         Ok(())
+    }
+}
+
+/// It is no error, because a fallback core seldom gets the packages of all its builders at once.
+fn report_oversubscribed_cores(roster: &Roster) {
+    let cores = Vec::from_iter(
+        (roster.list_oversubscribed_cores().into_iter())
+            .map(|(core, builder_count)| format!("core {core} has {builder_count}")),
+    );
+    if !cores.is_empty() {
+        tracing::warn!(
+            "a core admits a package in every slot from at most {CORE_BUILDER_CAPACITY} builders, \
+             and refuses further ones as RateLimited, but {}",
+            cores.join(", ")
+        );
     }
 }
 

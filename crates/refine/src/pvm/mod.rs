@@ -74,7 +74,9 @@ pub struct PvmConfig {
     pub mode: PvmMode,
     /// The most time of all items of a package together, without pauses.
     pub timeout: Duration,
-    /// The most private memory of a worker, in bytes. The default suffices for every program.
+    /// The most private memory of a worker, in bytes, whether touched or not. The default suffices for
+    /// every program: the interpreter's tables reserve under 1 GiB, the heap 256 MiB, and inner pages
+    /// another 256 MiB, which the allocator keeps after they are freed.
     pub max_memory_len: u64,
 }
 
@@ -85,7 +87,7 @@ impl Default for PvmConfig {
         Self {
             mode: if is_interpreted { PvmMode::Interpreter } else { PvmMode::Recompiler },
             timeout: Duration::from_secs(60),
-            max_memory_len: 1 << 30,
+            max_memory_len: 2 << 30,
         }
     }
 }

@@ -224,7 +224,13 @@ fn build_largest_item() -> Item {
         length = i32::from_le_bytes([0xe0, low, middle, high]),
         blob_len = 6 + INNER_CODE_LEN + BITMASK_LEN,
     );
-    let code = assemble_code(&source);
+    build_padded_item(&source, false)
+}
+
+/// Returns `source` with as many more basic blocks as a program can have, which run first or just
+/// before its final `ret`.
+fn build_padded_item(source: &str, is_padding_first: bool) -> Item {
+    let code = assemble_code(source);
     // After the jump table's two lengths come the code's, the code and its bitmask.
     let (mut rest, mut instructions) = (&code[2..], Vec::new());
     let code_len = Compact::<u32>::decode(&mut rest).unwrap().0;
@@ -232,7 +238,11 @@ fn build_largest_item() -> Item {
     instructions.extend(
         (0..bytes.len() - 2).map(|index| (bytes[index], bitmask[index / 8] >> (index % 8) & 1)),
     );
+    let source_len = instructions.len();
     instructions.resize(3_550_000 - 2, (1, 1));
+    if is_padding_first {
+        instructions.rotate_left(source_len);
+    }
     instructions.extend([(50, 1), (0, 0)]);
     let mut code = (0_u16, Compact(instructions.len() as u32)).encode();
     code.extend(instructions.iter().map(|(byte, _)| byte));
@@ -244,6 +254,38 @@ fn build_largest_item() -> Item {
     let mut parts = assemble_parts("ret");
     parts.code_and_jump_table = code.into();
     Item { gas_limit: jam_types::max_refine_gas(), ..Item::from_parts(&parts) }
+}
+
+/// The allocator keeps freed inner pages, and the interpreter's tables round up to a power of two.
+#[test]
+fn program_that_frees_inner_pages_and_then_fills_its_heap_fits_the_memory_limit() {
+    const PAGE_COUNT: u32 = 64_000;
+    let machines = [21, 20, 18, 17].map(|bits| {
+        // One-byte basic blocks: `fallthrough`, and a final `trap`.
+        let len = (1 << bits) + 8;
+        [(0_u16, Compact(len as u32)).encode(), vec![1; len - 1], vec![0], vec![0xff; len / 8]]
+            .concat()
+    });
+    let mut source = format!("a0 = {}; ecalli 1;", 32 + 1_000);
+    for (index, blob_len) in machines.iter().map(Vec::len).enumerate() {
+        source += &format!(
+            "a0 = 0x21000; a1 = 0; a2 = {blob_len}; a3 = 4; a4 = {index}; ecalli 2
+             a0 = 0x21000; a1 = {blob_len}; a2 = 0; ecalli 9; jump @fail if a0 != {index}
+             a1 = 0x20000; a2 = 1000000000; u64 [a1] = a2; ecalli 13; jump @fail if a0 != 1;"
+        );
+    }
+    source += &format!(
+        "a0 = 0; a1 = 32; a2 = {PAGE_COUNT}; a3 = 2; ecalli 12; jump @fail if a0 != 0
+         a2 = {freed_count}; a3 = 0; ecalli 12; jump @fail if a0 != 0
+         a0 = {heap_end}; ecalli 1; u8 [{last_address}] = 7
+         jump @padding; @fail:; trap; @padding:; a1 = 0; ret",
+        freed_count = PAGE_COUNT - 100,
+        heap_end = 32 + PAGE_COUNT,
+        last_address = (32 + PAGE_COUNT) * 4_096 - 1,
+    );
+    let bundle =
+        build_bundle(&[Item { extrinsics: machines.into(), ..build_padded_item(&source, true) }]);
+    assert_eq!(run_in_mode(&bundle, 0, Interpreter).0.result, Ok(vec![]));
 }
 
 #[test]

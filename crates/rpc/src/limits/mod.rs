@@ -27,7 +27,7 @@ use tokio::{
 };
 
 pub use self::{
-    body::receive_body,
+    body::{discard_input, receive_body, wait_for_eviction},
     call::{Admission, Call},
     socket::{MeteredSocket, UnsentResponses},
 };
@@ -51,6 +51,9 @@ const WEBSOCKET_TIMEOUT: Duration = socket::WRITE_TIMEOUT.saturating_add(Duratio
 
 const REQUESTS: MemoryLimit =
     MemoryLimit { quantity: "bytes of unanswered requests", total: 256 << 20, share: 64 << 20 };
+/// The part of `REQUESTS` that incomplete bodies may hold, so that they never block complete calls.
+const UPLOADS: MemoryLimit =
+    MemoryLimit { quantity: "bytes of incomplete requests", total: 192 << 20, share: 64 << 20 };
 const SUBMISSIONS: MemoryLimit =
     MemoryLimit { quantity: "bytes of running submissions", total: 256 << 20, share: 64 << 20 };
 const READS: MemoryLimit =
@@ -82,16 +85,18 @@ struct Budgets {
     max_calls_per_second: NonZeroU32,
     calls: Mutex<RateLimiter>,
     requests: MemoryBudget,
+    uploads: MemoryBudget,
     submissions: MemoryBudget,
     reads: MemoryBudget,
     followers: MemoryBudget,
     refused_read_count: AtomicU64,
+    refused_upload_count: AtomicU64,
 }
 
 impl Budgets {
     fn new(max_calls_per_second: NonZeroU32, get_capacity: fn(MemoryLimit) -> usize) -> Self {
-        let [requests, submissions, reads, followers] = [REQUESTS, SUBMISSIONS, READS, FOLLOWERS]
-            .map(|limit| {
+        let [requests, uploads, submissions, reads, followers] =
+            [REQUESTS, UPLOADS, SUBMISSIONS, READS, FOLLOWERS].map(|limit| {
                 let capacity = get_capacity(limit);
                 MemoryBudget {
                     quantity: limit.quantity,
@@ -105,10 +110,12 @@ impl Budgets {
             max_calls_per_second,
             calls,
             requests,
+            uploads,
             submissions,
             reads,
             followers,
             refused_read_count: AtomicU64::new(0),
+            refused_upload_count: AtomicU64::new(0),
         }
     }
 
@@ -205,6 +212,19 @@ impl Account {
 
     fn reserve_request(self: &Arc<Self>, byte_count: usize) -> Result<Reservation, Error> {
         self.try_reserve(|budgets| &budgets.requests, byte_count)
+    }
+
+    /// Reserves a part of a body that is still arriving.
+    fn reserve_upload(self: &Arc<Self>, byte_count: usize) -> Result<[Reservation; 2], Error> {
+        let request = self.reserve_request(byte_count)?;
+        let upload = (self.try_reserve(|budgets| &budgets.uploads, byte_count))
+            .inspect_err(|_| _ = self.totals.refused_upload_count.fetch_add(1, Relaxed))?;
+        Ok([request, upload])
+    }
+
+    /// Returns how many bodies of all clients have found the total of `UPLOADS` exhausted.
+    fn count_refused_uploads(&self) -> u64 {
+        self.totals.refused_upload_count.load(Relaxed)
     }
 
     /// Returns how many reads of all clients have found the total exhausted.

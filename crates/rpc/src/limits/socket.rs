@@ -20,9 +20,10 @@ use super::{Account, MAX_MESSAGE_LEN, Reservation};
 
 /// The time that a client has to receive one message. The largest needs 1.4 Mbit/s.
 pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A client that accepts no byte for this long loses its responses if other reads need their memory.
-/// At 1.4 Mbit/s, a send buffer of 4 MiB becomes writable every 8 s.
-const EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A client that accepts less than `MIN_PROGRESS_LEN` in this time loses its responses if other reads
+/// need their memory. At 1.4 Mbit/s, a send buffer of 4 MiB takes a third of that size every 8 s.
+pub(super) const EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
+const MIN_PROGRESS_LEN: usize = 1 << 20;
 
 /// The calls of one connection whose responses are in memory.
 #[derive(Clone, Default)]
@@ -60,7 +61,7 @@ pub struct MeteredSocket<S> {
     unflushed_len: usize,
     /// Runs from the first write of a message that had to wait, until the flush.
     write_timeout: Option<Pin<Box<Sleep>>>,
-    /// Runs while no byte is written, with the count of refused reads at its start.
+    /// Runs until `MIN_PROGRESS_LEN` bytes or the rest of a message are written, with the count of refused reads at its start.
     eviction_timeout: Option<(Pin<Box<Sleep>>, u64)>,
     /// Bytes read while a write was waiting, less the bytes sent since.
     read_ahead_len: usize,
@@ -88,7 +89,7 @@ impl<S> MeteredSocket<S> {
         }
     }
 
-    /// Is ready once a read was refused during an `EVICTION_TIMEOUT` in which no byte was written.
+    /// Is ready once a read was refused during an `EVICTION_TIMEOUT` with too little progress.
     fn poll_eviction(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             let refusal_count = self.account.count_refused_reads();
@@ -131,8 +132,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         if let Poll::Ready(len) = Pin::new(&mut self.socket).poll_write(context, bytes)? {
+            if self.unflushed_len % MIN_PROGRESS_LEN + len >= MIN_PROGRESS_LEN {
+                self.eviction_timeout = None;
+            }
             self.unflushed_len += len;
-            self.eviction_timeout = None;
             return Poll::Ready(Ok(len));
         }
         if self.poll_eviction(context).is_ready() {
@@ -146,7 +149,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         let sent_len = std::mem::take(&mut self.unflushed_len);
         self.responses.release(sent_len);
         self.read_ahead_len = self.read_ahead_len.saturating_sub(sent_len);
-        self.write_timeout = None;
+        (self.write_timeout, self.eviction_timeout) = (None, None);
         self.read_waker.take().into_iter().for_each(Waker::wake);
         Pin::new(&mut self.socket).poll_flush(context)
     }
@@ -185,6 +188,32 @@ mod tests {
             others.push(other);
         }
         assert!(timeout(2 * EVICTION_TIMEOUT, write).await.unwrap().is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reader_that_trickles_is_evicted_and_one_that_keeps_the_pace_is_not() {
+        for (len_per_second, is_evicted) in [(1, true), (128 << 10, false)] {
+            let (mut clients, responses) =
+                (Clients::new(NonZeroU32::MAX), UnsentResponses::default());
+            let (account, permit) = connect_client(&mut clients);
+            let ((output, mut client), response) =
+                (duplex(len_per_second), vec![0; 60 * len_per_second]);
+            responses.push(response.len(), vec![account.reserve_read(READS.share).await.unwrap()]);
+            let mut socket = MeteredSocket::new(output, account, responses, permit);
+            let read_and_compete = async {
+                let (mut buffer, mut others) = (vec![0; len_per_second], Vec::new());
+                loop {
+                    sleep(Duration::from_secs(1)).await;
+                    client.read_exact(&mut buffer).await.unwrap();
+                    others.extend(connect_client(&mut clients).0.reserve_read(READS.share).await);
+                }
+            };
+            tokio::select! {
+                biased;
+                result = socket.write_all(&response) => assert_eq!(result.is_err(), is_evicted),
+                () = read_and_compete => {}
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -65,6 +65,16 @@ async fn oversize_request_is_refused_before_its_body() {
 }
 
 #[tokio::test]
+async fn refusal_reaches_a_client_that_writes_its_whole_body_first() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let body = " ".repeat(60 << 20);
+    for (headers, expected) in [("Host: localhost", 413), ("Host: other.test", 403)] {
+        let request = build_post(headers, &body, body.len());
+        assert_eq!(send_request(&test.servers[0], &request).await.0, expected);
+    }
+}
+
+#[tokio::test]
 async fn calls_and_sessions_are_limited_but_health_checks_are_not() {
     let test = TestNetwork::start_first(build_parameters(), 1).await;
     let max_calls_per_second = 1.try_into().unwrap();

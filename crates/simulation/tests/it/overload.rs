@@ -89,7 +89,11 @@ impl Builder {
 
 /// Returns six validators on two cores, so that a rotation swaps the two groups.
 fn build_config() -> ClusterConfig {
-    let mut config = ClusterConfig::new(1, 6);
+    build_seeded_config(1)
+}
+
+fn build_seeded_config(seed: u64) -> ClusterConfig {
+    let mut config = ClusterConfig::new(seed, 6);
     (config.parameters.rotation_slots, config.parameters.epoch_slots) = (ROTATION_SLOTS, 60);
     config
 }
@@ -373,11 +377,21 @@ fn flood_gets_the_rest_of_the_rate_and_does_not_harm_another_builder() {
 
 #[test]
 fn backlog_of_large_packages_leaves_the_link_to_the_newest_one() {
-    run_with(build_config(), async |cluster| {
+    // The old package arrives last with seed 1, and first with seed 2.
+    for seed in [1, 2] {
+        // An old package that can still catch up may take the CPU first, so this one needs none.
+        check_large_backlog(seed, 3, Duration::ZERO);
+        check_large_backlog(seed, 5, LIGHT_REFINE_TIME);
+    }
+}
+
+/// Submits four packages of `refine_time` that are `age_slots` old, together with a new one.
+fn check_large_backlog(seed: u64, age_slots: u32, refine_time: Duration) {
+    run_with(build_seeded_config(seed), async |cluster| {
         let (builder, len) = (Builder::new(cluster, get_builder_key(), 0), 6_000_000);
-        let backlog = [(); 4].map(|()| builder.prepare(cluster, len, LIGHT_REFINE_TIME));
+        let backlog = [(); 4].map(|()| builder.prepare(cluster, len, refine_time));
         let lead = cluster.get_guarantors(0)[0];
-        cluster.wait_slots(2).await;
+        cluster.wait_slots(age_slots - 1).await;
         // One client would send its uploads in sequence.
         let clients = [(); 5].map(|()| cluster.create_client());
         join_all(clients.iter().map(|client| client.warm_up(0))).await;
@@ -459,9 +473,16 @@ fn repeated_packages_of_the_previous_group_do_not_use_their_builders_quota() {
 
 #[test]
 fn package_that_would_wait_too_long_is_refused_with_a_retry_time_and_counted() {
-    run_with(build_config(), async |cluster| {
-        let (builder, lead) =
-            (Builder::new(cluster, get_builder_key(), 0), cluster.get_guarantors(0)[0]);
+    [1, 19].into_iter().for_each(check_overload_refusal);
+}
+
+fn check_overload_refusal(seed: u64) {
+    run_with(build_seeded_config(seed), async |cluster| {
+        let builder = Builder::new(cluster, get_builder_key(), 0);
+        let [lead, _, absent] = cluster.get_guarantors(0);
+        // With two co-guarantors the lead may defer a package, and then has time for another one.
+        cluster.kill([absent]);
+        cluster.wait_slots(2).await;
         builder.offer(cluster, SLOT * 3 / 4).await.unwrap().unwrap();
         let offers = Vec::from([(); 2].map(|()| builder.offer(cluster, SLOT * 3 / 4)));
         sleep(SLOT / 12).await;
