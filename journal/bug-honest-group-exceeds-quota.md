@@ -15,3 +15,5 @@ A lead leaves room for twice its own admissions of the slot. Otherwise three lea
 **Cost.** A core takes at most 56 packages in a rotation of 10 slots. The signing log has no cores, so a restarted guarantor also counts some reports of the previous rotation, and may refuse second packages until the next one. Reservations go to the first four builders that a guarantor sees. If many more submit at the same moment to different leads, the three can reserve for different packages, which then wait for a later slot.
 
 **Rejected.** Deriving the quota from the roster lets faulty groups overflow `MAX_SLOT_LISTS_LEN` at 1,023 validators.
+
+**Open, by reading only.** `select_within_quota` in `custody/admission.rs` counts by the rotation of the anchor, although later groups can sign those anchors too. If a flood's backlog brings one rotation's anchors above 84 reports, a report that under two thirds hold is not copied, and its slot stays incomplete. Counting by the guarantee's rotation should fix that. It was not attempted, and the simulation's gauge `over_quota_slot_count` would have to follow.
