@@ -4,7 +4,9 @@ An independent tester of the operator's procedures found it (`procedures/stale_m
 
 **Cause:** if a pass took over a second, CE 236 answered with the previous one, however old.
 
-**Fix:** that result counts only if no successor has restarted since its pass began, and none counts a missing shard that the predecessor may have. The second condition covers damage that a running successor finds. An earlier run of the script with only the first condition had failed for a reason that was never found, and that did not recur.
+**Fix:** that result counts only if no successor has restarted since its pass began, and none counts a missing shard that the predecessor may have. The second condition covers damage that a running successor finds.
+
+**The script was wrong at times,** also with `--control`. On a loaded machine, the predecessor's last epoch ended before it had stored the two newest shards, so `replaced_may_stop` was right. The script now has longer epochs, and requires that the predecessor has those shards.
 
 **Test:** `earlier_pass_does_not_release_a_validator_whose_successor_has_lost_a_shard` fails without the conditions.
 

@@ -71,13 +71,14 @@ def run_scenario(cluster):
 
     cluster.start(
         slot_ms=100,
-        epoch_slots=100,
+        epoch_slots=250,
         rotation_slots=50,
         horizon_epochs=1,
         prepare_nodes=prepare_nodes,
     )
     asyncio.run(submit_packages(cluster, PACKAGE_COUNT))
     print(f"{PACKAGE_COUNT} packages are certified in slot {cluster.get_slot():.0f}")
+    predecessor = cluster.nodes[5]
     successor = cluster.nodes[5] = cluster.create_node()
     relay.add_node(successor)
     successor.start()
@@ -87,14 +88,16 @@ def run_scenario(cluster):
         status = cluster.get_status("--samples", 0)
         return status["replaced_still_needed"] and not status["incomplete_validators"]
 
-    require(wait_until(is_copied, 60), "the successor did not copy the shards")
+    require(wait_until(is_copied, 120), "the successor did not copy the shards")
     successor.stop(signal.SIGTERM)
     shutil.copytree(successor.data_directory, successor.directory / "backup")
     cluster.start_nodes([successor])
     for core in [0, 1]:
         require(cluster.submit_file(cluster.create_file(6_000_000), core=core).fields, "no receipt")
-    is_released = wait_until(lambda: cluster.get_status("--samples", 0)["replaced_may_stop"], 40)
+    is_released = wait_until(lambda: cluster.get_status("--samples", 0)["replaced_may_stop"], 80)
     require(is_released, "the handover did not end")
+    # It stores new shards for one epoch after its last, and may stop if it has none of them.
+    require(not predecessor.get_metric("coreguard_missing_shards"), "the predecessor lacks shards")
 
     successor.stop()
     shutil.rmtree(successor.data_directory)
