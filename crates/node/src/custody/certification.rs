@@ -140,6 +140,10 @@ impl Synchronizer {
         let (seals, mut retry_slot) = (&self.custody.seals, 0);
         loop {
             sleep(self.get_round_interval() / 2).await;
+            // A backfill needs the round lock and the disk more urgently.
+            if self.custody.progress.get_first_synced_anchor(self.chain.get_current_slot()) > 0 {
+                continue;
+            }
             // After an error, the next pass repeats the step.
             while let start = seals
                 .certifications
