@@ -363,3 +363,34 @@ async def test_importer_follows_an_exporter_that_the_first_listing_of_its_core_h
     listing = Listing(client._peers, [0, 1], positions.__contains__, is_complete=False)
     batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1), 0)]
     assert [set(batch) for batch in batches] == [positions]
+
+
+async def test_importer_follows_an_exporter_if_a_slot_repeats_states(
+    devnet: Deployment, client: Client
+) -> None:
+    report = (await client.submit_package(devnet.build_package(2, b"state Z"))).report
+    slot, guarantees = devnet.network.parameters.get_current_slot() + 1, []
+    await devnet.wait_for_slot(slot)
+    for data in (b"state A", b"state B", b"state A", b"state Z"):
+        imports = [(report.segments_root, 0)]
+        package = devnet.build_package(2, data, imports=imports, anchor_slot=slot)
+        guarantees.append((await client.submit_package(package)).guarantee)
+        report = guarantees[-1].report
+    ordered = await sort_by_imports(client._peers, [guarantees[index] for index in (1, 2, 3, 0)])
+    assert ordered[0] == guarantees[0]
+    assert ordered.index(guarantees[1]) < ordered.index(guarantees[2])
+
+
+async def test_new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_outage() -> None:
+    with start_devnet(validators=6, slot_ms=500, rotation_slots=6, retention_slots=80) as devnet:
+        async with Client(devnet.network) as client:
+            report = (await client.submit_package(devnet.build_package(0, b"oldest"))).report
+            end_slot = devnet.network.parameters.get_retention_end_slot(report.anchor_slot)
+            await devnet.wait_for_slot(end_slot - 50)
+            devnet.kill_validators([0, 1])
+            follower = client.follow_packages(Cursor.create(devnet.network, [0]))
+            assert await read_hashes(follower, 1) == [report.hash]
+            get_slot = devnet.network.parameters.get_current_slot
+            await assert_idle_until(follower, lambda _: get_slot() >= end_slot + 2)
+            with devnet.start_nodes([0, 1]):
+                await assert_idle_until(follower, lambda cursor: cursor.has_advanced)

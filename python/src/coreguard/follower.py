@@ -56,6 +56,8 @@ class Follower:
         self._uncertified: set[Position] = set()
         # A new cursor has no claim to the packages before this slot, which expire while it starts.
         self._first_required_slot = 0
+        # The first anchor slot that the last pass found unsettled, or with an unconfirmed package.
+        self._first_waiting_slot = 0
         self._next_revisited_slot = 0
         self._guarantees = self._run_passes()
 
@@ -130,8 +132,16 @@ class Follower:
                     yield guarantee
             has_closed_scope = scope.stop <= closed.end_slot < end_slot
             slots = scope if has_closed_scope else range(start, end_slot)
+            if cursor.get_required_slot() is None:
+                self._first_required_slot = skip_expiring_slots(
+                    parameters, slots, current_slot
+                ).start
+            self._first_waiting_slot = current_slot - get_settled_slot(parameters, 0)
             async for guarantee in self._list_slots(slots, closed, is_complete=is_complete):
                 yield guarantee
+            if is_complete and not self._cursor.has_advanced:
+                # Without a quorum the boundary stays, but the expiry of these slots skips nothing.
+                self._first_required_slot = max(self._first_required_slot, self._first_waiting_slot)
             has_closed_scope &= self._cursor.boundary.anchor_slot >= scope.stop
 
     async def _list_slots(
@@ -261,6 +271,11 @@ class Follower:
                     certified.append(guarantees[position])
                 elif slot < closed_end_slot:
                     self._cursor = self._cursor.mark_undecided(position)
+                elif (
+                    slot >= self._first_required_slot
+                    and counts[position].decide_certified(self._parameters) is None
+                ):
+                    self._first_waiting_slot = min(self._first_waiting_slot, slot)
             for guarantee in await self._prepare_slot(certified):
                 yield guarantee
 

@@ -47,19 +47,22 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
         if list_exporters(importer, is_root_counted=False):
             return False
         roots = {pending[index].segments_root for index in list_exporters(importer)}
-        return all([await _is_exported_earlier(peers, root, pending.values()) for root in roots])
+        for root in roots - is_exported.keys():
+            is_exported[root] = await _is_exported_earlier(peers, root, pending.values())
+        return all(is_exported[root] for root in roots)
 
+    is_exported: dict[bytes, bool] = {}
     ordered = []
     while pending:
         cycle = find_chain_end(next(iter(pending)), is_root_counted=True)
         # Equal roots can form a cycle. It is broken at an import by root, which is not certain,
         # and preferably at one of a root that an earlier package has exported too.
-        for index in cycle:
+        for index in dict.fromkeys([*cycle, *pending]):
             if len(cycle) == 1 or await has_other_exporters(index):
                 break
         else:
             index = find_chain_end(cycle[0], is_root_counted=False)[0]
-        del pending[index]
+        is_exported[pending.pop(index).segments_root] = True
         ordered.append(guarantees[index])
     return ordered
 

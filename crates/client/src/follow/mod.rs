@@ -57,6 +57,9 @@ pub struct Follower {
     listed_end: Slot,
     /// Sampled polls leave the anchor slots before this one, which gain no pushes, to complete polls.
     settled_end: Slot,
+    /// For a cursor that has not advanced: polls without a quorum have found every certified package
+    /// before this anchor slot, except those that expired while the follower started.
+    scanned_end: Slot,
     /// Where the next reading of the seals of undecided reports starts.
     next_revisited_slot: Slot,
     /// How far the client's clock was ahead of the validators' in the last complete poll.
@@ -92,6 +95,7 @@ impl Client {
             client: self.clone(),
             listed_end: cursor.boundary.anchor_slot,
             settled_end: 0,
+            scanned_end: 0,
             next_revisited_slot: 0,
             clock_lead_slots: 0,
             uncertified: BTreeSet::new(),
@@ -201,7 +205,9 @@ impl Follower {
         let oldest_retained = self.client.parameters().get_oldest_retained_anchor(slot);
         let unconfirmed = self.cursor.undecided.difference(&self.uncertified).next();
         let required_slots = unconfirmed.map(|position| position.anchor_slot).into_iter();
-        match required_slots.chain(self.cursor.get_required_slot()).min() {
+        let scanned_end = if self.cursor.has_advanced { 0 } else { self.scanned_end };
+        let required_slot = self.cursor.get_required_slot().map(|slot| slot.max(scanned_end));
+        match required_slots.chain(required_slot).min() {
             Some(first_slot) if first_slot < oldest_retained => {
                 let next_cursor = self.cursor.skip_expired_reports(oldest_retained).map(Box::new);
                 Err(Error::ExpiredCursor { first_slot, oldest_retained, next_cursor })
@@ -222,15 +228,25 @@ impl Follower {
         }
         let first_slot =
             self.listed_end.max(client.parameters().get_oldest_retained_anchor(proven_slot));
+        let mut end_slot = client.parameters().get_settled_anchor_end(proven_slot);
         for start in (first_slot..=slot).step_by(MIN_SLOTS_PER_POLL as usize) {
             if self.cursor.finished.len() + self.candidates.len() >= MAX_UNCONFIRMED_FINISHED_COUNT
             {
+                end_slot = end_slot.min(start);
                 break;
             }
             self.list_candidates(start..start.saturating_add(MIN_SLOTS_PER_POLL), usize::MAX)
                 .await?;
         }
-        self.check_candidates(PollMode::Complete).await.map(drop)
+        let uncertified = BTreeSet::from_iter(self.check_candidates(PollMode::Complete).await?);
+        if self.cursor.get_required_slot().is_none() {
+            self.scanned_end = get_expired_end(client.parameters(), proven_slot);
+        }
+        let mut candidates = self.candidates.range(ListPosition::from_slot(self.scanned_end)..);
+        let waiting = candidates.find(|(position, _)| !uncertified.contains(position));
+        let waiting_slot = waiting.map_or(Slot::MAX, |(position, _)| position.anchor_slot);
+        self.scanned_end = self.scanned_end.max(end_slot.min(waiting_slot));
+        Ok(())
     }
 
     async fn run_sampled_poll(&mut self) -> Result<(), Error> {

@@ -99,7 +99,10 @@ impl PendingPackages {
     /// that an earlier package has exported too.
     async fn break_cycle(&self, client: &Client, start: ListPosition) -> ListPosition {
         let cycle = self.find_chain_end(start, true);
-        'importers: for &importer in &cycle {
+        let others =
+            self.0.range(get_slot_positions(start.anchor_slot)).map(|(&position, _)| position);
+        let others = Vec::from_iter(others.filter(|position| !cycle.contains(position)));
+        'importers: for importer in [&cycle[..], &others].concat() {
             for (key, _) in self.list_exporters(importer, true) {
                 if matches!(key, GuaranteeKey::Package(_))
                     || !self.is_exported_earlier(client, key, importer.anchor_slot).await

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use std::{
+    collections::BTreeMap,
+    mem,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -482,5 +484,46 @@ fn importer_follows_an_exporter_that_the_listing_of_its_core_has_missed() {
         for package in [exporter, importer] {
             assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
         }
+    });
+}
+
+#[test]
+fn importer_follows_an_exporter_if_a_slot_repeats_states() {
+    run(async |cluster| {
+        let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root());
+        let mut parent_roots = BTreeMap::new();
+        for first_state in (0..8).map(|round| 3 * round) {
+            let mut root = get_root(&*certify_state(cluster, first_state, None).await);
+            cluster.wait_slots(3).await;
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            for offset in [1, 2, 1, 0] {
+                let package = certify_state(cluster, first_state + offset, Some(root.into())).await;
+                parent_roots.insert(package.hash(), mem::replace(&mut root, get_root(&package)));
+            }
+        }
+        let (mut follower, mut roots) =
+            (resume_from(cluster, &create_cursor(cluster, None)), Vec::new());
+        for _ in 0..8 * 5 {
+            let guarantee = follower.next_package().await.unwrap();
+            assert!(
+                parent_roots.get(&guarantee.package_hash()).is_none_or(|root| roots.contains(root))
+            );
+            roots.push(guarantee.segments_root());
+        }
+    });
+}
+
+#[test]
+fn new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_outage() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(55).await;
+        cluster.kill(0..2);
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 30).await, [package.hash()]);
+        cluster.restart(0..2).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 30).await, []);
     });
 }
