@@ -58,9 +58,10 @@ async fn certify_after_move(moved_count: usize, is_behind_nat: bool) {
     wait_until(async || test.get_current_slot() >= first_slot).await;
 
     let package = test.sign_package(0, &build_file(100), &get_builder_key());
-    let rpc = connect_http(&test.servers[0]);
+    // The server that submits keeps the receipt, so it is not the one that is asked for it.
+    let [rpc, other_rpc] = [0, 1].map(|index| connect_http(&test.servers[index]));
     let _: Value =
-        rpc.request("coreguard_submitAndWait", build_submit_params(&package)).await.unwrap();
+        other_rpc.request("coreguard_submitAndWait", build_submit_params(&package)).await.unwrap();
     // This needs the assurances of all five, and so that of the server's own validator.
     let params = jsonrpsee::rpc_params![jam_types::AnyBytes(package.hash().0.to_vec().into())];
     wait_until(async || {
