@@ -11,10 +11,10 @@ All runs used unchanged processes of commit 940aae5. The finds are in `checks/bu
 | Audits of importers by root and by hash, across the parent's expiry, a full restart and a third down | Valid. With half of the disks wiped after the parent's deletion they are incomplete, as documented. |
 | `submit --program` with an unknown import and 12 MB of input | The right error within 5 s |
 | Gateway puts and gets of 1 to 12,607,488 bytes, around a segment's length | Equal bytes |
-| 22 lotteries with a kill, stop, pause or wipe, many near the window's end, and 4 with one validator down | Every delivered ticket was in every running validator's pool |
+| 22 lotteries with a kill, stop, pause or wipe, many near the window's end, and 4 with one validator down | In the 22, every delivered ticket was in every pool. In the 4, each outcome named the stopped validator. |
 | `coreguard_dashboard` with 1 s and 6 s slots, two and four of six down, and clock steps | Right verdicts and causes |
 
-In 7 of those 26 lotteries some validators made fewer than their two tickets. Several networks shared six CPUs, so late proofs are the likely cause, but the logs were not checked.
+In 8 of those 26 lotteries some validators made fewer than their two tickets. Several networks shared six CPUs, so late proofs are the likely cause, but the logs were not checked.
 
 ## Untried leads
 
