@@ -1,4 +1,4 @@
-//! Confirms the segments roots of packages whose retention has ended (CE 252).
+//! Confirms the segments roots of packages whose retention has ended (CE 253).
 
 use std::collections::BTreeMap;
 

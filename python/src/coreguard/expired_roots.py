@@ -1,4 +1,4 @@
-"""Confirms the segments root of a package whose retention has ended (CE 252)."""
+"""Confirms the segments root of a package whose retention has ended (CE 253)."""
 
 from collections import Counter
 from contextlib import aclosing
@@ -21,7 +21,7 @@ async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
 
     async def request_roots(connection: Connection, _: Validator) -> tuple[bytes, ...]:
         request = encode_list([bytes([KeyKind.PACKAGE_HASH]) + package_hash])
-        [reply] = await connection.send_request(252, [request], 1, _MAX_REPLY_SIZE)
+        [reply] = await connection.send_request(253, [request], 1, _MAX_REPLY_SIZE)
         lists = decode_exact(reply, lambda reader: reader.read_list(Reader.read_hashes))
         return lists[0] if lists else ()
 

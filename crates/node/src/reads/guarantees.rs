@@ -83,7 +83,7 @@ impl Reads {
         read.reply(&page).await
     }
 
-    /// Serves CE 252.
+    /// Serves CE 253.
     pub async fn serve_expired_roots(
         &self,
         mut call: Call<'_, FindExpiredRoots>,

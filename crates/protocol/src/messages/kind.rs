@@ -136,4 +136,4 @@ pub const GET_GUARANTOR_LOAD: u8 = 250;
 pub const CONFIRM_HOLDINGS: u8 = 251;
 /// `-> len++[GuaranteeKey]`, `<- len++[len++[Segments-Root]]`: for each key, up to two roots of expired
 /// reports whose shard the acceptor held.
-pub const FIND_EXPIRED_ROOTS: u8 = 252;
+pub const FIND_EXPIRED_ROOTS: u8 = 253;
