@@ -53,7 +53,7 @@ impl Recovery {
         options: FetchOptions,
     ) -> Result<(Bytes, Exports), Error> {
         self.check_readable(guarantee)?;
-        let rebuilt = self.rebuild_package(guarantee, Fetch::start(options)).await?;
+        let rebuilt = self.rebuild_package(guarantee, &Fetch::start(options)).await?;
         Ok((rebuilt.bundle, rebuilt.exports))
     }
 
@@ -66,7 +66,7 @@ impl Recovery {
         options: FetchOptions,
     ) -> Result<Shard, Error> {
         self.check_shard_index(shard_index)?;
-        let (parameters, fetch) = (self.parameters(), Fetch::start(options));
+        let (parameters, fetch) = (self.parameters(), &Fetch::start(options));
         let validator = parameters.get_shard_holder(guarantee.core(), shard_index);
         let mut holders = self.rank_assurers(self.get_guarantee_epoch(guarantee))?;
         holders.retain(|holder| holder.validator == validator);
@@ -83,7 +83,8 @@ impl Recovery {
         let _permit = self.reserve_bytes(holders.len() * shard_len, fetch).await?;
         let candidates = self.plan_single_request(holders, shard_len);
         let request = |holder| self.request_shard(holder, commitment, shard_index, fetch);
-        let shard = self.collect(candidates, fetch.deadline, request).await.into_values().next();
+        let shard =
+            self.collect(candidates, fetch.deadline.clone(), request).await.into_values().next();
         let package = guarantee.package_hash();
         shard.ok_or(Error::Unavailable { package, actual: 0, required: 1 })
     }
@@ -97,7 +98,7 @@ impl Recovery {
         options: FetchOptions,
     ) -> Result<Shard, Error> {
         self.check_shard_index(shard_index)?;
-        let encoded = self.rebuild_package(guarantee, Fetch::start(options)).await?.encoded;
+        let encoded = self.rebuild_package(guarantee, &Fetch::start(options)).await?.encoded;
         Ok(encoded.copy_shard(shard_index).expect("shard_index was checked"))
     }
 
@@ -113,7 +114,7 @@ impl Recovery {
     pub(crate) fn rebuild_package<'a>(
         &'a self,
         guarantee: &'a VerifiedGuarantee,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Pin<Box<impl Future<Output = Result<Rebuilt, Error>>>> {
         Box::pin(self.download_and_check(guarantee, fetch))
     }
@@ -121,7 +122,7 @@ impl Recovery {
     async fn download_and_check(
         &self,
         guarantee: &VerifiedGuarantee,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Rebuilt, Error> {
         let commitment = guarantee.get_commitment(self.parameters());
         let data_len = get_data_len(&commitment);
@@ -140,7 +141,7 @@ impl Recovery {
             let candidates = self.plan_single_request(guarantors, data_len);
             let request = |holder| self.request_bundle(holder, commitment, fetch);
             let from_guarantor = async {
-                let replies = self.collect(candidates, fetch.deadline, request).await;
+                let replies = self.collect(candidates, fetch.deadline.clone(), request).await;
                 replies.into_values().next().map(|(bundle, holder)| (bundle, Some(holder)))
             };
             self.race_sources(data_len, from_guarantor, sleep(delay), from_shards).await
@@ -166,7 +167,7 @@ impl Recovery {
     pub(crate) async fn decode_bundle(
         &self,
         guarantee: &VerifiedGuarantee,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Bytes, Error> {
         let commitment = guarantee.get_commitment(self.parameters());
         let (code, bundle_len) = (commitment.code, commitment.bundle_len);
@@ -178,7 +179,7 @@ impl Recovery {
             let index = self.parameters().get_shard_index(guarantee.core(), holder.validator);
             self.request_bundle_shard(holder, commitment, index, fetch)
         };
-        let shards = self.collect(candidates, fetch.deadline, request).await;
+        let shards = self.collect(candidates, fetch.deadline.clone(), request).await;
         if shards.len() < required {
             return Err(self.describe_shortage(guarantee, shards.len()));
         }
@@ -194,7 +195,7 @@ impl Recovery {
         &self,
         holder: Holder,
         commitment: Commitment,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<(Bytes, Holder), Failure> {
         let (request, len) = (commitment.erasure_root.into(), commitment.bundle_len);
         let bundle = self.call_holder::<GetBundle>(holder, fetch, &request, len).await?;
@@ -206,7 +207,7 @@ impl Recovery {
         holder: Holder,
         commitment: Commitment,
         shard_index: u16,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<(u16, Bytes), Failure> {
         let request = build_request(&commitment, shard_index);
         let max_len =
@@ -225,7 +226,7 @@ impl Recovery {
         holder: Holder,
         commitment: Commitment,
         shard_index: u16,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Shard, Failure> {
         let request = build_request(&commitment, shard_index);
         let max_len = commitment.get_shard_len().max(MAX_JUSTIFICATION_LEN);
@@ -246,7 +247,7 @@ async fn check_encoding(
     commitment: Commitment,
     bundle: Bytes,
     exports: Exports,
-    fetch: Fetch,
+    fetch: &Fetch,
 ) -> Result<Rebuilt, Error> {
     let package = guarantee.package_hash();
     run_blocking(fetch.select_pool(Pool::Long), move || {

@@ -22,7 +22,7 @@ impl Recovery {
     ) -> Result<Certificate, Error> {
         self.check_retention(guarantee)?;
         let class = TrafficClass::Reads;
-        let fetch = Fetch::start(FetchOptions { source: Source::Shards, class, timeout });
+        let fetch = &Fetch::start(FetchOptions { source: Source::Shards, class, timeout });
         // A certificate for the previous epoch admits both the outgoing and the incoming keys.
         let first_epoch = self.get_guarantee_epoch(guarantee);
         let last_epoch = self.get_latest_epoch()?.index().saturating_sub(1).max(first_epoch);
@@ -71,7 +71,7 @@ impl Recovery {
         guarantee: &VerifiedGuarantee,
         epoch: EpochIndex,
         needs_successor: bool,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Certificate, Error> {
         let (class, latest) = (TrafficClass::Reads, &*self.get_latest_epoch()?);
         let request_assurance = |holder: Holder| async move {
@@ -99,7 +99,7 @@ impl Recovery {
             signers.iter().any(|signer| signer.ed25519 == holder.id.0)
         });
         let candidates = self.plan_assurer_requests(holders, quorum, size_of::<Assurance>());
-        let assurances = self.collect(candidates, fetch.deadline, request_assurance).await;
+        let assurances = self.collect(candidates, fetch.deadline.clone(), request_assurance).await;
         if assurances.len() < quorum {
             return Err(Error::NoQuorum { actual: assurances.len(), quorum });
         }

@@ -29,7 +29,7 @@ impl Recovery {
             return Ok(vec![guarantee]);
         }
         self.fetch_holder_records(guarantee.slot()).await;
-        match self.fetch_work_package(&guarantee, Fetch::start(options)).await {
+        match self.fetch_work_package(&guarantee, &Fetch::start(options)).await {
             Ok(package) if is_report_of(&package, guarantee.report()) => Ok(vec![guarantee]),
             Ok(_) | Err(Error::InvalidEncoding { .. }) => Ok(Vec::new()),
             Err(error) => Err(error),
@@ -47,12 +47,12 @@ impl Recovery {
         found: Vec<VerifiedGuarantee>,
         options: FetchOptions,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let (fetch, mut retry_index) = (Fetch::start(options), 0);
+        let (fetch, mut retry_index) = (&Fetch::start(options), 0);
         loop {
             let result = self.survey_reports(package_hash, found.clone(), fetch).await;
             let retry_time = Instant::now() + BACKOFF.get_delay(retry_index, package_hash.0);
             let is_undecided = matches!(result, Err(Error::Unreachable));
-            if !is_undecided || self.inner.local.is_some() || retry_time >= fetch.deadline {
+            if !is_undecided || self.inner.local.is_some() || retry_time >= fetch.deadline.get() {
                 return result;
             }
             sleep_until(retry_time).await;
@@ -65,7 +65,7 @@ impl Recovery {
         &self,
         package_hash: WorkPackageHash,
         found: Vec<VerifiedGuarantee>,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let (retained, expired): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|guarantee| self.check_readable(guarantee).is_ok());
@@ -118,7 +118,7 @@ impl Recovery {
         root: SegmentTreeRoot,
         options: FetchOptions,
     ) -> Result<VerifiedGuarantee, Error> {
-        let fetch = Fetch::start(options);
+        let fetch = &Fetch::start(options);
         let rebuild = |guarantee: VerifiedGuarantee| async move {
             self.rebuild_package(&guarantee, fetch).await.map(|_| guarantee)
         };
@@ -129,7 +129,7 @@ impl Recovery {
     pub(crate) async fn race_exporters<T, F: Future<Output = Result<T, Error>>>(
         &self,
         root: SegmentTreeRoot,
-        fetch: Fetch,
+        fetch: &Fetch,
         attempt: impl Fn(VerifiedGuarantee) -> F,
     ) -> Result<T, Error> {
         let (parameters, slot) = (self.parameters(), self.get_retention_slot());
@@ -161,7 +161,7 @@ impl Recovery {
         &self,
         root: SegmentTreeRoot,
         anchors: Range<Slot>,
-        fetch: Fetch,
+        fetch: &Fetch,
         attempt: &impl Fn(VerifiedGuarantee) -> F,
     ) -> Result<T, Error> {
         let mut survey = Survey::new(self, GuaranteeKey::SegmentsRoot(root), anchors.start, fetch);

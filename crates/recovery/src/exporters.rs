@@ -16,7 +16,7 @@ impl Recovery {
         mut visit: impl FnMut(VerifiedGuarantee) -> ControlFlow<B>,
     ) -> Result<ControlFlow<B>, Error> {
         let mut survey =
-            Survey::new(self, GuaranteeKey::SegmentsRoot(root), 0, Fetch::start(options));
+            Survey::new(self, GuaranteeKey::SegmentsRoot(root), 0, &Fetch::start(options));
         while let Some(page) = survey.fetch_next_page().await? {
             let flow = page.into_iter().try_for_each(|(guarantee, _)| visit(guarantee));
             if flow.is_break() {

@@ -6,7 +6,7 @@ use coreguard_protocol::ValIndex;
 use coreguard_request::gather::{Collector, Failure, Hedge, Plan, Policy, gather};
 use tokio::time::Instant;
 
-use crate::{Recovery, peers::Holder};
+use crate::{Recovery, deadline::Deadline, peers::Holder};
 
 /// Below these lengths, of all replies and of each, duplicates cost less than measuring the link.
 const MIN_MEASURED_TOTAL_LEN: usize = 32 << 10;
@@ -81,16 +81,16 @@ impl Recovery {
         &self,
         Candidates { holders, mut plan, measured_len }: Candidates,
         collector: &mut impl Collector<Holder>,
-        deadline: Instant,
+        deadline: impl Into<Deadline>,
     ) {
         plan.round_trip += self.get_load_allowance();
         let mut hedge = Hedge::new(Instant::now(), plan, holders.len());
         if let Some((downlink, reply_len)) = self.downlink.clone().zip(measured_len) {
             hedge.follow_downlink(downlink, reply_len);
         }
-        let mut run = Run { recovery: self, holders, hedge };
+        let mut run = Run { recovery: self, holders, hedge, deadline: deadline.into() };
         let record_result = |holder, result| self.record_result(holder, result);
-        gather(&mut run.hedge, &run.holders, collector, deadline, record_result).await;
+        gather(&mut run.hedge, &run.holders, collector, run.deadline.get(), record_result).await;
     }
 
     fn record_result(&self, holder: Holder, result: Result<(), Failure>) {
@@ -111,7 +111,7 @@ impl Recovery {
     pub(crate) async fn collect<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         candidates: Candidates,
-        deadline: Instant,
+        deadline: impl Into<Deadline>,
         request: impl Fn(Holder) -> F,
     ) -> BTreeMap<ValIndex, T> {
         let required_count = candidates.plan.required_count;
@@ -132,10 +132,12 @@ struct Run<'a> {
     recovery: &'a Recovery,
     holders: Vec<Holder>,
     hedge: Hedge,
+    deadline: Deadline,
 }
 
 impl Drop for Run<'_> {
     fn drop(&mut self) {
+        self.deadline.postpone(self.hedge.extend_deadline(self.deadline.get()));
         let now = Instant::now();
         let state = &mut *self.recovery.inner.state.lock();
         state.stats.request_count += self.hedge.get_request_count() as u64;

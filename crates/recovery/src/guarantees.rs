@@ -56,7 +56,7 @@ impl Recovery {
                     GuaranteeKey::SegmentsRoot(_) if is_doubtful => {
                         let first_anchor = self.get_first_surveyed_anchor(&guarantees);
                         let mut survey =
-                            Survey::new(self, key, first_anchor, Fetch::start(options));
+                            Survey::new(self, key, first_anchor, &Fetch::start(options));
                         let known_hash = guarantees[0].report_hash();
                         let held = Box::pin(survey.fetch_next_page()).await?.into_iter().flatten();
                         guarantees.extend(

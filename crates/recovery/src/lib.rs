@@ -10,6 +10,7 @@ mod bundle;
 mod census;
 mod certificate;
 mod conflicts;
+mod deadline;
 mod error;
 mod exporters;
 mod gather;

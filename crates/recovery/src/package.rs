@@ -14,7 +14,7 @@ impl Recovery {
         options: FetchOptions,
     ) -> Result<Package, Error> {
         self.check_readable(guarantee)?;
-        self.fetch_work_package(guarantee, Fetch::start(options)).await
+        self.fetch_work_package(guarantee, &Fetch::start(options)).await
     }
 
     /// Returns the package that `guarantee` names. If neither a guarantor's cache nor the bundle's
@@ -23,7 +23,7 @@ impl Recovery {
     pub(crate) async fn fetch_work_package(
         &self,
         guarantee: &VerifiedGuarantee,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Package, Error> {
         let package_hash = guarantee.package_hash();
         if let Some(refined) = self.get_refined_package(package_hash) {
@@ -50,7 +50,10 @@ impl Recovery {
             decode(&reply).ok_or(Failure::Invalid)
         };
         let from_holder = async {
-            self.collect(candidates, fetch.deadline, request_package).await.into_values().next()
+            self.collect(candidates, fetch.deadline.clone(), request_package)
+                .await
+                .into_values()
+                .next()
         };
         let from_shards = async {
             let bundle_len = guarantee.report().package_spec.len as usize;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     Error, FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, ScheduleFetcher, Source,
     Stats,
+    deadline::Deadline,
     peers::{Holder, PeerHistory},
     segments::SharedDownloads,
 };
@@ -71,17 +72,22 @@ pub(crate) struct State {
 }
 
 /// A running fetch's options.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Fetch {
     pub source: Source,
     pub class: TrafficClass,
     pub timeout: Duration,
-    pub deadline: Instant,
+    pub deadline: Deadline,
 }
 
 impl Fetch {
     pub fn start(FetchOptions { source, class, timeout }: FetchOptions) -> Self {
-        Self { source, class, timeout, deadline: Instant::now() + timeout.min(MAX_TIMEOUT) }
+        Self {
+            source,
+            class,
+            timeout,
+            deadline: (Instant::now() + timeout.min(MAX_TIMEOUT)).into(),
+        }
     }
 
     /// Returns `usual_pool`, unless the fetch is background work.
@@ -211,7 +217,7 @@ impl Recovery {
     pub(crate) async fn call_holder<M: Method>(
         &self,
         holder: Holder,
-        fetch: Fetch,
+        fetch: &Fetch,
         request: &RequestOf<M>,
         max_len: usize,
     ) -> Result<ReplyOf<M>, CallError> {
@@ -236,7 +242,7 @@ impl Recovery {
         &self,
         data_len: usize,
         copy_count: usize,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<BytePermit, Error> {
         let code = self.parameters().code();
         let request_len = code.bundle_shard_len(data_len) + REQUEST_OVERHEAD_BYTES;
@@ -246,11 +252,11 @@ impl Recovery {
     pub(crate) async fn reserve_bytes(
         &self,
         byte_count: usize,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<BytePermit, Error> {
         let Inner { small_budget, large_budget, config, .. } = &*self.inner;
         let is_small = byte_count * MIN_SMALL_FETCH_COUNT <= config.memory_limit_bytes / 4;
         let permit = if is_small { small_budget } else { large_budget }.acquire(byte_count);
-        timeout_at(fetch.deadline, permit).await.map_err(|_| Error::Overloaded(fetch.timeout))
+        timeout_at(fetch.deadline.get(), permit).await.map_err(|_| Error::Overloaded(fetch.timeout))
     }
 }

@@ -47,11 +47,16 @@ pub(crate) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// Starts a survey of the reports from `anchor_slot` on.
-    pub fn new(recovery: &'a Recovery, key: GuaranteeKey, anchor_slot: Slot, fetch: Fetch) -> Self {
+    pub fn new(
+        recovery: &'a Recovery,
+        key: GuaranteeKey,
+        anchor_slot: Slot,
+        fetch: &Fetch,
+    ) -> Self {
         let after = ListPosition { anchor_slot, report_hash: Default::default() };
         Self {
             recovery,
-            fetch,
+            fetch: fetch.clone(),
             is_incomplete: false,
             next_request: Some(SurveyRequest { key, after }),
         }
@@ -107,8 +112,9 @@ impl<'a> Survey<'a> {
             let is_down = recovery.inner.endpoint.get_peer_state(&holder.id).is_unreachable;
             page.map_err(|failure| if is_down && !is_needed { Failure::Skipped } else { failure })
         };
-        let pages =
-            recovery.take_census(holders, true, self.fetch.deadline, get_wait, request_page).await;
+        let pages = recovery
+            .take_census(holders, true, self.fetch.deadline.get(), get_wait, request_page)
+            .await;
         if pages.len() < parameters.recovery_threshold() {
             Err(Error::Unreachable)
         } else {
@@ -122,7 +128,7 @@ impl<'a> Survey<'a> {
         request: SurveyRequest,
     ) -> Result<Vec<ListPosition>, Failure> {
         let reply =
-            self.recovery.call_holder::<SurveyKey>(holder, self.fetch, &request, usize::MAX);
+            self.recovery.call_holder::<SurveyKey>(holder, &self.fetch, &request, usize::MAX);
         let page = reply.await?;
         let positions = [request.after].into_iter().chain(page.iter().copied());
         positions.is_sorted_by(|left, right| left < right).then_some(page).ok_or(Failure::Invalid)

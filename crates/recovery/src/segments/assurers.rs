@@ -32,7 +32,7 @@ impl Recovery {
     pub(super) async fn decode_from_assurers(
         &self,
         selections: Selections,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Segments, Error> {
         let transfer_time = self.get_transfer_time(selections.count_segments() * SEGMENT_LEN);
         let (repeated, unique): (Vec<_>, _) =
@@ -56,7 +56,7 @@ impl Recovery {
     async fn decode_by_any_guarantee(
         &self,
         selection: &SegmentSelection,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Segments, Error> {
         let decode = |guarantee| {
             let (guarantees, indices) = (vec![guarantee], selection.indices.clone());
@@ -76,7 +76,7 @@ impl Recovery {
     async fn decode_by_first_guarantees(
         &self,
         mut missing: Selections,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Segments, Error> {
         for SegmentSelection { guarantees, indices } in &missing.0 {
             self.check_exporter(&guarantees[0], indices, fetch)?;
@@ -94,7 +94,7 @@ impl Recovery {
                 })
                 .collect();
             let (mut round, start) = (Round::new(self, queries, fetch), Instant::now());
-            round.gather_rows(fetch.deadline).await?;
+            round.gather_rows(fetch.deadline.clone()).await?;
             let gather_time = start.elapsed();
             let mut decoded = round.decode_rows(round.rows.clone()).await;
             if !has_mismatch {

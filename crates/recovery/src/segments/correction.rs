@@ -53,7 +53,11 @@ impl Round<'_> {
                 |&has_failed| usize::from(has_failed) * threshold * percentage / 100;
             self.target_counts = failures.iter().map(get_target_count).collect();
             self.gather_rows(
-                self.fetch.deadline.min(Instant::now() + 2 * gather_time + SERVICE_TIME),
+                self.fetch
+                    .deadline
+                    .get()
+                    .min(Instant::now() + 2 * gather_time + SERVICE_TIME)
+                    .into(),
             )
             .await?;
 
@@ -90,7 +94,7 @@ impl Round<'_> {
             .choose_multiple(&mut self.recovery.inner.state.lock().rng, CHALLENGED_SHARD_COUNT)
             .copied()
             .collect();
-        let check = self.recovery.check_probes(holder, vec![(query, row, &indices)], self.fetch);
+        let check = self.recovery.check_probes(holder, vec![(query, row, &indices)], &self.fetch);
         if let Ok(Err(Failure::Invalid)) = timeout(holder.round_trip + SERVICE_TIME, check).await {
             self.recovery.record_bad_reply(holder.id);
         }

@@ -91,7 +91,7 @@ impl State {
 }
 
 impl<'a> GuarantorDownload<'a> {
-    pub fn new(recovery: &'a Recovery, selections: &'a Selections, fetch: Fetch) -> Self {
+    pub fn new(recovery: &'a Recovery, selections: &'a Selections, fetch: &Fetch) -> Self {
         let segment_count = selections.count_segments();
         let (mut chunks, mut fallback_delay) = (Vec::new(), Duration::ZERO);
         for selection in &selections.0 {
@@ -109,7 +109,14 @@ impl<'a> GuarantorDownload<'a> {
         let queued_len = ((segment_count * SEGMENT_LEN) as f64 * queued_fraction) as usize;
         // Each of two hedge delays includes twice the transfer time of `queued_len`.
         fallback_delay += total_time.min(4 * QUEUE_TIME);
-        Self { recovery, fetch, chunks, queued_len, fallback_delay, state: Mutex::default() }
+        Self {
+            recovery,
+            fetch: fetch.clone(),
+            chunks,
+            queued_len,
+            fallback_delay,
+            state: Mutex::default(),
+        }
     }
 
     pub fn has_received(&self, id: SegmentId) -> bool {
@@ -201,7 +208,8 @@ impl<'a> GuarantorDownload<'a> {
                 true => Ok(None),
                 false => self.request_segments(holder, chunk).await,
             };
-            let mut replies = self.recovery.collect(candidates, self.fetch.deadline, request).await;
+            let mut replies =
+                self.recovery.collect(candidates, self.fetch.deadline.clone(), request).await;
             let mut state = self.state.lock();
             state.in_flight.remove(&key);
             state.last_delivered = state.last_delivered.max(Some(key));
@@ -228,7 +236,7 @@ impl<'a> GuarantorDownload<'a> {
         let (Self { recovery, fetch, .. }, Chunk { guarantee, indices, .. }) = (self, chunk);
         let (segments_root, max_len) = (guarantee.segments_root(), indices.len() * SEGMENT_LEN);
         let request = vec![SegmentsRequest { segments_root, segment_indices: indices.to_vec() }];
-        let reply = recovery.call_holder::<GetSegments>(holder, *fetch, &request, max_len).await;
+        let reply = recovery.call_holder::<GetSegments>(holder, fetch, &request, max_len).await;
         if let Err(CallError::Refused(refusal)) = &reply
             && refusal.reason == Reason::NotFound
         {

@@ -87,7 +87,7 @@ impl Recovery {
         selections: &[SegmentSelection],
         options: FetchOptions,
     ) -> Result<Vec<Vec<ProvenSegment>>, Error> {
-        let fetch = Fetch::start(options);
+        let fetch = &Fetch::start(options);
         let mut missing = self.normalize_selections(selections, fetch)?;
         let cached = self.find_cached_segments(&missing.0, fetch.source).into_iter();
         let mut segments: Segments = cached.map(|segment| (segment.id(), segment)).collect();
@@ -106,7 +106,7 @@ impl Recovery {
                 claim.publish(&downloaded);
                 segments.extend(downloaded);
             }
-            let shared = timeout_at(fetch.deadline, join_all(other_downloads)).await;
+            let shared = timeout_at(fetch.deadline.get(), join_all(other_downloads)).await;
             let shared = shared.map_err(|_| Error::Overloaded(fetch.timeout))?;
             for downloaded in shared.iter().flatten() {
                 segments.extend(downloaded.iter().map(|(id, segment)| (*id, segment.clone())));
@@ -127,7 +127,7 @@ impl Recovery {
         options: FetchOptions,
         sink: &SegmentSink<'_>,
     ) -> Result<(), Error> {
-        let fetch = Fetch::start(options);
+        let fetch = &Fetch::start(options);
         let missing = self.normalize_selections(selections, fetch)?;
         if missing.0.is_empty() {
             return Ok(());
@@ -141,7 +141,7 @@ impl Recovery {
     pub(crate) async fn download_exports(
         &self,
         guarantee: &VerifiedGuarantee,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Exports, Error> {
         let (root, export_count) = (guarantee.segments_root(), guarantee.export_count());
         let exports = match self.get_cached_exports(root, fetch.source) {
@@ -188,7 +188,7 @@ impl Recovery {
     async fn collect_segments(
         &self,
         selections: &Selections,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Segments, Error> {
         let segments = Mutex::new(Segments::new());
         let sink = |batch: &[ProvenSegment]| {
@@ -201,7 +201,7 @@ impl Recovery {
     async fn download_segments(
         &self,
         selections: &Selections,
-        fetch: Fetch,
+        fetch: &Fetch,
         sink: &SegmentSink<'_>,
     ) -> Result<(), Error> {
         let decode = async |missing| {
@@ -225,7 +225,7 @@ impl Recovery {
         &self,
         guarantee: &VerifiedGuarantee,
         indices: &[u16],
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<(), Error> {
         let export_count = guarantee.export_count();
         match indices.iter().max() {
@@ -242,7 +242,7 @@ impl Recovery {
     fn normalize_selections(
         &self,
         selections: &[SegmentSelection],
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Selections, Error> {
         let mut by_root = BTreeMap::<_, (Vec<VerifiedGuarantee>, BTreeSet<u16>)>::new();
         for selection in selections.iter().filter(|selection| !selection.indices.is_empty()) {

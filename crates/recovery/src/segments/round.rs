@@ -15,13 +15,12 @@ use coreguard_request::{
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, future::BoxFuture};
-use tokio::time::Instant;
 
 use super::{
     Segments,
     decoding::{Query, Rows, decode_queries},
 };
-use crate::{Error, Recovery, peers::Holder, recovery::Fetch};
+use crate::{Error, Recovery, deadline::Deadline, peers::Holder, recovery::Fetch};
 
 /// The usual length of a CE 140 justification at 1,023 validators.
 const PROOF_LEN: usize = 700;
@@ -44,14 +43,14 @@ pub(super) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    pub fn new(recovery: &'a Recovery, queries: Arc<[Query]>, fetch: Fetch) -> Self {
+    pub fn new(recovery: &'a Recovery, queries: Arc<[Query]>, fetch: &Fetch) -> Self {
         let target_counts = vec![recovery.parameters().recovery_threshold(); queries.len()];
         let rows = vec![Rows::new(); queries.len()];
-        Self { recovery, fetch, queries, rows, target_counts, replies: Vec::new() }
+        Self { recovery, fetch: fetch.clone(), queries, rows, target_counts, replies: Vec::new() }
     }
 
     /// Asks assurers that have not replied, until `target_counts` are reached or `deadline` passes.
-    pub async fn gather_rows(&mut self, deadline: Instant) -> Result<(), Error> {
+    pub async fn gather_rows(&mut self, deadline: Deadline) -> Result<(), Error> {
         let (recovery, deficit) = (self.recovery, self.get_deficit());
         if deficit == 0 {
             return Ok(());
@@ -100,7 +99,8 @@ impl<'a> Collector<Holder> for Round<'a> {
 
     fn start_request(&mut self, holder: Holder) -> Self::Request {
         let positions = self.list_incomplete().collect();
-        self.recovery.request_rows(holder, self.queries.clone(), positions, self.fetch).boxed()
+        let (recovery, queries, fetch) = (self.recovery, self.queries.clone(), self.fetch.clone());
+        async move { recovery.request_rows(holder, queries, positions, &fetch).await }.boxed()
     }
 
     async fn add_reply(&mut self, holder: Holder, reply: Reply) -> Result<(), Failure> {
@@ -126,7 +126,7 @@ impl Recovery {
         holder: Holder,
         queries: Arc<[Query]>,
         positions: Vec<usize>,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<Reply, Failure> {
         let shard_len = self.parameters().code().segment_shard_len();
         let get_row_len = |position: usize| queries[position].coded_indices.len() * shard_len;
@@ -159,7 +159,7 @@ impl Recovery {
         &self,
         holder: Holder,
         probes: Vec<Probe<'_>>,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> Result<(), Failure> {
         let shard_count: usize = probes.iter().map(|(_, _, indices)| indices.len()).sum();
         if shard_count == 0 {

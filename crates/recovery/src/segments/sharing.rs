@@ -32,7 +32,7 @@ impl SharedDownloads {
     pub(super) fn claim(
         &self,
         selections: &Selections,
-        fetch: Fetch,
+        fetch: &Fetch,
     ) -> (Claim<'_>, Vec<Download>) {
         let (sender, receiver) = oneshot::channel();
         let (own_download, mut other_downloads) = (receiver.shared(), Vec::<Download>::new());
@@ -46,7 +46,10 @@ impl SharedDownloads {
             }
             is_own
         });
-        (Claim { selections, downloads: self, fetch, sender: Some(sender) }, other_downloads)
+        (
+            Claim { selections, downloads: self, fetch: fetch.clone(), sender: Some(sender) },
+            other_downloads,
+        )
     }
 }
 

@@ -236,3 +236,20 @@ fn large_reports_are_listed_and_followed_although_they_take_many_timeouts() {
         assert_eq!(collect_hashes(cluster, &mut follower, 40).await.len(), REPORT_COUNT);
     });
 }
+
+#[test]
+fn exports_are_read_after_a_bundle_that_outlasts_the_timeout() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = publish_file(cluster, 12_580_000).await;
+        let reader = create_reader(cluster, 1);
+        let guarantee = reader.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        let (host, link) = (*cluster.list_clients().end(), Link { mbit: 1, ..cluster.link });
+        // The bundle takes over 100 s, so after this outage it outlasts the timeout of 120 s.
+        cluster.network.set_link(host, Link { loss: 1.0, ..link });
+        let restore_link = async {
+            sleep(Duration::from_secs(25)).await;
+            cluster.network.set_link(host, link);
+        };
+        tokio::join!(reader.fetch_bundle(&guarantee, Source::Shards), restore_link).0.unwrap();
+    });
+}

@@ -309,12 +309,6 @@ impl<'a> NodeReader<'a> {
         let [on_time_end, decision_slot, half_lottery_slot] =
             [timing.on_time_end(), timing.decision_time(), timing.window_end]
                 .map(|time| run.to_run_slot(time));
-        // A sender can only go by its own clock. Deliveries keep their deadline in true time.
-        let decision_slots = decision_slot..run.to_run_slot(timing.outcome_deadline());
-        let lag = run.get_clock_lag(node, decision_slots.clone());
-        if run.is_faulted(node, decision_slots, stops_process) {
-            return;
-        }
         let is_claimed =
             |ticket: &&PlannedTicket| ticket.sender == node && ticket.submit_slot < on_time_end;
         for ticket in planned.tickets.iter().filter(is_claimed) {
@@ -322,12 +316,18 @@ impl<'a> NodeReader<'a> {
                 run.plan.get_holder(planned.lottery.get_proxies(ticket.id)[0], planned.end_slot);
             let is_faulted =
                 |node| run.is_faulted(node, planned.start_slot..half_lottery_slot, |_| true);
-            let deadline = match self.partly_acknowledged.contains(&ticket.id) {
+            let (decision_end, margin) = match self.partly_acknowledged.contains(&ticket.id) {
                 // The margin is for storing an outcome that is decided at the deadline.
-                true => timing.outcome_deadline() + (timing.window_end - timing.decision_time()),
-                false => timing.window_end,
+                true => (timing.outcome_deadline(), timing.window_end - timing.decision_time()),
+                false => (timing.window_end, Duration::ZERO),
             };
-            let outcome_deadline = run.to_run_slot(deadline + lag);
+            let decision_slots = decision_slot..run.to_run_slot(decision_end);
+            if run.is_faulted(node, decision_slots.clone(), stops_process) {
+                continue;
+            }
+            // A sender can only go by its own clock. Deliveries keep their deadline in true time.
+            let lag = run.get_clock_lag(node, decision_slots);
+            let outcome_deadline = run.to_run_slot(decision_end + margin + lag);
             // A sender that lost its disk may give two answers, and a success is the one to check.
             let outcomes = self.outcomes.remove(&ticket.id).into_iter().flatten();
             let outcome =
