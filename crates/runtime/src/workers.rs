@@ -2,15 +2,18 @@
 
 use std::{
     cell::Cell,
+    future::pending,
     io,
     num::NonZero,
+    panic::resume_unwind,
     sync::{LazyLock, OnceLock},
     thread,
     time::Duration,
 };
 
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, watch},
+    task::JoinError,
     time::{Instant, timeout},
 };
 
@@ -34,8 +37,8 @@ const SHORT_THREAD_COUNT: usize = 8;
 /// A validator refines and encodes on a [`PausablePool`]. It uses [`Pool::Long`] only to verify what
 /// its RPC server fetches.
 const VALIDATOR_LONG_THREAD_COUNT: usize = 1;
-/// Each file is written by one job at a time, and a validator often writes about this many files.
-const WRITE_THREAD_COUNT: usize = 4;
+/// A stalled disk blocks these and at most four other writers, which leaves two threads for reads.
+const MAX_DURABLE_WRITE_COUNT: usize = 2;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// It is added to that of a [`PausablePool`].
 const BACKGROUND_NICENESS: i32 = 10;
@@ -44,8 +47,7 @@ const BACKGROUND_NICENESS: i32 = 10;
 const SINGLE_CPU_NICENESS: i32 = 5;
 
 static POOLS: [OnceLock<ThreadPool>; 4] = [const { OnceLock::new() }; 4];
-static WRITE_POOL: LazyLock<ThreadPool> =
-    LazyLock::new(|| ThreadPool::new("write", WRITE_THREAD_COUNT, || ()));
+static DURABLE_WRITES: Semaphore = Semaphore::const_new(MAX_DURABLE_WRITE_COUNT);
 
 impl Pool {
     /// `long_thread_count` applies to [`Pool::Long`], unless that pool exists.
@@ -68,7 +70,6 @@ pub fn start_validator_pools() -> io::Result<()> {
         for pool in [Pool::Short, Pool::Long, Pool::Background, Pool::Idle] {
             pool.get_or_create(VALIDATOR_LONG_THREAD_COUNT).start_threads(usize::MAX)?;
         }
-        WRITE_POOL.start_threads(usize::MAX)?;
     }
     Ok(())
 }
@@ -100,12 +101,22 @@ pub async fn run_blocking<T: Send + 'static>(
     threads.run(matches!(pool, Pool::Short | Pool::Long), job).await
 }
 
-/// As [`run_blocking`] on [`Pool::Short`], for a job that waits for a sync. It has other threads, because
-/// a stalled disk blocks each such job, also a cancelled one, and reads must continue.
+/// As [`run_blocking`] on [`Pool::Short`], for a job that waits for a sync. Few run at once,
+/// because a stalled disk blocks each such job, also a cancelled one, and reads must continue.
 pub async fn run_durable_write<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    match INLINE_LATENCY.get() {
-        Some(_) => run_blocking(Pool::Short, job).await,
-        None => WRITE_POOL.run(true, job).await,
+    if INLINE_LATENCY.get().is_some() {
+        return run_blocking(Pool::Short, job).await;
+    }
+    // As a task, the job keeps its position in the queue if the caller is cancelled.
+    let write = tokio::spawn(async {
+        let permit = DURABLE_WRITES.acquire().await;
+        run_blocking(Pool::Short, move || (job(), permit)).await.0
+    });
+    match write.await.map_err(JoinError::try_into_panic) {
+        Ok(output) => output,
+        Err(Ok(payload)) => resume_unwind(payload),
+        // The runtime is shutting down, and drops the caller too.
+        Err(Err(_)) => pending().await,
     }
 }
 
