@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::aligned::DIRECT_ALIGNMENT;
-use crate::directory::{Directory, STATE, join_name};
+use crate::directory::{Directory, LOGS, STATE, join_name};
 use crate::frame::{self, Salt};
 use crate::log::Logs;
 use crate::{Error, Log};
@@ -115,6 +115,11 @@ impl StateFiles {
     /// Returns the intact items of the log `name`, which may be open. They are not necessarily durable.
     pub fn read_log(&self, name: &str) -> Result<Vec<Bytes>, Error> {
         self.logs.read(name)
+    }
+
+    /// Atomically and durably replaces the items of the log `name`, which must not be open.
+    pub fn replace_log(&self, name: &str, items: &[Bytes]) -> Result<(), Error> {
+        Log::create(&self.directory, self.salt, &join_name(LOGS, name)?, items).map(drop)
     }
 
     /// Removes the log `name` if it exists.

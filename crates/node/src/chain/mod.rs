@@ -8,6 +8,7 @@
 //! | `retention` | Counts the running time, without which no data is deleted |
 //! | `retention_poll` | Takes missed running time from peers |
 //! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
+//! | `schedule_comparison` | Replaces a record that two thirds of the validators contradict |
 //! | `schedule_log` | Keeps the records on disk |
 //! | `peers` | Samples and queries connected validators |
 
@@ -18,6 +19,7 @@ mod peers;
 mod retention;
 mod retention_poll;
 mod schedule;
+mod schedule_comparison;
 mod schedule_log;
 
 use std::{ops::Range, sync::Arc, time::Duration};

@@ -21,7 +21,10 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::{Chain, Peers, ScheduleLog, clock::CONCURRENT_QUERY_COUNT};
+use super::{
+    Chain, Peers, ScheduleLog, clock::CONCURRENT_QUERY_COUNT,
+    schedule_comparison::ScheduleComparison,
+};
 use crate::{
     limits::MemoryBudget,
     request::{Call, RequestError},
@@ -41,17 +44,20 @@ pub struct ScheduleFollower {
 
 impl ScheduleFollower {
     pub fn start(
-        Peers { chain, endpoint }: Peers,
+        peers: Peers,
         log: ScheduleLog,
         bootstrap_peers: Vec<PeerDetails>,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
+        let (Peers { chain, endpoint }, log) = (peers.clone(), Arc::new(log));
+        let comparison = ScheduleComparison::new(peers, log.clone());
+        supervisor.spawn_service("schedule comparison", comparison.run());
         let (schedule, class) = (chain.schedule.clone(), TrafficClass::Background);
         let create_budget = || MemoryBudget::new(MAX_RECORD_LIST_LEN, MAX_RECORD_LIST_LEN);
         let this = Arc::new(Self {
             chain,
             fetcher: ScheduleFetcher { endpoint, schedule, class },
-            log: Arc::new(log),
+            log,
             bootstrap_peers,
             reply_budget: create_budget(),
             offer_budget: create_budget(),

@@ -4,7 +4,7 @@ use std::{fmt::Display, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_protocol::{
-    EpochIndex, Network, Proposal, Schedule, ScheduleError, codec, messages::RecordDelta,
+    ChainView, EpochIndex, Network, Proposal, Schedule, ScheduleError, codec, messages::RecordDelta,
 };
 use coreguard_store::{Error, Log, StateFiles};
 use parking_lot::Mutex;
@@ -13,10 +13,13 @@ const LOG_NAME: &str = "schedule";
 /// Release 0.1.0 kept all records in this one value.
 const LEGACY_STATE_NAME: &str = "schedule";
 const PROPOSAL_STATE_NAME: &str = "proposal";
+const CONFIRMED_END_STATE_NAME: &str = "confirmed-schedule-end";
 
 /// Every method blocks.
 pub struct ScheduleLog {
     pub schedule: Arc<Schedule>,
+    /// The epoch that an earlier run passed to [`Self::save_confirmed_end`].
+    pub loaded_confirmed_end: EpochIndex,
     files: Arc<StateFiles>,
     writer: Mutex<Writer>,
     proposal: Mutex<Option<Proposal>>,
@@ -27,6 +30,8 @@ struct Writer {
     log: Option<Log>,
     end_epoch: EpochIndex,
     has_legacy_state: bool,
+    /// Whether the file may have other records than `schedule`, so that nothing may be appended.
+    is_replaced: bool,
 }
 
 impl ScheduleLog {
@@ -44,15 +49,23 @@ impl ScheduleLog {
         if has_legacy_state {
             ignore_error(schedule.load_records_file(&legacy_state));
         }
-        let writer = Mutex::new(Writer { log: None, end_epoch, has_legacy_state });
+        let writer =
+            Mutex::new(Writer { log: None, end_epoch, has_legacy_state, is_replaced: false });
         let proposal = ignore_error(files.read_state(PROPOSAL_STATE_NAME))
+            .filter(|value| !value.is_empty())
             .and_then(|value| ignore_error(codec::decode(&value).map(Some)));
-        Self { schedule, files, writer, proposal: Mutex::new(proposal) }
+        let loaded_confirmed_end = ignore_error(files.read_state(CONFIRMED_END_STATE_NAME))
+            .and_then(|value| ignore_error(codec::decode(&value).map(Some)))
+            .unwrap_or(schedule.network().first_record().epochs().end);
+        Self { schedule, loaded_confirmed_end, files, writer, proposal: Mutex::new(proposal) }
     }
 
     /// Appends the new records of `schedule`, and returns the epoch at which the durable ones end.
     pub fn save(&self) -> Result<EpochIndex, Error> {
-        let Writer { log, end_epoch, has_legacy_state } = &mut *self.writer.lock();
+        let Writer { log, end_epoch, has_legacy_state, is_replaced } = &mut *self.writer.lock();
+        if *is_replaced {
+            return Ok(*end_epoch);
+        }
         let log = match log {
             Some(log) => log,
             None => log.insert(self.files.open_log(LOG_NAME)?.0),
@@ -67,6 +80,23 @@ impl ScheduleLog {
         Ok(*end_epoch)
     }
 
+    /// Stores the epoch before which two thirds of the validators have shown the same records.
+    pub fn save_confirmed_end(&self, end_epoch: EpochIndex) -> Result<(), Error> {
+        self.files.write_state(CONFIRMED_END_STATE_NAME, &codec::encode(&end_epoch))
+    }
+
+    /// Atomically replaces the stored records by those of `replacement`, for the next process.
+    pub fn replace_records(&self, replacement: &Schedule) -> Result<(), Error> {
+        // This removes the legacy value, whose records would be loaded again.
+        self.save()?;
+        let (_proposal, mut writer) = (self.proposal.lock(), self.writer.lock());
+        (writer.log, writer.is_replaced) = (None, true);
+        // A proposal for the end of a false schedule could supersede every true one.
+        self.files.write_state(PROPOSAL_STATE_NAME, &[])?;
+        let items = Vec::from_iter(replacement.get_deltas(0).iter().map(codec::encode));
+        self.files.replace_log(LOG_NAME, &items)
+    }
+
     /// Returns the stored proposal if its record starts at `first_epoch`, and otherwise no bytes.
     pub fn encode_proposal(&self, first_epoch: EpochIndex) -> Bytes {
         let stored = self.proposal.lock();
@@ -78,6 +108,9 @@ impl ScheduleLog {
     pub fn save_proposal(&self, proposal: Proposal) -> Result<bool, Error> {
         let get_rank = |proposal: &Proposal| (proposal.record.first_epoch, proposal.sequence);
         let mut stored = self.proposal.lock();
+        if self.writer.lock().is_replaced {
+            return Ok(false);
+        }
         if let Some(stored) = stored.as_ref().filter(|old| get_rank(old) >= get_rank(&proposal)) {
             return Ok(*stored == proposal);
         }

@@ -138,6 +138,30 @@ impl Schedule {
         Ok(())
     }
 
+    /// Compares a peer's page of the records from `first_epoch` on with this schedule. Returns the
+    /// epoch up to which they agree, and the valid but different record that starts there, if any.
+    pub fn compare_page(
+        &self,
+        first_epoch: EpochIndex,
+        mut page: &[u8],
+    ) -> Result<(EpochIndex, Option<SignedRecord>), ScheduleError> {
+        let (mut base, mut end_epoch) = (self.get_first_roster(), first_epoch);
+        while !page.is_empty()
+            && let Some(own) = self.find_record(end_epoch)
+        {
+            let signed = codec::decode_prefix::<RecordDelta>(&mut page)?.apply(&mut base)?;
+            if [own.first_epoch, signed.record.first_epoch] != [end_epoch; 2] {
+                return Err(ScheduleError::Overlap(signed.record.first_epoch));
+            }
+            if signed.record != own {
+                self.verify_record(&signed, self.get_signer(end_epoch))?;
+                return Ok((end_epoch, Some(signed)));
+            }
+            end_epoch = own.epochs().end;
+        }
+        Ok((end_epoch, None))
+    }
+
     /// Returns the contents of the authority's records file.
     pub fn encode_records_file(&self) -> Vec<u8> {
         [RECORDS_FILE_PREFIX, &codec::encode_sequence(self.get_deltas(0))].concat()

@@ -209,7 +209,10 @@ impl Schedule {
             return Ok(false);
         }
         // `history` is not locked meanwhile, since anyone can offer a large record to be hashed.
-        let result = self.verify_record(signed).and_then(|()| self.history.write().insert(signed));
+        let authority = self.history.read().get_authority(signed.record.first_epoch);
+        let result = self
+            .verify_record(signed, authority)
+            .and_then(|()| self.history.write().insert(signed));
         match result {
             // Another thread has inserted it since.
             Err(_) if is_known() => Ok(false),
@@ -217,9 +220,8 @@ impl Schedule {
         }
     }
 
-    fn verify_record(&self, signed: &SignedRecord) -> Result<(), ScheduleError> {
+    fn verify_record(&self, signed: &SignedRecord, authority: Public) -> Result<(), ScheduleError> {
         let ScheduleRecord { first_epoch, ref roster, .. } = signed.record;
-        let authority = self.history.read().get_authority(first_epoch);
         if !signed.is_signed_by(&self.network.id(), authority) {
             return Err(ScheduleError::Signature(first_epoch));
         }

@@ -35,6 +35,7 @@ mod restores;
 mod retention;
 mod retired_rosters;
 mod schedule;
+mod schedule_conflicts;
 mod shard_relays;
 mod signing;
 mod silent_holders;

@@ -142,35 +142,3 @@ fn records_after_a_damaged_one_are_fetched_and_stored_again() {
         assert_eq!(get_end_epoch(cluster), cluster.schedule.end_epoch());
     });
 }
-
-/// An open bug: see `journal/bug-lying-validator-serves-retired-keys-record.md`.
-#[test]
-#[should_panic(expected = "follows the retired key")]
-fn validator_that_missed_a_rotation_ignores_a_lying_peers_record() {
-    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
-        let (network_id, last) =
-            (cluster.schedule.network().id(), cluster.schedule.get_last_record());
-        let retired_key = development::get_authority_seed().derive_signing_key();
-        let sign_record = |epoch_count, next_authority| {
-            let record =
-                ScheduleRecord { first_epoch: 2, epoch_count, next_authority, ..last.clone() };
-            RecordList(vec![record.sign(&network_id, &retired_key)])
-        };
-        cluster.kill([0]);
-        let new_key = development::get_seed(500).derive_signing_key().public();
-        cluster.schedule.extend(sign_record(1, Some(new_key))).unwrap();
-        cluster.publish_schedule().await;
-        cluster.kill(2..6);
-        cluster.wipe_disk(1);
-        cluster.restart([0, 1]).await;
-        let get_schedule = |cluster: &Cluster, host| {
-            cluster.get_host(host).node.as_ref().unwrap().schedule().clone()
-        };
-        get_schedule(cluster, 1).extend(sign_record(1_000, None)).unwrap();
-        cluster.wait_slots(3).await;
-        cluster.restart(2..6).await;
-        cluster.wait_slots(6).await;
-        let authority = get_schedule(cluster, 0).get_authority();
-        assert_eq!(authority, new_key, "validator 0 follows the retired key");
-    });
-}

@@ -1,0 +1,184 @@
+//! Validators that hold different, validly signed records for one epoch.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::sync::Arc;
+
+use coreguard_network::simulation::get_address;
+use coreguard_node::TaskFailure;
+use coreguard_protocol::{
+    ChainView, RecordList, Schedule, ScheduleRecord, Slot, Validator, development,
+};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use futures::FutureExt;
+
+use crate::support::*;
+
+fn build_config(validator_count: u16) -> ClusterConfig {
+    ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, validator_count) }
+}
+
+fn get_schedule(cluster: &Cluster, host: HostIndex) -> &Schedule {
+    cluster.get_host(host).node.as_ref().unwrap().schedule()
+}
+
+/// Appends the last record, as `edit` changes it, with the signature of the first authority key.
+fn append_signed(schedule: &Schedule, epoch_count: u32, edit: impl FnOnce(&mut ScheduleRecord)) {
+    let first_epoch = schedule.end_epoch();
+    let mut record = ScheduleRecord { first_epoch, epoch_count, ..schedule.get_last_record() };
+    edit(&mut record);
+    let key = development::get_authority_seed().derive_signing_key();
+    schedule.extend(RecordList(vec![record.sign(&schedule.network().id(), &key)])).unwrap();
+}
+
+/// Publishes a change of authority that validator 0 misses, and restarts it with the liar 1 alone.
+async fn rotate_without_first_validator(cluster: &mut Cluster, epoch_count: u32) {
+    cluster.kill([0]);
+    let new_key = development::get_seed(500).derive_signing_key().public();
+    append_signed(&cluster.schedule, epoch_count, |record| record.next_authority = Some(new_key));
+    cluster.publish_schedule().await;
+    cluster.kill(2..6);
+    cluster.wipe_disk(1);
+    cluster.restart([0, 1]).await;
+}
+
+/// Restarts each process that exits within `slot_count` slots, as a service manager does, and returns
+/// their sorted hosts.
+async fn restart_exited(cluster: &mut Cluster, slot_count: Slot) -> Vec<HostIndex> {
+    let mut hosts = Vec::new();
+    for _ in 0..slot_count {
+        cluster.wait_slots(1).await;
+        for host in cluster.list_running_hosts() {
+            let node = cluster.get_host(host).node.as_ref().unwrap();
+            if let Some(failure) = node.wait_for_failure().now_or_never() {
+                assert_eq!(failure, TaskFailure::Exited { task: "schedule comparison" });
+                cluster.restart([host]).await;
+                hosts.push(host);
+            }
+        }
+    }
+    hosts.sort_unstable();
+    hosts
+}
+
+fn has_true_records(cluster: &Cluster, host: HostIndex) -> bool {
+    get_schedule(cluster, host).get_records(0, 99) == cluster.schedule.get_records(0, 99)
+}
+
+#[test]
+fn validator_that_missed_a_rotation_drops_a_lying_peers_record() {
+    run_with(build_config(6), async |cluster| {
+        rotate_without_first_validator(cluster, 1).await;
+        append_signed(get_schedule(cluster, 1), 1_000, |_| {});
+        cluster.wait_slots(3).await;
+        assert_eq!(get_schedule(cluster, 0).end_epoch(), 1_002);
+        cluster.restart(2..6).await;
+        restart_exited(cluster, 6).await;
+        assert!(has_true_records(cluster, 0), "validator 0 follows the retired key");
+    });
+}
+
+#[test]
+fn false_records_that_appoint_other_validators_are_dropped() {
+    check_repair_of_false_roster(build_config(6));
+}
+
+/// An open bug: see `journal/bug-lying-validator-serves-retired-keys-record.md`.
+#[test]
+#[should_panic(expected = "follows the retired key")]
+fn false_roster_is_dropped_after_the_last_true_record_has_expired() {
+    let mut config = build_config(6);
+    config.parameters.retention_slots = 36;
+    check_repair_of_false_roster(config);
+}
+
+fn check_repair_of_false_roster(config: ClusterConfig) {
+    run_with(config, async |cluster| {
+        rotate_without_first_validator(cluster, 100).await;
+        for index in 2..6 {
+            let entry = Validator::new(
+                &development::get_seed(600 + u32::from(index)),
+                get_address(600 + index),
+            );
+            append_signed(get_schedule(cluster, 1), 1, |record| {
+                Arc::make_mut(&mut record.roster).validators[usize::from(index)] = entry;
+            });
+        }
+        append_signed(get_schedule(cluster, 1), 1_000, |_| {});
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(8)).await;
+        assert_eq!(get_schedule(cluster, 0).end_epoch(), 1_006);
+        cluster.kill([1]);
+        cluster.restart([0, 2, 3, 4, 5]).await;
+        assert_eq!(restart_exited(cluster, 12).await, [0], "validator 0 follows the retired key");
+        // The quorum needs validator 0.
+        certify_small(cluster, 0).await;
+    });
+}
+
+#[test]
+fn split_is_repaired_only_towards_a_record_of_two_thirds() {
+    for (validator_count, minority_count) in [(6, 1), (6, 2), (6, 3), (9, 3), (9, 4)] {
+        run_with(build_config(validator_count), async |cluster| {
+            // Both sides accept the same later record, so their last records show no difference.
+            let append_records = |schedule: &Schedule, is_minority: bool| {
+                append_signed(schedule, 3, |record| record.seed = [is_minority.into(); 32]);
+                append_signed(schedule, 100, |record| record.seed = [2; 32]);
+            };
+            append_records(&cluster.schedule, false);
+            for host in cluster.list_hosts() {
+                append_records(get_schedule(cluster, host), host < minority_count);
+            }
+            let restarted = restart_exited(cluster, 30).await;
+            if 3 * minority_count > validator_count {
+                return assert_eq!(restarted, [0; 0]);
+            }
+            assert_eq!(restarted, Vec::from_iter(0..minority_count));
+            assert!(cluster.list_hosts().all(|host| has_true_records(cluster, host)));
+            let packages = [certify_small(cluster, 0).await];
+            cluster.wait_slots(1).await;
+            assert!(cluster.has_shards(0, &packages));
+        });
+    }
+}
+
+#[test]
+fn repaired_validator_fetches_the_packages_that_it_could_not_verify() {
+    run_with(build_config(6), async |cluster| {
+        cluster.kill([0]);
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
+        cluster.isolate(&[0]);
+        cluster.restart([0]).await;
+        append_signed(get_schedule(cluster, 0), 100, |_| {});
+        // As in an earlier release, it compares no records.
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let kind = coreguard_protocol::messages::kind::GET_SCHEDULE_RANGE;
+            (context.kind != kind).then_some(message)
+        }));
+        cluster.isolate(&[]);
+        let packages = certify_series(cluster, 8).await;
+        cluster.wait_slots(40).await;
+        assert!(!cluster.has_shards(0, &packages));
+
+        cluster.get_host(0).behavior.lock().rewrite = None;
+        assert_eq!(restart_exited(cluster, 30).await, [0]);
+        assert!(cluster.has_shards(0, &packages));
+    });
+}
+
+#[test]
+fn confirmed_record_is_kept_against_keys_that_leak_later() {
+    run_with(build_config(6), async |cluster| {
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.wait_slots(3).await;
+        cluster.kill([0]);
+        (1..6).for_each(|host| cluster.wipe_disk(host));
+        cluster.restart(1..6).await;
+        (1..6).for_each(|host| append_signed(get_schedule(cluster, host), 1_000, |_| {}));
+        cluster.restart([0]).await;
+        assert_eq!(restart_exited(cluster, 10).await, [0; 0]);
+        assert!(has_true_records(cluster, 0));
+    });
+}
