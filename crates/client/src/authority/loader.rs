@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
-use coreguard_protocol::{Public, Roster};
+use coreguard_protocol::{Public, Roster, Schedule};
 use coreguard_recovery::Resolver;
 use tokio::{sync::watch, time::sleep};
 
@@ -13,6 +13,7 @@ use super::{
     preview::list_changes,
     resolver::resolve_addresses,
     target::{parse_state, read_state_file},
+    writers::WriterDetector,
 };
 use crate::Client;
 
@@ -30,6 +31,19 @@ pub(super) struct LoadedState {
     pub error: Option<String>,
 }
 
+impl LoadedState {
+    /// Drops a target that a later record has made invalid, as an interrupted proposal can. No further
+    /// record could be signed for it.
+    pub fn revalidate_target(self, schedule: &Schedule) -> Self {
+        match self.target.as_ref().map(|target| target.check_indices(schedule)) {
+            Some(Err(error)) => {
+                Self { target: None, error: self.error.or(Some(format_error(&error.into()))) }
+            }
+            _ => self,
+        }
+    }
+}
+
 pub(super) struct Loader<'a> {
     client: Client,
     path: &'a Path,
@@ -39,17 +53,27 @@ pub(super) struct Loader<'a> {
     is_schedule_fetched: bool,
     /// The text that was last loaded, and the epoch in which its names were resolved.
     loaded_version: Option<(String, u32)>,
+    writer_detector: WriterDetector,
 }
 
 impl<'a> Loader<'a> {
     pub fn new(client: Client, path: &'a Path, own_key: Public, resolver: Resolver) -> Self {
-        Self { client, path, own_key, resolver, is_schedule_fetched: false, loaded_version: None }
+        Self {
+            client,
+            path,
+            own_key,
+            resolver,
+            is_schedule_fetched: false,
+            loaded_version: None,
+            writer_detector: WriterDetector::default(),
+        }
     }
 
     /// Loads the file whenever it changes, and once per epoch for its DNS names.
     pub async fn follow_file(&mut self, state: &watch::Sender<LoadedState>) -> Infallible {
         loop {
             sleep(POLL_INTERVAL).await;
+            self.writer_detector.read_events(self.path);
             let epoch = self.client.get_current_epoch_index();
             let version = read_state_file(self.path).ok().map(|text| (text, epoch));
             if version.is_some() && version == self.loaded_version {
@@ -75,6 +99,7 @@ impl<'a> Loader<'a> {
     /// As [`Self::load_text`], for a version of the file that changes nothing or has stopped changing.
     pub async fn load_settled(&mut self) -> Result<Target, AuthorityError> {
         self.loaded_version = None;
+        self.writer_detector.read_events(self.path);
         loop {
             let (text, epoch) =
                 (read_state_file(self.path)?, self.client.get_current_epoch_index());
@@ -86,6 +111,11 @@ impl<'a> Loader<'a> {
             }
             if !self.is_schedule_fetched || !target.is_reached(&self.client.schedule) {
                 settle_timer.await;
+            }
+            if target.has_removals(&self.client.schedule)
+                && self.writer_detector.has_writer(self.path).await
+            {
+                return Err(AuthorityError::UnfinishedWrite(self.path.into()));
             }
             if read_state_file(self.path)? == text {
                 self.loaded_version = Some((text, epoch));
@@ -142,6 +172,7 @@ impl AuthorityError {
         matches!(
             self,
             Self::BelowQuorum { .. }
+                | Self::UnfinishedWrite(_)
                 | Self::DesiredState { source: DesiredStateError::UnresolvedAddress { .. }, .. }
         )
     }

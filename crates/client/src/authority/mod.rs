@@ -13,6 +13,7 @@ mod proposals;
 mod replacements;
 mod resolver;
 mod target;
+mod writers;
 
 use std::{
     fs::{self, File, TryLockError},
@@ -61,6 +62,8 @@ pub enum AuthorityError {
     ForeignRecords { path: PathBuf, source: ScheduleError },
     #[error("{path} is invalid")]
     DesiredState { path: PathBuf, source: DesiredStateError },
+    #[error("{0} would remove entries, but is still open for writing; close it, or save it again")]
+    UnfinishedWrite(PathBuf),
     #[error("the target roster is invalid: {0}")]
     Roster(#[from] RosterError),
     #[error("the network's authority is {}, but this key is {}; use the current authority's key", to_hex(.expected), to_hex(.actual))]
@@ -203,7 +206,8 @@ impl Authority {
         loop {
             // By a clock that is behind, no record would be due.
             self.client.sync_clock().await;
-            let LoadedState { target, error: desired_state_error } = state.borrow().clone();
+            let LoadedState { target, error: desired_state_error } =
+                state.borrow().clone().revalidate_target(&self.client.schedule);
             let clock_offset = self.client.clock.get_offset();
             let mut status =
                 AuthorityStatus { desired_state_error, clock_offset, ..Default::default() };

@@ -81,6 +81,12 @@ impl Target {
             && self.next_authority.is_none_or(|key| key == schedule.get_authority())
     }
 
+    /// Returns whether the last record of `schedule` has a rollup or a quota that this target lacks.
+    pub(super) fn has_removals(&self, schedule: &Schedule) -> bool {
+        (schedule.get_last_record().roster.authorizers.iter().zip(&self.roster.authorizers))
+            .any(|(old, new)| old.iter().any(|entry| new.binary_search(entry).is_err()))
+    }
+
     /// A data directory has the shards of one index, so no key may get another one, even years later.
     pub(super) fn check_indices(&self, schedule: &Schedule) -> Result<(), RosterError> {
         let replaced = list_replaced(&schedule.get_last_record().roster, &self.roster);

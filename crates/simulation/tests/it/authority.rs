@@ -21,7 +21,7 @@ use coreguard_client::{
 };
 use coreguard_network::simulation::get_address;
 use coreguard_protocol::{
-    ChainView, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator,
+    ChainView, Proposal, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator,
     codec::{self, Encode},
     development,
     hex::to_hex,
@@ -566,5 +566,57 @@ fn desired_state_is_read_once_from_a_pipe() {
             Authority::open(client.clone(), operator.planner, records_path).unwrap();
         authority.run_once(path.as_ref()).await.unwrap();
         assert_eq!(client.schedule().end_epoch(), 3);
+    });
+}
+
+#[test]
+fn prefix_is_not_signed_while_its_writer_pauses() {
+    run_with_operator(async |cluster, mut operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let (status, epoch_slots) = (authority.watch_status(), cluster.parameters().epoch_slots);
+        operator.state.rollups.clear();
+        let mut writer = fs::File::create(&state_path).unwrap();
+        writer.write_all(operator.state.to_toml().as_bytes()).unwrap();
+        let error = authority.run_once(&state_path).await.unwrap_err();
+        assert!(error.to_string().contains("still open for writing"), "{error}");
+        let close_file = async {
+            cluster.wait_slots(2 * epoch_slots).await;
+            let record = client.schedule().get_last_record();
+            assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (4, 1));
+            assert!(status.borrow().desired_state_error.is_some());
+
+            drop(writer);
+            cluster.wait_slots(epoch_slots).await;
+            assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+        };
+        run_beside(&mut authority, &state_path, close_file).await;
+    });
+}
+
+#[test]
+fn schedule_continues_after_an_interrupted_proposal_has_invalidated_the_desired_state() {
+    run_with_operator(async |cluster, mut operator| {
+        let mut proposed = operator.state.clone();
+        start_successor(cluster, &mut proposed, 4).await;
+        operator.state.validators[5] = proposed.validators[4].clone();
+        let target = proposed.to_target(cluster.parameters()).unwrap();
+        let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
+        let key = operator.planner.seed.derive_signing_key();
+        let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+
+        let mut authority =
+            Authority::open(client.clone(), operator.planner, records_path).unwrap();
+        let status = authority.watch_status();
+        let check_records = async {
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(3) + 2).await;
+            let record = client.schedule().get_last_record();
+            assert_eq!((record.first_epoch, record.roster), (5, target.roster));
+            assert!(status.borrow().desired_state_error.is_some());
+        };
+        run_beside(&mut authority, &state_path, check_records).await;
     });
 }
