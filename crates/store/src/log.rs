@@ -155,7 +155,10 @@ impl Logs {
     fn create_reserved(&self, file_name: &str, items: &[Bytes]) -> Result<Log, Error> {
         let (directory, len) = (&self.directory, self.get_file_len(file_name)?.unwrap_or(0));
         let (0, Some(reserved_len)) = (len, self.get_file_len(RESERVE_FILE)?) else {
-            let replace = |data: &[u8]| directory.replace_file(file_name, data);
+            let replace = |data: &[u8]| {
+                (directory.replace_file(file_name, data))
+                    .or_else(|error| self.rewrite_in_place(file_name, data)?.ok_or(error))
+            };
             return Log::create_with(self.salt, items, len, replace);
         };
         Log::create_with(self.salt, items, reserved_len, |data| {
@@ -168,6 +171,20 @@ impl Logs {
             self.rename_file(RESERVE_FILE, file_name)?;
             directory.open(file_name)
         })
+    }
+
+    /// Makes `data` durable without a free block, if the file already reads as `data`. The bytes on
+    /// disk that were acknowledged do not change, so an interrupted write loses none of them.
+    fn rewrite_in_place(&self, file_name: &str, data: &[u8]) -> Result<Option<NamedFile>, Error> {
+        let Some(file) = allow_absent(self.directory.open(file_name))? else { return Ok(None) };
+        if file.read(0, file.get_len()? as usize)? != data {
+            return Ok(None);
+        }
+        // After a failed sync, the page cache may hold clean pages that the disk lacks.
+        file.write(data, 0)?;
+        file.sync()?;
+        self.directory.sync(LOGS)?;
+        Ok(Some(file))
     }
 
     pub fn reserve_space(&self, len: usize) -> Result<(), Error> {

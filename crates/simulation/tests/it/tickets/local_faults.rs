@@ -271,3 +271,18 @@ fn disk_without_free_blocks_fails_no_ticket_in_later_epochs() {
         }
     });
 }
+
+#[test]
+fn restart_on_a_disk_without_free_blocks_fails_no_ticket() {
+    run_lottery(6, 10, async |cluster| {
+        advance_to(cluster, 0).await;
+        cluster.kill([SENDER]);
+        set_disk_fault(cluster, SENDER, Some(FaultKind::NoFreeBlocks));
+        cluster.restart([SENDER]).await;
+        advance_to(cluster, 110).await;
+        for host in cluster.list_hosts() {
+            let expected = TicketOutcome::Delivered { missing: [].into() };
+            assert_eq!(get_outcome(cluster, host).await, Some(expected), "host {host}");
+        }
+    });
+}
