@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 use crate::files::resolve_target;
 
 const HEADER: &str = "coreguard-journal 1\n";
+/// The header, and an entry with the highest core and slot.
+const MAX_FIRST_WRITE_LEN: usize = HEADER.len() + "65535 4294967295 0x\n".len() + 64;
 /// About 12,000 entries.
 const MAX_FILE_LEN: usize = 1 << 20;
 
@@ -146,7 +148,7 @@ fn sync_directory(path: &Path) -> io::Result<()> {
 fn parse_contents(contents: &[u8]) -> Option<(Vec<JournalEntry>, usize)> {
     // After a power loss, the unwritten part of a file reads as zeros.
     let text = str::from_utf8(contents).ok().filter(|text| text.len() <= MAX_FILE_LEN)?;
-    if HEADER.starts_with(text.trim_end_matches('\0')) {
+    if text.len() <= MAX_FIRST_WRITE_LEN && HEADER.starts_with(text.trim_end_matches('\0')) {
         return Some((Vec::new(), 0));
     }
     let complete_lines = &text[..=text.rfind('\n')?];
@@ -185,6 +187,19 @@ mod tests {
             let expected = [&entries[..complete_count], &[build_entry(3)]].concat();
             assert_eq!(Journal::open(&path).unwrap().list_entries(), expected);
         }
+    }
+
+    #[test]
+    fn zeros_are_accepted_only_up_to_the_length_of_a_first_write() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let entry = JournalEntry { core: CoreIndex::MAX, ..build_entry(Slot::MAX) };
+        Journal::open(&path).unwrap().append(entry).unwrap();
+        let len = fs::read(&path).unwrap().len();
+        fs::write(&path, vec![0; len]).unwrap();
+        assert_eq!(Journal::open(&path).unwrap().list_entries(), []);
+        fs::write(&path, vec![0; len + 1]).unwrap();
+        assert!(matches!(Journal::open(&path), Err(JournalError::Invalid(_))));
     }
 
     #[test]
