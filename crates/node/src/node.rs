@@ -41,6 +41,7 @@ pub struct Node {
     pub(crate) server: Arc<Server>,
     pub(crate) endpoint: Endpoint,
     recovery: Recovery,
+    settings: Arc<Settings>,
     load: Arc<LoadMonitor>,
     events: EventSender,
     supervisor: Supervisor,
@@ -277,6 +278,7 @@ impl Node {
             server,
             endpoint,
             recovery,
+            settings,
             load,
             events,
             supervisor,
@@ -297,6 +299,22 @@ impl Node {
     /// Returns the schedule as far as this node knows it.
     pub fn schedule(&self) -> &Arc<Schedule> {
         &self.server.chain.schedule
+    }
+
+    /// Returns the settings that the node was started with.
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Returns the time for a client in this process. If peers disagree with the local clock, it is
+    /// the time that they last agreed with, or else the floor, which may be far behind.
+    pub fn get_client_time(&self) -> std::time::Duration {
+        let Server { chain, floor_keeper, .. } = &*self.server;
+        match chain.agreement.get_steady_time() {
+            Some(time) => time,
+            None if chain.agreement.was_distrusted() => floor_keeper.get_proven_floor(),
+            None => chain.now(),
+        }
     }
 
     /// Returns the validator's Ed25519 key.

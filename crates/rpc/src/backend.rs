@@ -1,6 +1,6 @@
 //! What all requests share.
 
-use std::{net::Ipv4Addr, path::PathBuf, sync::Arc};
+use std::{net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig};
 use coreguard_node::Node;
@@ -9,6 +9,7 @@ use coreguard_protocol::{
     VerifiedGuarantee,
     messages::{GuaranteeKey, LotteryStatus},
 };
+use coreguard_runtime::Clock;
 use tokio::{runtime::Handle, sync::OnceCell};
 
 use crate::{error::Error, monitor::Monitor, submissions::Submissions, views::GuaranteeView};
@@ -20,6 +21,15 @@ pub struct Backend {
     pub submissions: Submissions,
     node_runtime: Handle,
     client: OnceCell<Client>,
+}
+
+/// A client corrects a clock that is behind, but not one that is ahead.
+struct NodeClock(Arc<Node>);
+
+impl Clock for NodeClock {
+    fn now(&self) -> Duration {
+        self.0.get_client_time()
+    }
 }
 
 impl Backend {
@@ -43,14 +53,9 @@ impl Backend {
     /// To the validators, this one included, it is an ordinary builder with a builder's limits.
     pub async fn get_client(&self) -> Result<&Client, Error> {
         let connect = async || {
-            let schedule = Arc::new(Schedule::clone(self.node.schedule()));
-            let defaults = ClientConfig::bind(schedule.network().clone())?;
-            // The node knows the announced addresses, also if no scheduled one answers.
-            let own_peer = self.get_own_peer();
-            let bootstrap_peers = vec![own_peer.clone()];
-            let client = Client::new(ClientConfig { schedule, bootstrap_peers, ..defaults })?;
+            let client = Client::new(self.build_client_config()?)?;
             // A NAT may not forward the public address from the inside.
-            client.pin_address(&own_peer);
+            client.pin_address(&self.get_own_peer());
             Ok::<_, coreguard_client::Error>(client)
         };
         let client = self.client.get_or_try_init(connect).await?;
@@ -60,6 +65,18 @@ impl Backend {
             tracing::warn!(%error, "the node's schedule records conflict with its peers'");
         }
         Ok(client)
+    }
+
+    fn build_client_config(&self) -> Result<ClientConfig, coreguard_client::Error> {
+        let schedule = self.node.schedule();
+        Ok(ClientConfig {
+            schedule: Arc::new(Schedule::clone(schedule)),
+            // The node knows the announced addresses, also if no scheduled one answers.
+            bootstrap_peers: vec![self.get_own_peer()],
+            clock: Arc::new(NodeClock(self.node.clone())),
+            link_mbit: self.node.get_settings().link_mbit.get(),
+            ..ClientConfig::bind(schedule.network().clone())?
+        })
     }
 
     /// Returns the node with an address at which this host reaches its socket.
@@ -107,5 +124,31 @@ impl Backend {
     pub fn check_core(&self, core: CoreIndex) -> Result<(), Error> {
         let core_count = self.parameters().core_count();
         if core < core_count { Ok(()) } else { Err(Error::UnknownCore { core, core_count }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coreguard_node::{Environment, Settings};
+    use coreguard_protocol::development;
+    use coreguard_refine::build_development_network;
+    use coreguard_runtime::SystemClock;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn client_has_the_link_rate_of_the_node() {
+        let environments = [(); 6].map(|()| Environment::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let addresses = environments.iter().map(|entry| entry.socket.local_addr().unwrap());
+        let (seed, directory) = (development::get_seed(0), tempfile::tempdir().unwrap());
+        let parameters =
+            Parameters { tickets_per_validator: 0, ..Parameters::new(6, SystemClock.now()) };
+        let builder = seed.derive_signing_key().public();
+        let network = build_development_network(parameters, addresses, builder, 1).unwrap();
+        let settings = Settings { link_mbit: 20.try_into().unwrap(), ..Default::default() };
+        let [environment, ..] = environments;
+        let node = Node::start(network, seed, directory.path().into(), settings, environment).await;
+        let backend = Backend::new(Arc::new(node.unwrap()), directory.path().into());
+        assert_eq!(backend.build_client_config().unwrap().link_mbit, 20);
     }
 }

@@ -54,6 +54,11 @@ impl ClockAgreement {
         Some(if time.abs_diff(reading) > MAX_CLOCK_SKEW { reading } else { time })
     }
 
+    /// Returns whether R peers have ever disagreed with the clock.
+    pub fn was_distrusted(&self) -> bool {
+        self.progress.borrow().was_distrusted
+    }
+
     /// Returns whether two thirds of the validators have confirmed the clock since it last jumped.
     pub(super) fn is_confirmed(&self) -> bool {
         self.check_reading(self.progress.borrow().expiry_agreement).is_some()
@@ -95,7 +100,7 @@ impl ClockAgreement {
     /// by then to confirm or to distrust the clock.
     pub async fn wait_for_clock_check(&self, deadline: Instant) {
         let is_late = timeout_at(deadline, self.wait_for_steady_time()).await.is_err();
-        if is_late && self.progress.borrow().was_distrusted {
+        if is_late && self.was_distrusted() {
             self.wait_for_steady_time().await;
         }
     }

@@ -252,7 +252,7 @@ impl FloorKeeper {
         }
     }
 
-    fn get_proven_floor(&self) -> Duration {
+    pub fn get_proven_floor(&self) -> Duration {
         self.proven_floor.lock().now()
     }
 

@@ -69,7 +69,7 @@ impl TestNetwork {
         Self::start_nodes(parameters, bind_environments(), node_count).await
     }
 
-    async fn start_nodes(
+    pub async fn start_nodes(
         parameters: Parameters,
         environments: [Environment; 6],
         node_count: u32,

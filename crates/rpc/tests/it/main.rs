@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod addresses;
+mod clocks;
 mod fixture;
 mod http;
 mod jip2;

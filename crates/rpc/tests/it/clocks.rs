@@ -1,0 +1,51 @@
+//! The server of a validator whose clock is wrong.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use coreguard_client::Client;
+use coreguard_runtime::{Clock, SystemClock};
+use jsonrpsee::core::client::ClientT;
+use serde_json::Value;
+
+use crate::fixture::*;
+
+const CLOCK_ERROR: Duration = Duration::from_secs(3_600);
+
+struct SteppedClock {
+    is_ahead: AtomicBool,
+}
+
+impl Clock for SteppedClock {
+    fn now(&self) -> Duration {
+        SystemClock.now() + CLOCK_ERROR * self.is_ahead.load(Relaxed).into()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validator_whose_clock_is_ahead_submits_at_the_networks_time() {
+    for is_ahead_at_start in [false, true] {
+        let clock = Arc::new(SteppedClock { is_ahead: is_ahead_at_start.into() });
+        let mut environments = bind_environments();
+        environments[0].clock = clock.clone();
+        let test = TestNetwork::start_nodes(build_parameters(), environments, 6).await;
+        for server in &test.servers[is_ahead_at_start.into()..] {
+            wait_until(async || send_get(server, "/ready").await.0 == 200).await;
+        }
+        clock.is_ahead.store(true, Relaxed);
+        let node = &test.nodes[0];
+        wait_until(async || node.get_client_time() < SystemClock.now() + CLOCK_ERROR / 2).await;
+        Client::connect(test.network.clone()).unwrap().wait_for_signable_slot(0).await.unwrap();
+        let package = test.sign_package(0, &build_file(100), &get_builder_key());
+        let result: Value = connect_http(&test.servers[0])
+            .request("coreguard_submitAndWait", build_submit_params(&package))
+            .await
+            .unwrap();
+        assert_eq!(result["guarantee"]["anchor_slot"], package.anchor_slot);
+    }
+}
