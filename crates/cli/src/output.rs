@@ -3,7 +3,7 @@
 use std::{
     fmt::{self, Display},
     fs::{File, Metadata},
-    io::{self, Read, Write},
+    io::{self, ErrorKind, Read, Write},
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
@@ -13,10 +13,11 @@ use std::{
 use anyhow::{Context, Result, bail};
 use coreguard_client::files;
 use coreguard_protocol::{Network, Seed, codec::Encode, hex::to_hex};
+use coreguard_runtime::read_limited_text;
 use rustix::fs::{Stat, fstat, stat};
 use serde_json::Value;
 
-use crate::inputs::{STANDARD_STREAM, read_text};
+use crate::inputs::STANDARD_STREAM;
 
 const SNIFFED_LEN: u64 = 4_096;
 
@@ -127,7 +128,10 @@ pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
         return Ok(());
     }
     files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))?;
-    if let Some(kind) = identify_protected_file(path) {
+    let kind = identify_protected_file(path).with_context(|| {
+        format!("cannot write {}: it is unreadable, so it may be a key file", path.display())
+    })?;
+    if let Some(kind) = kind {
         bail!(
             "cannot write {}: it is a {kind}, which is never overwritten; choose another path",
             path.display()
@@ -145,18 +149,24 @@ fn identify_regular_file(path: &Path, stream: impl AsFd) -> Option<(u64, u64)> {
     metadata.ok().filter(Metadata::is_file).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
-fn identify_protected_file(path: &Path) -> Option<&'static str> {
+fn identify_protected_file(path: &Path) -> io::Result<Option<&'static str>> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
     // Both kinds are text, so the start of an earlier output usually spares reading its megabytes.
     let mut start = Vec::new();
-    File::open(path).ok()?.take(SNIFFED_LEN).read_to_end(&mut start).ok()?;
+    (&mut file).take(SNIFFED_LEN).read_to_end(&mut start)?;
     if str::from_utf8(&start).is_err_and(|error| error.error_len().is_some()) {
-        return None;
+        return Ok(None);
     }
-    let text = read_text(path).ok()?;
-    if text.parse::<Seed>().is_ok() {
-        Some("key file")
-    } else {
-        Network::from_json(&text).is_ok().then_some("network file")
+    match read_limited_text(start.chain(file)) {
+        Ok(text) if text.parse::<Seed>().is_ok() => Ok(Some("key file")),
+        Ok(text) => Ok(Network::from_json(&text).is_ok().then_some("network file")),
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::FileTooLarge) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
     }
 }
 

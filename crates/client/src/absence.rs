@@ -69,7 +69,7 @@ impl Client {
     pub async fn check_quorum(&self) -> Result<(), Error> {
         match self.confirm_absence(GuaranteeKey::Report(Default::default())).await {
             Err(Error::TooFewDenials { quorum, actual, .. }) => {
-                Err(Error::TooFewAnswers { quorum, actual })
+                Err(Error::TooFewSynced { quorum, actual })
             }
             result => result,
         }

@@ -63,6 +63,11 @@ pub enum Error {
     FalseReport { signed: WorkReportHash, computed: WorkReportHash },
     #[error("{actual} validators answered, but the quorum is {quorum}")]
     TooFewAnswers { quorum: usize, actual: usize },
+    #[error(
+        "{actual} validators confirmed that they are synced, but the quorum is {quorum}; the others \
+         are unreachable, are syncing, or reach too few peers"
+    )]
+    TooFewSynced { quorum: usize, actual: usize },
     #[error("the cursor is damaged, or is not a follower's cursor")]
     InvalidCursor,
     #[error("the cursor belongs to another network")]

@@ -36,6 +36,13 @@ pub struct ValidatorStatus {
     pub clock_offset_ms: i64,
 }
 
+impl ValidatorStatus {
+    /// Returns `false` only if the validator has said that it lacks no shard.
+    pub fn may_be_incomplete(&self) -> bool {
+        self.custody.is_none_or(CustodyStatus::is_incomplete)
+    }
+}
+
 /// A replaced validator whose shards are still retained.
 #[derive(Clone, Debug)]
 pub struct ReplacedValidator {
@@ -82,11 +89,11 @@ impl NetworkStatus {
         self.validators.iter().flatten().count()
     }
 
-    /// Returns the number of validators that answered, are not syncing, and can write to their disks.
+    /// Returns the number of validators that say they are not syncing, and can write to their disks.
     pub fn count_assuring(&self) -> usize {
         let can_assure = |status: &&ValidatorStatus| {
             status.node.first_signable_anchor.is_some()
-                && !status.custody.is_some_and(|custody| custody.is_disk_failing)
+                && status.custody.is_some_and(|custody| !custody.is_disk_failing)
         };
         self.validators.iter().flatten().filter(can_assure).count()
     }
@@ -211,24 +218,21 @@ impl Client {
     }
 
     /// Returns the queue of each core in `status`. Each field is the largest that a current guarantor
-    /// reports, unverified.
-    pub async fn fetch_core_queues(&self, status: &NetworkStatus) -> Vec<CoreQueue> {
+    /// reports, unverified. It is `None` if none of them answers.
+    pub async fn fetch_core_queues(&self, status: &NetworkStatus) -> Vec<Option<CoreQueue>> {
         let fetch_group_queue = async |(core, group): (CoreIndex, Group)| {
             let live =
                 group.into_iter().filter(|&index| status.validators[usize::from(index)].is_ok());
             let requests = live.map(|index| {
                 self.call::<GetCoreQueue>(status.epoch.get_validator(index).to_peer(), &core)
             });
-            join_all(requests).await.into_iter().flatten().fold(
-                CoreQueue::default(),
-                |left, right| CoreQueue {
-                    running_count: left.running_count.max(right.running_count),
-                    waiting_count: left.waiting_count.max(right.waiting_count),
-                    cancelled_count: left.cancelled_count.max(right.cancelled_count),
-                    overloaded_count: left.overloaded_count.max(right.overloaded_count),
-                    rate_limited_count: left.rate_limited_count.max(right.rate_limited_count),
-                },
-            )
+            join_all(requests).await.into_iter().flatten().reduce(|left, right| CoreQueue {
+                running_count: left.running_count.max(right.running_count),
+                waiting_count: left.waiting_count.max(right.waiting_count),
+                cancelled_count: left.cancelled_count.max(right.cancelled_count),
+                overloaded_count: left.overloaded_count.max(right.overloaded_count),
+                rate_limited_count: left.rate_limited_count.max(right.rate_limited_count),
+            })
         };
         join_all((0..).zip(status.get_groups()).map(fetch_group_queue)).await
     }

@@ -194,6 +194,10 @@ impl Backend {
 
     /// A state without a guarantee means that the package has none that is retained.
     async fn fetch_package_state(&self, hash: WorkPackageHash) -> Result<PackageState, Error> {
+        self.check_expiry(self.look_up_state(hash).await?).await
+    }
+
+    async fn look_up_state(&self, hash: WorkPackageHash) -> Result<PackageState, Error> {
         let mut state = self.get_submission_state(hash);
         // Another submission of the same bytes may have had the package guaranteed.
         if state.get_guarantee().is_none() && !state.is_final_failure() {
@@ -201,7 +205,7 @@ impl Backend {
             state =
                 guarantee.map_or_else(|| self.get_submission_state(hash), PackageState::Guaranteed);
         }
-        self.check_expiry(state).await
+        Ok(state)
     }
 
     /// Returns `state`, unless its retention has ended or a quorum has excluded its package.
@@ -209,7 +213,9 @@ impl Backend {
         let (client, Some(guarantee)) = (self.get_client().await?, state.get_guarantee()) else {
             return Ok(state);
         };
-        if client.skip_expired_anchors(guarantee.anchor_slot()).await > guarantee.anchor_slot() {
+        if client.find_first_retained_anchor(guarantee.anchor_slot()).await?
+            > guarantee.anchor_slot()
+        {
             return Ok(PackageState::Unknown);
         }
         // Without proof of its exclusion, the package is still guaranteed.
@@ -225,12 +231,13 @@ impl Backend {
     /// As [`Self::fetch_package_state`]. A running submission's state is true even if the lookup
     /// fails, because it does not deny a guarantee.
     async fn fetch_progress(&self, hash: WorkPackageHash) -> Result<PackageState, Error> {
-        self.fetch_package_state(hash).await.or_else(|error| {
+        let state = self.look_up_state(hash).await.or_else(|error| {
             match self.get_submission_state(hash) {
                 PackageState::Unknown | PackageState::Failed(_) => Err(error),
                 state => Ok(state),
             }
-        })
+        })?;
+        self.check_expiry(state).await
     }
 
     async fn collect_receipt(

@@ -81,7 +81,12 @@ pub async fn run(args: Args) -> Result<Report> {
                     "failing_disk_validators",
                     select_by_custody(|custody| custody.is_disk_failing),
                 )
-                .with("incomplete_validators", select_by_custody(CustodyStatus::is_incomplete))
+                .with(
+                    "incomplete_validators",
+                    select_validators(&status, |status| {
+                        status.is_some_and(ValidatorStatus::may_be_incomplete)
+                    }),
+                )
                 .with("replaced_still_needed", select_replaced(client, &status, Some(false)))
                 .with("replaced_may_stop", select_replaced(client, &status, Some(true)))
                 .with("replaced_unreachable", select_replaced(client, &status, None))
@@ -151,18 +156,22 @@ fn describe_rollups(parameters: &Parameters, rollups: &[RollupStatus], is_pendin
         .collect()
 }
 
-/// Describes the cores that have a waiting package, or have had a refusal or a cancellation.
-fn describe_queues(queues: &[CoreQueue]) -> Value {
+/// Describes the cores that have a waiting package, or have had a refusal or a cancellation. One
+/// whose guarantors do not answer has `null` counts.
+fn describe_queues(queues: &[Option<CoreQueue>]) -> Value {
     (queues.iter().enumerate())
-        .filter(|(_, queue)| CoreQueue { running_count: 0, ..**queue } != CoreQueue::default())
+        .filter(|(_, queue)| {
+            queue
+                .is_none_or(|queue| CoreQueue { running_count: 0, ..queue } != CoreQueue::default())
+        })
         .map(|(core, queue)| {
             Report::default()
                 .with("core", core)
-                .with("running_count", queue.running_count)
-                .with("waiting_count", queue.waiting_count)
-                .with("cancelled_count", queue.cancelled_count)
-                .with("overloaded_count", queue.overloaded_count)
-                .with("rate_limited_count", queue.rate_limited_count)
+                .with("running_count", queue.map(|queue| queue.running_count))
+                .with("waiting_count", queue.map(|queue| queue.waiting_count))
+                .with("cancelled_count", queue.map(|queue| queue.cancelled_count))
+                .with("overloaded_count", queue.map(|queue| queue.overloaded_count))
+                .with("rate_limited_count", queue.map(|queue| queue.rate_limited_count))
                 .into_json()
         })
         .collect()

@@ -100,3 +100,23 @@ fn journal_is_not_an_input_the_receipt_or_a_special_file() {
         workspace.assert_failure(&format!("{submit} --journal {journal}"), 1, expected_message);
     }
 }
+
+#[test]
+fn output_never_replaces_an_unreadable_key_file() {
+    use std::os::unix::fs::PermissionsExt;
+
+    use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+
+    let workspace = Workspace::new();
+    workspace.run_text("keygen --output 1.key");
+    fs::set_permissions(workspace.get_path("1.key"), fs::Permissions::from_mode(0o200)).unwrap();
+    // The children of this thread then obey the file's mode.
+    if rustix::process::geteuid().is_root() {
+        for capability in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+            // Without the right to do so, the file is readable, and is refused too.
+            let _ = remove_capability_from_bounding_set(capability);
+        }
+    }
+    let line = format!("receipt --network missing --package {} --output 1.key", "00".repeat(32));
+    workspace.assert_failure(&line, 1, "a key file");
+}

@@ -74,6 +74,23 @@ async fn package_is_not_available_after_its_retention() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn expired_package_is_not_available_while_too_few_validators_confirm_the_time() {
+    let parameters = Parameters { retention_slots: 20, ..build_fast_parameters() };
+    let test = TestNetwork::start(parameters.clone()).await;
+    let ((client, package), server) = (sign_new_package(&test).await, &test.servers[0]);
+    submit_package(server, &package).await.unwrap();
+    for node in &test.nodes[2..] {
+        node.close().await;
+    }
+    client.wait_for_slot(parameters.get_expiry_slot(package.anchor_slot) + 2).await;
+    for method in ["coreguard_packageStatus", "coreguard_receipt"] {
+        let result = connect_http(server).request(method, rpc_params![package.hash()]).await;
+        let error = expect_call_error::<Value>(result);
+        assert!(error.message().contains("the quorum is 5"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
     let mut test = TestNetwork::start(build_fast_parameters()).await;
     let (client, first) = sign_new_package(&test).await;

@@ -498,7 +498,7 @@ fn check_overload_refusal(seed: u64) {
         };
         assert_eq!(
             builder.client.fetch_core_queues(&status).await,
-            [expected, CoreQueue::default()]
+            [expected, CoreQueue::default()].map(Some)
         );
         sleep(Duration::from_millis(refusal.retry_after_ms.into())).await;
         submit_excess().await.unwrap();

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use coreguard_client::SubmitOptions;
+use coreguard_protocol::messages::kind;
 use coreguard_simulation::{Cluster, ClusterConfig};
 use tokio::time::{sleep, timeout};
 
@@ -83,5 +84,48 @@ fn uncertified_package_is_not_sampled() {
         for _ in 0..20 {
             assert_eq!(sample_counts(cluster).await, [12]);
         }
+    });
+}
+
+/// Makes each reply of `host` on the streams of `kind` undecodable.
+fn corrupt_replies(cluster: &Cluster, host: u16, kind: u8) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+        Some(if context.kind == kind && !context.is_initiator {
+            message.slice(1..)
+        } else {
+            message
+        })
+    }));
+}
+
+#[test]
+fn validator_whose_custody_status_fails_does_not_count_as_assuring() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        corrupt_replies(cluster, 0, kind::GET_CUSTODY_STATUS);
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        assert_eq!(status.count_assuring(), 5);
+        assert!(status.validators[0].as_ref().unwrap().may_be_incomplete());
+    });
+}
+
+#[test]
+fn queue_that_no_guarantor_reports_is_unknown() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        for host in cluster.get_guarantors(0) {
+            cluster.stall_replies(host, &[kind::GET_CORE_QUEUE]);
+        }
+        let client = cluster.create_client();
+        let status = client.fetch_network_status().await.unwrap();
+        assert_eq!(client.fetch_core_queues(&status).await, [None, Some(Default::default())]);
+    });
+}
+
+#[test]
+fn failed_quorum_check_does_not_call_unsynced_validators_silent() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.kill(3..6);
+        cluster.wait_slots(30).await;
+        let message = cluster.create_client().check_quorum().await.unwrap_err().to_string();
+        assert!(message.starts_with("0 validators confirmed that they are synced"), "{message}");
     });
 }
