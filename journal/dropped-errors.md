@@ -20,7 +20,7 @@ Many matches are defaults of an `Option` or assertions in tests, and were judged
 | RPC, with the dashboard | 71 | 2 |
 | Python | 87 | 0 |
 
-The 16 lines in the Rust client's `follow/` were being rewritten, and were not followed to their callers. The `recovery` crate was read only where the client's matches led to it.
+The 17 lines in the Rust client's `follow/` were being rewritten, and were not followed to their callers. The `recovery` crate was read only where the client's matches led to it.
 
 ## Fixed
 

@@ -24,8 +24,8 @@ All runs used unchanged processes of about commit edbcb23, with six validators. 
 
 - Evicted uploads, replies to validators, and streamed replies with over 200 readers follow the rule of `slow_readers_evict_each_other`.
 - A gateway's retry needs a second permit before it joins its own submission, so it gets 429 at `--max-puts`.
-- `identify_protected_file` does not protect a key file that the user may replace but not read.
-- `--journal` accepts, overwrites and then deletes an existing file of zero bytes or of zeros.
+- `identify_protected_file` does not protect a key file that the user may replace but not read. This is fixed: see `dropped-errors.md`.
+- `--journal` accepts, overwrites and then deletes an existing file of zero bytes or of zeros. See `bug-journal-overwrites-zeros.md`.
 - Repeated packages of strangers share one lookup lock and one rate with a builder's own resubmissions.
 
 Not tried: cancelled, incomplete or hand-built QUIC streams (the changes were read, and no panic or leak was found), WebSocket limits, a queue of many slow readers that reconnect, and `verify` after replacements or a key rotation.
