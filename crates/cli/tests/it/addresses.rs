@@ -15,15 +15,14 @@ use serde_json::json;
 use crate::{
     harness::{Process, Workspace, wait_until},
     http::{get_metric, get_path},
-    operator::{bind_fixed_port, format_config},
+    operator::{format_config, reserve_address},
 };
 
 const PLAN: &str = "--key authority.key --desired-state desired.toml";
 
 /// Creates a network whose desired state has DNS names.
 fn create_network(workspace: &Workspace) {
-    let ports =
-        [(); 6].map(|()| bind_fixed_port()).map(|socket| socket.local_addr().unwrap().port());
+    let ports = [(); 6].map(|()| reserve_address().port());
     let mut state = workspace.run_text("keygen --output builder.key --cores 0");
     for (index, port) in ports.iter().enumerate() {
         state +=
@@ -42,7 +41,7 @@ fn start_node(workspace: &Workspace, index: usize, extra_config: &str) -> Proces
 
 /// Starts validator `index` on a new port, and returns the address that it announces.
 fn move_node(workspace: &Workspace, index: usize, host: &str) -> (Process, String) {
-    let port = bind_fixed_port().local_addr().unwrap().port();
+    let port = reserve_address().port();
     let config =
         format!("listen_address = '127.0.0.1:{port}'\nsettings.public_address = '{host}:{port}'");
     (start_node(workspace, index, &config), format!("{host}:{port}"))
@@ -182,7 +181,7 @@ fn network_that_was_created_on_ipv4_is_reached_after_a_move_to_ipv6() {
     let workspace = Workspace::new();
     create_network(&workspace);
     let _others = [1, 2, 3, 4, 5].map(|index| start_node(&workspace, index, ""));
-    let port = bind_fixed_port().local_addr().unwrap().port();
+    let port = reserve_address().port();
     let _moved = start_node(&workspace, 0, &format!("settings.public_address = '[::1]:{port}'"));
     wait_until_all_answer(&workspace);
 }
@@ -192,7 +191,7 @@ fn validator_that_announces_a_name_listens_on_ipv6() {
     let workspace = Workspace::new();
     create_network(&workspace);
     let network = Network::from_json(&workspace.read_text("network.json")).unwrap();
-    let port = bind_fixed_port().local_addr().unwrap().port();
+    let port = reserve_address().port();
     let _node = start_node(&workspace, 0, &format!("settings.public_address = 'localhost:{port}'"));
     let id = network.first_record().roster.validators[0].to_peer().id;
     let peer = PeerDetails { id, addr: SocketAddr::from((Ipv6Addr::LOCALHOST, port)).into() };

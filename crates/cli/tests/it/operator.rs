@@ -1,6 +1,15 @@
 //! A network made by hand from secret keys, as an operator would make it.
 
-use std::{iter::repeat_with, net::UdpSocket};
+use std::{
+    io,
+    iter::repeat_with,
+    net::{SocketAddr, TcpListener, UdpSocket},
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{self as unix, UnixListener},
+    },
+    sync::Mutex,
+};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -32,10 +41,9 @@ fn core_with_more_than_four_builders_is_reported() {
 #[test]
 fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let workspace = Workspace::new();
-    let sockets = [(); 6].map(|()| bind_fixed_port());
     let mut entries = Vec::new();
-    for (index, socket) in sockets.iter().enumerate() {
-        let address = socket.local_addr().unwrap();
+    let addresses = [(); 6].map(|()| reserve_address());
+    for (index, address) in addresses.iter().enumerate() {
         entries
             .push(workspace.run_text(&format!("keygen --output {index}.key --address {address}")));
         workspace.write_file(&format!("{index}.toml"), format_config(index));
@@ -53,8 +61,7 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     );
     workspace.assert_failure(&create, 1, "cannot create network.json");
 
-    let last_address = sockets[5].local_addr().unwrap();
-    drop(sockets);
+    let last_address = addresses[5];
     let nodes = [0, 1, 2, 3, 4, 5]
         .map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
     let authority =
@@ -110,17 +117,28 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
 
 /// Puts a new key at index 5 of the desired state, and starts its node.
 fn replace_last_validator(workspace: &Workspace, desired_state: &str, old_entry: &str) -> Process {
-    let address = bind_fixed_port().local_addr().unwrap();
+    let address = reserve_address();
     let entry = workspace.run_text(&format!("keygen --output 6.key --address {address}"));
     workspace.write_file("desired.toml", desired_state.replace(old_entry, &entry));
     workspace.write_file("6.toml", format!("{}listen_address = '{address}'", format_config(6)));
     workspace.spawn_command("node --config 6.toml")
 }
 
-/// Binds a port below the ephemeral range. A client could take an ephemeral one before its node starts.
-pub fn bind_fixed_port() -> UdpSocket {
+/// Returns a loopback address that no other test gets until this process ends, also while its node is
+/// stopped. The port is below the ephemeral range, from which any client could take it.
+pub fn reserve_address() -> SocketAddr {
+    static LOCKS: Mutex<Vec<UnixListener>> = Mutex::new(Vec::new());
+    let try_reserve = |port| -> io::Result<SocketAddr> {
+        let name = unix::SocketAddr::from_abstract_name(format!("coreguard-test-port-{port}"))?;
+        let lock = UnixListener::bind_addr(&name)?;
+        // A node binds the port for both QUIC and HTTP.
+        let address = SocketAddr::from(([127, 0, 0, 1], port));
+        let _sockets = (UdpSocket::bind(address)?, TcpListener::bind(address)?);
+        LOCKS.lock().unwrap().push(lock);
+        Ok(address)
+    };
     let mut ports = repeat_with(|| rand::random_range(2_000..10_000)).take(100);
-    ports.find_map(|port| UdpSocket::bind(("127.0.0.1", port)).ok()).unwrap()
+    ports.find_map(|port| try_reserve(port).ok()).unwrap()
 }
 
 pub fn format_config(index: usize) -> String {

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read, Write},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{SocketAddr, TcpStream},
     process::{Command, Stdio},
     thread::sleep,
     time::Duration,
@@ -12,13 +12,15 @@ use std::{
 use rustix::{io::ioctl_fionbio, process::Signal};
 use serde_json::Value;
 
-use crate::harness::{Process, Workspace, get_text, wait_until};
+use crate::{
+    harness::{Process, Workspace, get_text, wait_until},
+    operator::reserve_address,
+};
 
 /// Writes `0.toml` to `5.toml` for a new network, and returns the validators' addresses. Its slots
 /// are so long that no periodic request is sent during a test.
 fn configure_nodes(workspace: &Workspace) -> [SocketAddr; 6] {
-    let listeners = [(); 6].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    let addresses = [(); 6].map(|()| reserve_address());
     let entries = addresses.iter().enumerate().map(|(index, address)| {
         let config =
             format!("network_file='net.json'\nkey_file='{index}.key'\ndata_directory='{index}'");
