@@ -21,13 +21,21 @@ def get_window_end(history: History, epoch: int) -> float:
     return (epoch - 1 + 5 / 12) * history.profile.epoch_slots
 
 
+def find_unreachable_keys(history: History, window_end: float) -> set[str]:
+    # The last tenth of the window, plus two slots in which a restarted validator connects.
+    return history.find_down_keys(window_end - history.profile.epoch_slots / 30 - 2, window_end)
+
+
 def is_last_poll_due(history: History, view: LotteryView, ticket: Any) -> bool:
     """Returns whether `ticket` may still await its proxies' reports on the missing validators."""
     profile = history.profile
     is_partial = profile.quorum <= ticket["acknowledged_count"] < profile.validator_count
+    window_end = get_window_end(history, view.epoch)
+    # Without an outage, the sender's own count of acknowledgements does not extend its deadline.
+    has_outage = bool(find_unreachable_keys(history, window_end))
     # One request timeout, which is 1 s for these short epochs, and 0.1 s to store the outcome.
-    deadline = get_window_end(history, view.epoch) + 1_100 / profile.slot_ms
-    return bool(is_partial) and view.call.start < deadline
+    deadline = window_end + 1_100 / profile.slot_ms
+    return bool(is_partial) and has_outage and view.call.start < deadline
 
 
 def check_tickets(history: History, verdict: Verdict) -> None:
@@ -69,8 +77,7 @@ def check_delivery(
     epoch_slots = history.profile.epoch_slots
     epoch_start = (views[0].epoch - 1) * epoch_slots
     window_end = get_window_end(history, views[0].epoch)
-    # The last tenth of the window, plus two slots in which a restarted validator connects.
-    unreachable_keys = history.find_down_keys(window_end - epoch_slots / 30 - 2, window_end)
+    unreachable_keys = find_unreachable_keys(history, window_end)
     for view in views:
         evidence = f"{ticket} at {view.key} in slot {view.call.start:.2f}"
         if view.call.result["validator"] in ticket["missing"]:

@@ -1,7 +1,6 @@
 """Runs mock validators in place of real ones, and adds their events to the trace."""
 
 import json
-import signal
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -46,9 +45,9 @@ def run_mocks(
         "builder_key_file": str(cluster.directory / "builder.key"),
         "mocks": mocks,
     }
-    # A mock sends no stateless reset, so clients would keep their connections to a killed node.
+    # A mock sends no stateless reset, so clients must detect the loss of the killed node.
     for node in indices:
-        node.stop(signal.SIGTERM)
+        node.stop()
     path = cluster.directory / f"mocks-{cluster.get_time():.0f}.jsonl"
     log_path = path.with_suffix(".log")
     with path.open("wb") as output, log_path.open("wb") as log:

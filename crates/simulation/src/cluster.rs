@@ -233,9 +233,9 @@ impl Cluster {
         self.kill([index]);
         sleep(RESTART_DELAY).await;
         let is_behind = |host: &&Host| host.clock.now() < self.network_clock.now();
-        if self.hosts.iter().filter(is_behind).count() >= self.parameters().confirmation_threshold()
-        {
-            self.observer.allow_old_floors();
+        let behind_count = self.hosts.iter().filter(is_behind).count();
+        if behind_count == 0 || behind_count >= self.parameters().confirmation_threshold() {
+            self.observer.set_old_floors(behind_count > 0);
         }
         let host = &mut self.hosts[usize::from(index)];
         host.start_count += 1;

@@ -1,10 +1,10 @@
-//! Derives from the hosts' disks the values that a node's gauges may have, and what is undecided.
+//! Derives from the hosts' disks the values that a node's gauges may have.
+//!
+//! It does not call the voting rules of the node, so that a fault in them cannot excuse itself.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use coreguard_protocol::{
-    Decision, Parameters, Slot, Statement, Votes, codec, messages::ListPosition,
-};
+use coreguard_protocol::{Parameters, Slot, Statement, codec, messages::ListPosition};
 use coreguard_store::{Key, Stats, Store, StoredRecord, Summary};
 
 use crate::{Cluster, HostIndex};
@@ -74,8 +74,9 @@ impl Cluster {
         store.list(oldest_anchor..Slot::MAX, None, None, usize::MAX).expect("the index is readable")
     }
 
-    /// Counts the slots with an unsure report that the disks of the current validators admit within
-    /// the quota, which `store` has used up. Liars may have completed its certificate.
+    /// Counts the slots with an unsure report for which `store` has no quota left, that more than a
+    /// third but fewer than two thirds hold, and that at most a third have excluded. The expected
+    /// failure `history_becomes_complete_after_a_group_has_exceeded_its_quota` shows that state.
     fn count_over_quota_slots(&self, store: &Store) -> u64 {
         let (parameters, slot) = (self.parameters(), self.get_slot());
         let mut unsure = Closure::load(store).unsure;
@@ -85,32 +86,18 @@ impl Cluster {
         }
         let disks = self.open_current_disks();
         unsure.retain(|position| {
-            let votes = count_votes(&disks, position);
+            let [holder_count, excluder_count] = [Statement::Held, Statement::Excluded]
+                .map(|statement| count_statements(&disks, position, statement));
             let mut records = disks.iter().flat_map(|(_, store)| find_records(store, position));
             let core = records.next().map(|record| record.entry.core);
             let rotation = parameters.get_rotation(position.anchor_slot);
             let stored = store.list(rotation, core, None, usize::MAX);
-            votes.decide(parameters, false) == Decision::AdmitWithinQuota
+            is_split(holder_count, disks.len())
+                && 3 * excluder_count <= disks.len()
                 && stored.expect("the index is readable").len()
                     >= get_group_quota(parameters, position.anchor_slot)
         });
         BTreeSet::from_iter(unsure.iter().map(|position| position.anchor_slot)).len() as u64
-    }
-
-    /// Returns whether host `index` has a shard of a report that its successor lacks, and that more
-    /// than a third but fewer than two thirds hold. No rule admits or excludes such a report.
-    pub(crate) fn has_undecided_shard(&self, index: HostIndex) -> bool {
-        let (parameters, disks) = (self.parameters(), self.open_current_disks());
-        let successor_disk = &disks[usize::from(self.get_host(index).validator)];
-        let store = self.open_disk_copy(index).expect("the node has opened the same disk");
-        let summaries = self.list_retained_reports(&store).into_iter();
-        summaries.filter(|summary| summary.has_shard).any(|summary| {
-            let (anchor_slot, report_hash) = (summary.anchor_slot, summary.report_hash.into());
-            let position = &ListPosition { anchor_slot, report_hash };
-            let holder_count = count_votes(&disks, position).get_count(Statement::Held);
-            (parameters.confirmation_threshold()..parameters.two_thirds()).contains(&holder_count)
-                && get_statement(successor_disk, position) != Statement::Held
-        })
     }
 
     /// Returns a copy of each current validator's disk, by index.
@@ -139,8 +126,15 @@ fn get_statement((closure, store): &(Closure, Store), position: &ListPosition) -
     }
 }
 
-fn count_votes(disks: &[(Closure, Store)], position: &ListPosition) -> Votes {
-    let mut votes = Votes::default();
-    disks.iter().for_each(|disk| votes.add(get_statement(disk, position), 1));
-    votes
+fn count_statements(
+    disks: &[(Closure, Store)],
+    position: &ListPosition,
+    statement: Statement,
+) -> usize {
+    disks.iter().filter(|disk| get_statement(disk, position) == statement).count()
+}
+
+/// Returns whether `holder_count` is above a third and below two thirds of `validator_count`.
+fn is_split(holder_count: usize, validator_count: usize) -> bool {
+    (validator_count + 1..2 * validator_count).contains(&(3 * holder_count))
 }

@@ -54,6 +54,7 @@ struct State {
     timely_packages: BTreeSet<WorkPackageHash>,
     /// Whether a process has started while more than a third of the wall clocks were behind the
     /// network's time. A quorum can then agree on floors from disks, which are up to a slot old.
+    /// A start with no clock behind resets it.
     has_old_floors: bool,
     /// When a fault last damaged each shard.
     damage_times: BTreeMap<(HostIndex, WorkPackageHash), Instant>,
@@ -112,8 +113,8 @@ impl Observer {
         self.state.lock().timely_packages.contains(&package.hash())
     }
 
-    pub(crate) fn allow_old_floors(&self) {
-        self.state.lock().has_old_floors = true;
+    pub(crate) fn set_old_floors(&self, has_old_floors: bool) {
+        self.state.lock().has_old_floors = has_old_floors;
     }
 
     /// Returns the packages that `host` has assured since it last lost data.

@@ -62,6 +62,7 @@ impl Fixture {
     fn verify_receipt(&self, package: &str) -> VerifiedReceipt {
         let bytes = self.workspace.read_file(&format!("packages/{package}.receipt"));
         let schedule = Schedule::new(self.network.clone());
+        Receipt::from_bytes(&bytes).unwrap().verify_unconfirmed(&schedule).unwrap();
         schedule.load_records_file(&self.workspace.read_file("authority-2.key.records")).unwrap();
         Receipt::from_bytes(&bytes).unwrap().verify_with_schedule(&schedule).unwrap()
     }

@@ -309,7 +309,7 @@ async fn slow_validators_cost_a_fetch_from_many_sources_one_hedge_delay() {
         times.push(elapsed);
     }
     // A hedge delay is 96 ms here, and asking the other two guarantors takes 24 ms.
-    assert!(times.iter().all(|&time| time < times[0] + Duration::from_millis(140)), "{times:?}");
+    assert!(times.iter().all(|&time| time < times[0] + Duration::from_millis(120)), "{times:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -48,8 +48,7 @@ pub async fn list_released_hosts(
     hosts
 }
 
-/// Requires that each replaced validator that still runs is told to stop, unless it has a shard of an
-/// undecided report.
+/// Requires that each replaced validator that still runs is told to stop.
 pub async fn wait_until_released(cluster: &mut Cluster, workload: &mut Workload) {
     let oldest_anchor =
         |cluster: &Cluster| cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
@@ -59,7 +58,6 @@ pub async fn wait_until_released(cluster: &mut Cluster, workload: &mut Workload)
         let earlier_slot = slot.saturating_sub(2 * cluster.parameters().epoch_slots);
         cluster.get_holder(validator, earlier_slot) > host
             && cluster.get_holder(validator, oldest_anchor(cluster)) <= host
-            && !cluster.has_undecided_shard(host)
     };
     let mut hosts = cluster.list_running_hosts();
     for _ in 0..MAX_RELEASE_POLL_COUNT {

@@ -13,7 +13,7 @@ use std::{
 
 use coreguard_client::Source;
 use coreguard_protocol::{
-    ChainView, Slot, codec,
+    ChainView, Slot, VerifiedGuarantee, codec,
     messages::{GuaranteeKey, GuaranteeLookup, ListPosition, kind},
 };
 use coreguard_simulation::{
@@ -285,25 +285,39 @@ fn report_that_splits_the_validators_stays_unsure_and_keeps_no_history_incomplet
 }
 
 /// Four of nine hold the report, which three liars could have certified, and four are at its quota.
+async fn create_report_beyond_the_quota(cluster: &mut Cluster) -> VerifiedGuarantee {
+    let (template, pair, slot) =
+        (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+    let forgeries = Vec::from_iter(
+        (0..=QUOTA).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+    );
+    let peer = FaultyPeer::start(cluster, 8);
+    let pushes = (0..8).flat_map(|host| {
+        let batch = if host < 4 { &forgeries[..1] } else { &forgeries[1..] };
+        batch.iter().map(move |forgery| (host, forgery))
+    });
+    join_all(pushes.map(|(host, forgery)| push_shard(cluster, &peer, host, forgery))).await;
+    drop(peer);
+    cluster.restart([8]).await;
+    cluster.wait_slots(40).await;
+    forgeries[0].guarantee.clone()
+}
+
+#[test]
+#[should_panic(expected = "the history stays incomplete")]
+fn history_becomes_complete_after_a_group_has_exceeded_its_quota() {
+    run(async |cluster| {
+        create_report_beyond_the_quota(cluster).await;
+        let custody = cluster.get_host(4).get_status().unwrap().custody;
+        assert_eq!(custody.unsynced_slot_count, 0, "the history stays incomplete");
+    });
+}
+
 #[test]
 fn report_beyond_the_quota_that_may_be_certified_keeps_the_history_incomplete() {
     run(async |cluster| {
-        let (template, pair, slot) =
-            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
-        let forgeries = Vec::from_iter(
-            (0..=QUOTA).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
-        );
-        let peer = FaultyPeer::start(cluster, 8);
-        let pushes = (0..8).flat_map(|host| {
-            let batch = if host < 4 { &forgeries[..1] } else { &forgeries[1..] };
-            batch.iter().map(move |forgery| (host, forgery))
-        });
-        join_all(pushes.map(|(host, forgery)| push_shard(cluster, &peer, host, forgery))).await;
-        drop(peer);
-        cluster.restart([8]).await;
-        cluster.wait_slots(40).await;
-
-        let key = codec::encode(&GuaranteeKey::Report(forgeries[0].guarantee.report_hash()));
+        let (slot, guarantee) = (cluster.get_slot(), create_report_beyond_the_quota(cluster).await);
+        let key = codec::encode(&GuaranteeKey::Report(guarantee.report_hash()));
         assert_eq!(look_up(cluster, 4, &key).await, GuaranteeLookup::NotSynced);
         let custody = cluster.get_host(4).get_status().unwrap().custody;
         assert_eq!((custody.unsynced_slot_count, custody.complete_anchor_end), (1, slot));
@@ -333,4 +347,53 @@ fn unsure_validators_call_only_other_packages_unknown() {
         cluster.restart([4, 5]).await;
         wait_for_shards(cluster, 0, &[package], 12).await;
     });
+}
+
+/// Each of two quotas of reports has five holders of nine, two of them faulty. A successor with an
+/// unused quota makes that two thirds, which lifts the quota of all others.
+fn check_quota_with_five_holders(has_successor: bool) {
+    run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 9) }, async |cluster| {
+        let (template, pair, slot) =
+            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+        let mut hosts = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
+        if has_successor {
+            let successor = cluster.replace_validator(hosts[6], 100);
+            cluster.publish_schedule().await;
+            cluster.restart([successor]).await;
+        }
+        let forgeries = Vec::from_iter(
+            (0..3 * QUOTA).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+        );
+        let peers = pair.map(|host| FaultyPeer::start(cluster, host));
+        for (batch, hosts) in forgeries.chunks(QUOTA).zip(hosts.chunks(3)) {
+            for &host in hosts {
+                join_all(batch.iter().map(|forgery| push_shard(cluster, &peers[0], host, forgery)))
+                    .await;
+            }
+        }
+        for peer in &peers {
+            peer.distribute(Route::Listing, &forgeries).await;
+        }
+        cluster.wait_slots(60).await;
+
+        let (client, mut shard_counts) = (cluster.create_client(), vec![0; cluster.hosts.len()]);
+        for forgery in &forgeries {
+            for host in cluster.list_assurers(&client, &forgery.guarantee).await {
+                shard_counts[usize::from(host)] += 1;
+            }
+        }
+        hosts.retain(|&host| shard_counts[usize::from(host)] > QUOTA);
+        assert!(hosts.is_empty(), "the quota is exceeded: shard_counts = {shard_counts:?}");
+    });
+}
+
+#[test]
+fn reports_just_below_two_thirds_stay_within_the_quota() {
+    check_quota_with_five_holders(false);
+}
+
+#[test]
+#[should_panic(expected = "the quota is exceeded")]
+fn replacement_does_not_multiply_the_quota_of_a_guarantor_group() {
+    check_quota_with_five_holders(true);
 }

@@ -138,7 +138,7 @@ fn package_expires_only_once_a_quorum_has_excluded_it() {
 /// Without the builder's request, these validators close slots every 3 to 9 slots.
 #[test]
 fn waiting_builder_has_its_slot_closed_early() {
-    run_with(ClusterConfig::new(1, 48), async |cluster| {
+    run_with(ClusterConfig::new(1, 96), async |cluster| {
         let (package, client) = (prepare_small(cluster, 0), cluster.create_client());
         let settled_slot = cluster.parameters().get_settled_slot(package.signed.anchor_slot);
         cluster.wait_for_slot(settled_slot + 1).await;

@@ -390,3 +390,23 @@ fn empty_disk_among_two_thirds_leaves_no_package_undecided() {
         certify(cluster, &package).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "is complete without the shard")]
+fn complete_validator_has_a_package_as_soon_as_repair_has_certified_it() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, holders) = create_split_report(cluster, 2).await;
+        let excluders = Vec::from_iter(cluster.list_hosts().filter(|host| !holders.contains(host)));
+        for &host in &excluders[..2] {
+            cluster.wipe_disk(host);
+            cluster.restart([host]).await;
+            wait_for_shards(cluster, host, from_ref(&package), 40).await;
+        }
+        let host = excluders[2];
+        let end = cluster.get_host(host).get_status().unwrap().custody.complete_anchor_end;
+        assert!(
+            end <= package.signed.anchor_slot || cluster.has_shards(host, from_ref(&package)),
+            "host {host} is complete without the shard"
+        );
+    });
+}

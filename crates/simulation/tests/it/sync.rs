@@ -12,7 +12,7 @@ use std::{
 use coreguard_client::{Error, PackageBuilder};
 
 use coreguard_protocol::{
-    Reason, Receipt, Slot, VerifiedReceipt, codec,
+    ChainView, Reason, Receipt, Schedule, Slot, VerifiedReceipt, codec,
     messages::{GuaranteeKey, GuaranteeLookup, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
@@ -22,6 +22,8 @@ use crate::support::*;
 
 fn verify_offline(cluster: &Cluster, receipt: &VerifiedReceipt) {
     let parsed = Receipt::from_bytes(&receipt.to_receipt().to_bytes()).expect("it parses");
+    let first_record = Schedule::new(cluster.schedule.network().clone());
+    parsed.clone().verify_unconfirmed(&first_record).expect("it verifies with network.json alone");
     parsed.verify_with_schedule(&cluster.schedule).expect("it verifies with the records");
 }
 

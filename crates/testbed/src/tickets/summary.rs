@@ -309,6 +309,9 @@ impl<'a> NodeReader<'a> {
         let [on_time_end, decision_slot, half_lottery_slot] =
             [timing.on_time_end(), timing.decision_time(), timing.window_end]
                 .map(|time| run.to_run_slot(time));
+        // Without a fault, a sender's own count of acknowledgements does not extend its deadline.
+        let window = planned.start_slot..half_lottery_slot;
+        let has_faults = run.plan.injections.iter().any(|injection| overlaps(injection, &window));
         let is_claimed =
             |ticket: &&PlannedTicket| ticket.sender == node && ticket.submit_slot < on_time_end;
         for ticket in planned.tickets.iter().filter(is_claimed) {
@@ -316,7 +319,8 @@ impl<'a> NodeReader<'a> {
                 run.plan.get_holder(planned.lottery.get_proxies(ticket.id)[0], planned.end_slot);
             let is_faulted =
                 |node| run.is_faulted(node, planned.start_slot..half_lottery_slot, |_| true);
-            let (decision_end, margin) = match self.partly_acknowledged.contains(&ticket.id) {
+            let is_last_poll_due = has_faults && self.partly_acknowledged.contains(&ticket.id);
+            let (decision_end, margin) = match is_last_poll_due {
                 // The margin is for storing an outcome that is decided at the deadline.
                 true => (timing.outcome_deadline(), timing.window_end - timing.decision_time()),
                 false => (timing.window_end, Duration::ZERO),
