@@ -6,6 +6,6 @@ It was found by reading the code. A validator whose clock was ahead could not su
 
 **Fix.** It has the validator's `link_mbit`, and the time that peers last agreed with. If they have disagreed since the start, it begins at the validator's floor and advances to the network's time as any slow client does.
 
-**Test.** `validator_whose_clock_is_ahead_submits_at_the_networks_time` and `client_has_the_link_rate_of_the_node`.
+**Test.** `validator_whose_clock_is_ahead_submits_at_the_networks_time` and `client_has_the_time_and_link_rate_of_the_node`.
 
 **Cost.** On a loopback network other than a devnet, uploads start at `link_mbit` instead of 10 Gbit/s.

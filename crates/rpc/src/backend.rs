@@ -132,12 +132,12 @@ mod tests {
     use coreguard_node::{Environment, Settings};
     use coreguard_protocol::development;
     use coreguard_refine::build_development_network;
-    use coreguard_runtime::SystemClock;
+    use coreguard_runtime::{SystemClock, TokioClock};
 
     use super::*;
 
     #[tokio::test]
-    async fn client_has_the_link_rate_of_the_node() {
+    async fn client_has_the_time_and_link_rate_of_the_node() {
         let environments = [(); 6].map(|()| Environment::bind(([127, 0, 0, 1], 0).into()).unwrap());
         let addresses = environments.iter().map(|entry| entry.socket.local_addr().unwrap());
         let (seed, directory) = (development::get_seed(0), tempfile::tempdir().unwrap());
@@ -146,9 +146,12 @@ mod tests {
         let builder = seed.derive_signing_key().public();
         let network = build_development_network(parameters, addresses, builder, 1).unwrap();
         let settings = Settings { link_mbit: 20.try_into().unwrap(), ..Default::default() };
-        let [environment, ..] = environments;
+        let [mut environment, ..] = environments;
+        let start_time = SystemClock.now() + Duration::from_secs(86_400);
+        environment.clock = Arc::new(TokioClock::new(start_time));
         let node = Node::start(network, seed, directory.path().into(), settings, environment).await;
         let backend = Backend::new(Arc::new(node.unwrap()), directory.path().into());
-        assert_eq!(backend.build_client_config().unwrap().link_mbit, 20);
+        let config = backend.build_client_config().unwrap();
+        assert_eq!((config.link_mbit, config.clock.now() >= start_time), (20, true));
     }
 }
