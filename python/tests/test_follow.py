@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from harness import Deployment, assert_idle_until, run_cli, start_cli, start_devnet
@@ -394,3 +394,22 @@ async def test_new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_ou
             await assert_idle_until(follower, lambda _: get_slot() >= end_slot + 2)
             with devnet.start_nodes([0, 1]):
                 await assert_idle_until(follower, lambda cursor: cursor.has_advanced)
+
+
+async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_deleted_package() -> (
+    None
+):
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6, retention_slots=120) as devnet:
+        async with Client(devnet.network) as client:
+            origin = (await client.submit_package(devnet.build_package(0, b"state X"))).report
+            report, slot, guarantees = origin, origin.anchor_slot + 80, []
+            await devnet.wait_for_slot(slot)
+            for data in (b"state Y", b"state X"):
+                package = devnet.build_package(0, data, imports=[(report.segments_root, 0)])
+                guarantees.append((await client.submit_package(package)).guarantee)
+                report = guarantees[-1].report
+            parameters = devnet.network.parameters
+            await devnet.wait_for_slot(parameters.get_retention_end_slot(origin.anchor_slot))
+            # A survey finds the origin until its whole section is deleted.
+            with patch("coreguard.order._is_exported_earlier", AsyncMock(return_value=False)):
+                assert await sort_by_imports(client._peers, guarantees[::-1]) == guarantees

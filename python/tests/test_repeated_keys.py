@@ -9,7 +9,7 @@ from unittest.mock import patch
 import pytest
 from harness import Deployment, run_cli, write_desired_state
 
-from coreguard import SEGMENT_SIZE, Client, Guarantee, Report, UnavailableError
+from coreguard import SEGMENT_SIZE, Client, Cursor, Guarantee, Report, UnavailableError
 from coreguard.codec import decode_exact, encode_compact, encode_int, encode_list
 from coreguard.crypto import compute_hash
 from coreguard.failover import wait_for_signable_slot
@@ -156,6 +156,21 @@ async def test_report_that_differs_from_the_package_is_ignored(
     guarantee = await client.find_guarantee(report.package_hash)
     assert guarantee.report == report
     assert await client.fetch_file(guarantee, from_shards=True) == data
+
+
+async def test_follower_omits_a_report_with_the_hash_of_an_earlier_slots_package(
+    devnet, client, report
+):
+    forged = sign_false_report(devnet, report, slot_offset=1)
+    await push_shards(devnet, [forged])
+    await devnet.wait_for_slot(report.anchor_slot + 2)
+    later = (await client.submit_package(devnet.build_package(CORE, b"later"))).report
+    cursor = Cursor.create(devnet.network, [CORE], from_slot=forged.report.anchor_slot)
+    async with asyncio.timeout(60), Client(devnet.network) as other_client:
+        async for guarantee in other_client.follow_packages(cursor):
+            assert guarantee.report != forged.report
+            if guarantee.report == later:
+                break
 
 
 async def test_sole_report_of_another_package_is_not_believed(devnet, client, report):

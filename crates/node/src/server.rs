@@ -190,6 +190,7 @@ impl Server {
             FindGuarantees: Anyone => reads.serve_guarantees,
             SurveyKey: Anyone => reads.serve_survey,
             FindExpiredRoots: Anyone => reads.serve_expired_roots,
+            CheckRepeatedHashes: Anyone => reads.serve_repetition_check,
             ListGuarantees: Anyone => reads.serve_list,
             GetSeal: Anyone => reads.serve_seal,
             GetSlotLists: Anyone => reads.serve_slot_lists,

@@ -63,6 +63,8 @@ define_methods! {
     SurveyKey = SURVEY_KEY: Small<SurveyRequest> => Encoded<Vec<ListPosition>, MAX_HOLDINGS_LEN>;
     FindExpiredRoots = FIND_EXPIRED_ROOTS: Encoded<Vec<GuaranteeKey>, MAX_EXPIRED_ROOTS_LEN>
         => Encoded<Vec<Vec<SegmentTreeRoot>>, MAX_EXPIRED_ROOTS_LEN>;
+    CheckRepeatedHashes = CHECK_REPEATED_HASHES:
+        Sequence<(Slot, WorkPackageHash), MAX_POSITIONS_LEN> => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
     ListGuarantees = LIST_GUARANTEES:
         Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
     GetSeal = GET_SEAL: Encoded<SealRequest, MAX_SEAL_REQUEST_LEN> => Encoded<Seal, MAX_SEAL_LEN>;

@@ -1,23 +1,21 @@
-"""Decides between certified reports with one anchor slot and package hash.
+"""Decides between certified reports with one package hash.
 
 Only colluding guarantors can cause them.
 """
 
-import asyncio
 import logging
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
-from .bundle import fetch_bundle, verify_bundle
-from .codec import Reader
+from .clock import fetch_confirmed_slot
 from .cursor import Cursor
-from .errors import InvalidDataError
+from .errors import InvalidDataError, UnavailableError
 from .listing import fetch_sealed_guarantees, list_packages
-from .package import Package, read_bundle_header
 from .peers import Peers
 from .receipt import Guarantee
-from .refine import can_refine, compute_report
+from .refutation import is_proven_false
 from .report import Position, Report
+from .search import fetch_header
 
 _logger = logging.getLogger(__name__)
 
@@ -42,8 +40,13 @@ class ReturnedPackages:
             if slot < cursor.boundary.anchor_slot:
                 del self._hashes_by_slot[slot]
 
-    async def select_reports(self, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
-        """Omits the provably false ones among those of one slot that repeat a package hash."""
+    async def select_reports(
+        self, guarantees: Sequence[Guarantee], repetitions: Mapping[Position, bool | None]
+    ) -> list[Guarantee]:
+        """Omits the provably false ones among those of one slot that repeat a package hash.
+
+        `repetitions` is the result of `check_repetitions`.
+        """
         if not guarantees:
             return []
         slot = guarantees[0].report.anchor_slot
@@ -54,10 +57,15 @@ class ReturnedPackages:
         accepted, self._disputed = [], set()
         for guarantee in guarantees:
             report = guarantee.report
+            is_repeated = repetitions[report.position]
+            if is_repeated is not False and await self._is_refuted(guarantee):
+                continue
+            if is_repeated:
+                self._disputed.add(report.position)
             if counts[report.package_hash] > 1:
                 _logger.warning("package 0x%s is disputed", report.package_hash.hex())
                 self._disputed.add(report.position)
-                if await self._is_proven_false(report):
+                if await is_proven_false(self._peers, report):
                     continue
             accepted.append(guarantee)
         return accepted
@@ -80,18 +88,16 @@ class ReturnedPackages:
             and position not in cursor.undecided
         }
 
-    async def _is_proven_false(self, report: Report) -> bool:
-        """Python runs no PVM program, so it cannot refute the result of one."""
-        peers = self._peers
-        encoding = await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
+    async def _is_refuted(self, guarantee: Guarantee) -> bool:
+        """Returns whether the package is not in the report's bundle, or contradicts the report."""
+        peers, report = self._peers, guarantee.report
+        holders = await peers.fetch_holders(report.anchor_slot)
         try:
-            bundle = verify_bundle(peers.network, report, encoding)
+            return not report.matches_package(await fetch_header(peers, holders, guarantee))
         except InvalidDataError:
             return True
-        reader = Reader(encoding)
-        header = read_bundle_header(reader, peers.network, report.package_hash)
-        if not can_refine(header):
-            return not report.matches_package(header)
-        package = Package(header.core, encoding[: reader.offset], b"".join(bundle.extrinsics))
-        inputs = (package, header, bundle.imports, dict(report.mappings), None, None)
-        return report != await asyncio.to_thread(compute_report, peers.network.parameters, *inputs)
+        except UnavailableError:
+            end_slot = peers.network.parameters.get_retention_end_slot(report.anchor_slot)
+            if await fetch_confirmed_slot(peers) < end_slot:
+                raise
+            return False

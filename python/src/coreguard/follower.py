@@ -19,6 +19,7 @@ from .order import sort_by_imports
 from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
+from .repetitions import check_repetitions
 from .report import Position, Report
 from .seals import (
     ClosedSlots,
@@ -251,8 +252,9 @@ class Follower:
                 guarantees.append(guarantee)
             else:
                 self._cursor = self._cursor.mark_done(position)
+        repetitions = await check_repetitions(peers, [each.report for each in guarantees])
         for _, group in groupby(guarantees, lambda each: each.report.anchor_slot):
-            for guarantee in await self._prepare_slot(list(group)):
+            for guarantee in await self._prepare_slot(list(group), repetitions):
                 yield guarantee
 
     async def _select_certified(
@@ -260,6 +262,12 @@ class Follower:
     ) -> AsyncIterator[Guarantee]:
         candidates = [p for p, each in guarantees.items() if self._has_builder(each.report)]
         counts = await count_holders(self._peers, candidates)
+        reports = [
+            guarantees[position].report
+            for position, count in counts.items()
+            if count.decide_certified(self._parameters)
+        ]
+        repetitions = await check_repetitions(self._peers, reports)
         for slot, positions in groupby(guarantees, lambda position: position.anchor_slot):
             # Advancing at each slot keeps `Cursor.finished` short while catching up.
             self._cursor = self._cursor.advance_boundary(min(slot, closed_end_slot))
@@ -276,16 +284,18 @@ class Follower:
                     and counts[position].decide_certified(self._parameters) is None
                 ):
                     self._first_waiting_slot = min(self._first_waiting_slot, slot)
-            for guarantee in await self._prepare_slot(certified):
+            for guarantee in await self._prepare_slot(certified, repetitions):
                 yield guarantee
 
     def _has_builder(self, report: Report) -> bool:
         key = self._cursor.builder
         return key is None or report.authorizer_hash == compute_authorizer_hash(report.core, key)
 
-    async def _prepare_slot(self, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
+    async def _prepare_slot(
+        self, guarantees: Sequence[Guarantee], repetitions: Mapping[Position, bool | None]
+    ) -> list[Guarantee]:
         """Orders the certified packages of one anchor slot, without false reports of a dispute."""
-        accepted = await self._returned.select_reports(guarantees)
+        accepted = await self._returned.select_reports(guarantees, repetitions)
         ordered = await sort_by_imports(self._peers, accepted)
         for position in {g.report.position for g in guarantees} - {
             g.report.position for g in accepted

@@ -1,9 +1,11 @@
 """The order of the packages of one anchor slot: each builder's exporters first."""
 
 from collections.abc import Collection, Sequence
+from itertools import product
 
 from .clock import fetch_confirmed_slot
 from .errors import InvalidDataError, UnavailableError
+from .expired_roots import is_expired_root
 from .lookup import KeyKind
 from .peers import Peers
 from .receipt import Guarantee
@@ -43,13 +45,18 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
                 index, *_ = list_exporters(index, is_root_counted=is_root_counted) or [index]
         return chain[chain.index(index) :]
 
-    async def has_other_exporters(importer: int) -> bool:
+    async def has_other_exporters(importer: int, *, is_expired_counted: bool) -> bool:
         if list_exporters(importer, is_root_counted=False):
             return False
         roots = {pending[index].segments_root for index in list_exporters(importer)}
         for root in roots - is_exported.keys():
             is_exported[root] = await _is_exported_earlier(peers, root, pending.values())
-        return all(is_exported[root] for root in roots)
+        for root in roots:
+            if not (
+                is_exported[root] or (is_expired_counted and await is_expired_root(peers, root))
+            ):
+                return False
+        return True
 
     is_exported: dict[bytes, bool] = {}
     ordered = []
@@ -57,8 +64,9 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
         cycle = find_chain_end(next(iter(pending)), is_root_counted=True)
         # Equal roots can form a cycle. It is broken at an import by root, which is not certain,
         # and preferably at one of a root that an earlier package has exported too.
-        for index in dict.fromkeys([*cycle, *pending]):
-            if len(cycle) == 1 or await has_other_exporters(index):
+        # An expired exporter comes second, since it may have expired before the import.
+        for is_counted, index in product([False, True], dict.fromkeys([*cycle, *pending])):
+            if len(cycle) == 1 or await has_other_exporters(index, is_expired_counted=is_counted):
                 break
         else:
             index = find_chain_end(cycle[0], is_root_counted=False)[0]

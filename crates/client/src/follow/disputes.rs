@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     sync::Arc,
 };
 
@@ -12,7 +13,7 @@ use coreguard_protocol::{
 use coreguard_refine::BuiltinRefiner;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::{Cursor, MAX_CONCURRENT_LISTINGS};
+use super::{Cursor, MAX_CONCURRENT_LISTINGS, repetitions::check_repetitions};
 use crate::{Client, Error};
 
 type PackageKey = (Slot, WorkPackageHash);
@@ -52,14 +53,16 @@ impl ReturnedPackages {
     }
 
     /// Audits those of `certified` that share their package with each other or with a returned one.
+    /// It first rejects those that repeat the hash of another slot's package.
     pub async fn select_reports(
         &self,
         client: &Client,
         certified: Vec<VerifiedGuarantee>,
     ) -> Result<Selection, Error> {
         let earlier_keys = self.fetch_earlier_keys(client, &certified).await?;
-        let (mut groups, mut selection) = (BTreeMap::<_, Vec<_>>::new(), Selection::default());
-        for guarantee in certified {
+        let mut selection = check_repetitions(client, &certified).boxed().await?;
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for guarantee in mem::take(&mut selection.accepted) {
             groups.entry(get_key(&guarantee)).or_default().push(guarantee);
         }
         for (key, group) in groups {

@@ -7,6 +7,7 @@
 mod cursor;
 mod disputes;
 mod order;
+mod repetitions;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -3,18 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use coreguard_protocol::{
-    Slot, VerifiedGuarantee,
+    PeerDetails, Reason, Slot, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, SurveyRequest},
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
-use coreguard_request::methods::SurveyKey;
+use coreguard_request::methods::{FindExpiredRoots, SurveyKey};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::get_slot_positions;
-use crate::{Client, Error, Source, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
+use crate::{
+    Client, Error, RequestError, Source, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT,
+};
 
-const MAX_CONCURRENT_FETCHES: usize = 32;
+pub(super) const MAX_CONCURRENT_FETCHES: usize = 32;
 
 /// Certified packages that have not been returned yet.
 #[derive(Default)]
@@ -102,15 +104,19 @@ impl PendingPackages {
         let others =
             self.0.range(get_slot_positions(start.anchor_slot)).map(|(&position, _)| position);
         let others = Vec::from_iter(others.filter(|position| !cycle.contains(position)));
-        'importers: for importer in [&cycle[..], &others].concat() {
-            for (key, _) in self.list_exporters(importer, true) {
-                if matches!(key, GuaranteeKey::Package(_))
-                    || !self.is_exported_earlier(client, key, importer.anchor_slot).await
-                {
-                    continue 'importers;
+        // An expired exporter comes second, since it may have expired before the import.
+        for is_expired_counted in [false, true] {
+            'importers: for &importer in cycle.iter().chain(&others) {
+                let slot = importer.anchor_slot;
+                for (key, _) in self.list_exporters(importer, true) {
+                    if matches!(key, GuaranteeKey::Package(_))
+                        || !self.is_exported_earlier(client, key, slot, is_expired_counted).await
+                    {
+                        continue 'importers;
+                    }
                 }
+                return importer;
             }
-            return importer;
         }
         self.find_chain_end(cycle[0], false)[0]
     }
@@ -149,27 +155,44 @@ impl PendingPackages {
     }
 
     /// Returns whether more than a third of the validators hold a package with `key` that is not
-    /// pending, up to `anchor_slot`. It retries until two thirds answer.
+    /// pending, up to `anchor_slot`. With `is_expired_counted`, one that they have deleted counts too.
+    /// It retries until two thirds answer.
     async fn is_exported_earlier(
         &self,
         client: &Client,
         key: GuaranteeKey,
         anchor_slot: Slot,
+        is_expired_counted: bool,
     ) -> bool {
         let (parameters, request) =
             (client.parameters(), SurveyRequest { key, after: ListPosition::from_slot(0) });
         let is_earlier = |position: &ListPosition| {
             position.anchor_slot <= anchor_slot && !self.0.contains_key(position)
         };
+        let (request, keys) = (&request, &vec![key]);
+        let ask = |_, peer: PeerDetails| async move {
+            // The survey comes first, because a root is saved before its package is deleted.
+            let page = client.call::<SurveyKey>(peer.clone(), request).await?;
+            let is_stored = page.iter().any(is_earlier);
+            if is_stored || !is_expired_counted {
+                return Ok(is_stored);
+            }
+            match client.call::<FindExpiredRoots>(peer, keys).await {
+                // An earlier release has kept no roots.
+                Err(RequestError::Refused(refusal)) if refusal.reason == Reason::Unsupported => {
+                    Ok(false)
+                }
+                reply => reply.map(|roots| !roots.concat().is_empty()),
+            }
+        };
         loop {
             if let Ok(epoch) = client.fetch_latest_epoch().await {
-                let ask = |_, peer| client.call::<SurveyKey>(peer, &request);
                 let deadline = Instant::now() + REQUEST_TIMEOUT;
-                let pages =
+                let replies =
                     client.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, ask).await;
-                let pages = Vec::from_iter(pages.into_iter().flatten().flatten());
-                let holder_count = pages.iter().filter(|page| page.iter().any(is_earlier)).count();
-                if pages.len() >= parameters.two_thirds() {
+                let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
+                let holder_count = replies.iter().filter(|&&is_holder| is_holder).count();
+                if replies.len() >= parameters.two_thirds() {
                     return holder_count >= parameters.confirmation_threshold();
                 }
             }

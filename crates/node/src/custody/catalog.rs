@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
-    CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkReportHash,
+    CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     messages::{
         GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
         MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SealScope,
@@ -78,6 +78,23 @@ impl Catalog {
             stored.union(&deleted).take(2).map(|&root| root.into()).collect()
         };
         Ok(stored.into_iter().zip(deleted).map(merge).collect())
+    }
+
+    /// Returns whether each of `packages` has a shard with another anchor slot. A deleted one counts
+    /// only if the package's own slot is at least `oldest_retained`, since it could be its own.
+    pub fn check_repeated_hashes(
+        &self,
+        packages: &[(Slot, WorkPackageHash)],
+        oldest_retained: Slot,
+    ) -> Result<Vec<bool>, RequestError> {
+        self.check_index()?;
+        let is_repeated = |&(anchor_slot, hash): &(Slot, WorkPackageHash)| {
+            let key = Key::Package(hash.0);
+            Ok(self.store.has_shard_in_other_slot(key, anchor_slot)?
+                || anchor_slot >= oldest_retained
+                    && !self.store.expired_roots().find_roots(&[key])?[0].is_empty())
+        };
+        packages.iter().map(is_repeated).collect()
     }
 
     /// Returns one page of the reports whose shard is held.

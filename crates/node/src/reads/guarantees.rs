@@ -9,7 +9,8 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::methods::{
-    FindExpiredRoots, FindGuarantees, GetPackage, GetReport, ListGuarantees, SurveyKey,
+    CheckRepeatedHashes, FindExpiredRoots, FindGuarantees, GetPackage, GetReport, ListGuarantees,
+    SurveyKey,
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
@@ -98,6 +99,26 @@ impl Reads {
             (self.chain.parameters().get_oldest_retained_anchor(slot), self.start_read(call));
         let roots = read.run_job(move |catalog| catalog.find_expired_roots(&keys, end)).await?;
         read.reply(&roots).await
+    }
+
+    /// Serves CE 219.
+    pub async fn serve_repetition_check(
+        &self,
+        mut call: Call<'_, CheckRepeatedHashes>,
+    ) -> Result<(), RequestError> {
+        let packages = call.receive().await?;
+        let (read, mut flags) = (self.start_read(call), Vec::new());
+        for batch in packages.chunks(LOOKUPS_PER_JOB) {
+            let (batch, chain) = (batch.to_vec(), self.chain.clone());
+            let job = read.run_job(move |catalog| {
+                // The next slot may start during this job.
+                let slot = chain.get_current_slot().saturating_add(1);
+                let oldest_retained = chain.parameters().get_oldest_retained_anchor(slot);
+                catalog.check_repeated_hashes(&batch, oldest_retained)
+            });
+            flags.extend(job.await?);
+        }
+        read.reply(&flags).await
     }
 
     /// Serves CE 208.

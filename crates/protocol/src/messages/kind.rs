@@ -137,3 +137,6 @@ pub const CONFIRM_HOLDINGS: u8 = 251;
 /// `-> len++[GuaranteeKey]`, `<- len++[len++[Segments-Root]]`: for each key, up to two roots of expired
 /// reports whose shard the acceptor held.
 pub const FIND_EXPIRED_ROOTS: u8 = 253;
+/// `-> [Anchor Slot ++ Work-Package Hash]`, `<- len++[Bool]`: whether the acceptor holds, or held until
+/// its expiry, the shard of a report with that hash and another anchor slot.
+pub const CHECK_REPEATED_HASHES: u8 = 219;

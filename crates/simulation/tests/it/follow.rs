@@ -527,3 +527,78 @@ fn new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_outage() {
         assert_eq!(collect_hashes(cluster, &mut follower, 30).await, []);
     });
 }
+
+#[test]
+fn importer_follows_its_exporter_if_it_restores_the_state_of_a_deleted_package() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 80;
+    run_with(config, async |cluster| {
+        let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root()).into();
+        let (origin, mut packages) = (certify_state(cluster, 0, None).await, Vec::new());
+        cluster.wait_slots(65).await;
+        for state in 1..=8 {
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            let exporter = certify_state(cluster, state, Some(get_root(&origin))).await;
+            let work = PackageBuilder::publish(vec![0].into()).import(get_root(&exporter), 0);
+            let importer = cluster.prepare(0, work);
+            // Without a known earlier exporter, the lower report hash would go first.
+            if importer.report.hash() < exporter.report.hash() {
+                certify(cluster, &importer).await;
+                packages = vec![exporter, importer];
+                break;
+            }
+        }
+        cluster.wait_slots(45).await;
+        assert!(!cluster.has_shards(0, &[origin]));
+        let filter = create_cursor(cluster, None).filter().clone();
+        let cursor =
+            Cursor::new(cluster.schedule.network(), filter, packages[0].signed.anchor_slot);
+        let mut follower = resume_from(cluster, &cursor);
+        for package in packages {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
+    });
+}
+
+#[test]
+fn report_that_repeats_the_hash_of_another_slots_package_is_not_returned() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 80;
+    run_with(config, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        follower.next_package().await.unwrap();
+        // The package has been deleted before the second forgery.
+        for slot_count in [30, 80] {
+            assert_eq!(collect_hashes(cluster, &mut follower, slot_count).await, []);
+            cluster.wait_for_rotation().await;
+            let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+            let forgery = cluster.forge(&package, RepeatedKey::PackageHash, pair, slot);
+            let forged = [forgery.guarantee.clone()];
+            FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+            let results = cluster.create_client().check_certified(&forged).await;
+            assert_eq!(results.unwrap(), [Some(true)]);
+            cluster.restart([pair[0]]).await;
+            follower = resume_from(cluster, follower.cursor());
+            let later = certify_small(cluster, 1).await;
+            assert_eq!(collect_hashes(cluster, &mut follower, 6).await, [later.hash()]);
+        }
+    });
+}
+
+#[test]
+fn false_claims_of_a_repeated_hash_neither_hide_nor_dispute_a_package() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.kill([3]);
+        for host in 0..3 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_check = context.kind == kind::CHECK_REPEATED_HASHES;
+                Some(if is_check { codec::encode(&vec![true]) } else { message })
+            }));
+        }
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+        assert!(!follower.is_disputed());
+    });
+}

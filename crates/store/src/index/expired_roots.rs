@@ -105,7 +105,8 @@ impl ExpiredRoots {
         let range = Location::new(section, 0)..Location::new(section.saturating_add(1), 0);
         self.sections.scan(range, |record| {
             let (package_hash, root) = (record.entry.package_hash, record.entry.segments_root);
-            if record.shard_index().is_some() {
+            // A relocated section also has retained records.
+            if record.shard_index().is_some() && record.entry.anchor_slot <= max_anchor_slot {
                 let keys = [Key::Package(package_hash), Key::SegmentsRoot(root)];
                 rows.extend(keys.map(|key| self.encode_row(key, root)));
             }

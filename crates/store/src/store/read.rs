@@ -54,6 +54,22 @@ impl Store {
         Ok(groups.flatten_ok())
     }
 
+    /// Returns whether a shard with `key` has an anchor other than `anchor_slot`. It reads no record
+    /// of that slot.
+    pub fn has_shard_in_other_slot(&self, key: Key, anchor_slot: u32) -> Result<bool, Error> {
+        for row in self.index.find_key(key)? {
+            if row.anchor_slot != anchor_slot
+                && self
+                    .read_matches(key, vec![row])?
+                    .iter()
+                    .any(|each| each.shard_index().is_some())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn read_matches(&self, key: Key, rows: Vec<KeyRow>) -> Result<Vec<StoredRecord>, Error> {
         let mut matches: Vec<StoredRecord> = Vec::new();
         for row in rows {

@@ -1,0 +1,27 @@
+"""Checks a certified report against its own bundle."""
+
+import asyncio
+
+from .bundle import fetch_bundle, verify_bundle
+from .codec import Reader
+from .errors import InvalidDataError
+from .package import Package, read_bundle_header
+from .peers import Peers
+from .refine import can_refine, compute_report
+from .report import Report
+
+
+async def is_proven_false(peers: Peers, report: Report) -> bool:
+    """Python runs no PVM program, so it cannot refute the result of one."""
+    encoding = await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
+    try:
+        bundle = verify_bundle(peers.network, report, encoding)
+    except InvalidDataError:
+        return True
+    reader = Reader(encoding)
+    header = read_bundle_header(reader, peers.network, report.package_hash)
+    if not can_refine(header):
+        return not report.matches_package(header)
+    package = Package(header.core, encoding[: reader.offset], b"".join(bundle.extrinsics))
+    inputs = (package, header, bundle.imports, dict(report.mappings), None, None)
+    return report != await asyncio.to_thread(compute_report, peers.network.parameters, *inputs)
