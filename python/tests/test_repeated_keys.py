@@ -233,7 +233,12 @@ async def test_matching_report_disputes_only_with_over_a_third_of_holders(devnet
     await push_shards(devnet, guarantees, range(3))
     assert (await client.find_guarantee(report.package_hash)).report == report
     await push_shards(devnet, guarantees, [3])
-    with pytest.raises(UnavailableError, match="core 0 signed two reports"):
+    assert (await client.find_guarantee(report.package_hash)).report == report
+    # As for a PVM program, whose result Python cannot refute.
+    with (
+        patch("coreguard.search.is_proven_false", return_value=False),
+        pytest.raises(UnavailableError, match="core 0 signed two reports"),
+    ):
         await client.find_guarantee(report.package_hash)
 
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
+    Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
     messages::GuaranteeKey,
 };
 use coreguard_recovery::Source;
-use coreguard_refine::{BuilderAuthorizer, Refiner, ReportError, compute_report};
+use coreguard_refine::{Refiner, ReportError, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::{BoxFuture, try_join_all};
 
@@ -72,21 +72,12 @@ impl Client {
         if computed != guarantee.report_hash() {
             return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
         }
-        self.audit_authorization(bundle.package())?;
+        if !self.recovery.is_authorized(bundle.package()) {
+            return Err(Error::Unauthorized(guarantee.package_hash()));
+        }
         let unverified_dependencies =
             self.audit_dependencies(&bundle, &refiner, parent_audit_count).await?;
         Ok(Audit { bundle, unverified_dependencies })
-    }
-
-    /// The guarantee's slot is not signed, so the roster of any slot in the signing window counts.
-    fn audit_authorization(&self, package: &Package) -> Result<(), Error> {
-        let contents = package.contents();
-        let window = self.parameters().get_signing_window(package.anchor_slot());
-        let mut epochs = window.filter_map(|slot| self.schedule.get_epoch_at(slot));
-        let is_authorized = BuilderAuthorizer::parse(contents).is_ok_and(|authorizer| {
-            epochs.any(|epoch| authorizer.check_roster(epoch.roster(), contents).is_ok())
-        });
-        if is_authorized { Ok(()) } else { Err(Error::Unauthorized(package.hash())) }
     }
 
     /// Returns the dependencies that cannot be verified. A report takes its mappings from its

@@ -21,7 +21,7 @@ impl Client {
         refiner: Arc<dyn Refiner>,
     ) -> Result<WorkReport, Error> {
         let code = self.parameters().code();
-        self.use_bundle(package, move |bundle| {
+        self.use_bundle(package, &refiner.clone(), move |bundle| {
             Ok(compute_report(&*refiner, code, &bundle).map_err(Error::Report)?.report)
         })
         .await
@@ -31,12 +31,13 @@ impl Client {
     pub(crate) async fn use_bundle<T: Send + 'static>(
         &self,
         package: &SignedPackage,
+        refiner: &Arc<dyn Refiner>,
         task: impl FnOnce(VerifiedBundle) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let extrinsics = package.extrinsics.clone();
         let package = Package::decode(&package.encoded)
             .map_err(|error| Error::InvalidPackage(Refusal::from(error).reason))?;
-        let (mappings, imports) = self.fetch_imports(&package).await?;
+        let (mappings, imports) = self.fetch_imports(&package, refiner).await?;
         run_blocking(Pool::Long, move || {
             task(assemble_bundle(package, &extrinsics, mappings, &imports)?)
         })
@@ -47,6 +48,7 @@ impl Client {
     async fn fetch_imports(
         &self,
         package: &Package,
+        refiner: &Arc<dyn Refiner>,
     ) -> Result<(Mappings, Vec<ProvenSegment>), Error> {
         let mut indices_by_key = BTreeMap::<GuaranteeKey, Vec<u16>>::new();
         for import in package.contents().import_specs() {
@@ -60,13 +62,17 @@ impl Client {
         let found = self.recovery.find_guarantees(&keys, TrafficClass::Reads).await?;
         let options = self.prepare_read(&found.concat(), Source::Any).await?;
         let (mut mappings, mut selections) = (Mappings::new(), Vec::new());
-        for ((key, indices), guarantees) in indices_by_key.into_iter().zip(found) {
+        for ((key, indices), mut guarantees) in indices_by_key.into_iter().zip(found) {
             match (key, &guarantees[..]) {
                 (_, []) => return Err(Error::NotFound(key)),
                 (GuaranteeKey::Package(hash), [exporter]) => {
                     mappings.insert(hash, exporter.segments_root());
                 }
-                (GuaranteeKey::Package(hash), _) => return Err(Error::Disputed(hash)),
+                (GuaranteeKey::Package(hash), _) => {
+                    let correct = self.recovery.resolve_dispute(&guarantees, refiner).await;
+                    guarantees = vec![correct.ok_or(Error::Disputed(hash))?];
+                    mappings.insert(hash, guarantees[0].segments_root());
+                }
                 _ => {}
             }
             selections.push(SegmentSelection { guarantees, indices });

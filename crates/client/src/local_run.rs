@@ -1,10 +1,13 @@
 //! Runs a package's PVM program on this machine, for its author.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{Mappings, NetworkId, ProvenSegment, SigningKey, VerifiedBundle};
-use coreguard_refine::{Pvm, PvmConfig, PvmRun, RefineControl};
+use coreguard_refine::{BuiltinRefiner, Pvm, PvmConfig, PvmRun, RefineControl, Refiner};
 
 use crate::{Client, Error, SignedPackage, Work, local_report::assemble_bundle};
 
@@ -35,7 +38,8 @@ impl Work {
 impl Client {
     /// Fetches the imports of `package`, and runs the program of its first item.
     pub async fn run_program(&self, package: &SignedPackage) -> Result<LocalRun, Error> {
-        self.use_bundle(package, |bundle| run_first_item(&bundle)).await
+        let refiner: Arc<dyn Refiner> = Arc::new(BuiltinRefiner);
+        self.use_bundle(package, &refiner, |bundle| run_first_item(&bundle)).await
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reading packages back: guarantees, bundles, segments, files and fresh receipts.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
@@ -13,7 +13,7 @@ use coreguard_recovery::{
     Error::{RootUnavailable, Unavailable},
     FetchOptions, SegmentSelection, Source,
 };
-use coreguard_refine::Program;
+use coreguard_refine::{BuiltinRefiner, Program, Refiner};
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{
@@ -27,7 +27,7 @@ const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
     /// Returns the guarantee that `key` names. Of several with one segments root, it is any one
-    /// whose data can be rebuilt.
+    /// whose data can be rebuilt. Of several reports of one package, it is the one that refine gives.
     pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
         let guarantees = self.find_guarantees(key).await?;
         let is_repeated = guarantees.len() > 1;
@@ -52,7 +52,11 @@ impl Client {
             let guarantees = self.look_up_keys(&[key]).await?.concat();
             match (key, guarantees.len()) {
                 (_, 0) => Err(Error::NotFound(key)),
-                (GuaranteeKey::Package(package_hash), 2..) => Err(Error::Disputed(package_hash)),
+                (GuaranteeKey::Package(package_hash), 2..) => {
+                    let refiner: Arc<dyn Refiner> = Arc::new(BuiltinRefiner);
+                    let correct = self.recovery.resolve_dispute(&guarantees, &refiner).await;
+                    Ok(vec![correct.ok_or(Error::Disputed(package_hash))?])
+                }
                 _ => Ok(guarantees),
             }
         };

@@ -186,7 +186,7 @@ impl Recovery {
 /// Returns the first success of `attempt`. The attempts in progress double while none ends, so
 /// holders that never answer cannot use up the fetch's time. The error is `InvalidEncoding` only if
 /// that is true of every candidate.
-async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
+pub(crate) async fn race_candidates<T, F: Future<Output = Result<T, Error>>>(
     candidates: Vec<VerifiedGuarantee>,
     attempt: impl Fn(VerifiedGuarantee) -> F,
 ) -> Result<T, Error> {

@@ -31,7 +31,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A validator settles for this many denials, which bounds the cost of an invalid import. They may
 /// all come from one side of a partition, so its refusal is not final. A client's answer is.
 const MAX_VALIDATOR_DENIAL_COUNT: usize = 32;
-const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Recovery {
     /// Returns the verified guarantees that match each of `keys`; none means that the key is

@@ -11,6 +11,7 @@ mod census;
 mod certificate;
 mod conflicts;
 mod deadline;
+mod disputes;
 mod error;
 mod exporters;
 mod gather;

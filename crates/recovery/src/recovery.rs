@@ -17,6 +17,7 @@ use crate::{
     Error, FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, ScheduleFetcher, Source,
     Stats,
     deadline::Deadline,
+    disputes::Verdicts,
     peers::{Holder, PeerHistory},
     segments::SharedDownloads,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Inner {
     pub config: RecoveryConfig,
     pub state: Mutex<State>,
     pub downloads: SharedDownloads,
+    pub verdicts: Verdicts,
     clock: Arc<dyn Clock>,
     /// Separate budgets, so that a queue of large fetches delays no small one.
     small_budget: ByteBudget,
@@ -123,6 +125,7 @@ impl Recovery {
             config,
             state: Mutex::new(state),
             downloads: SharedDownloads::default(),
+            verdicts: Verdicts::default(),
             clock,
             small_budget: ByteBudget::new(small_limit),
             large_budget: ByteBudget::new(config.memory_limit_bytes - small_limit),

@@ -17,6 +17,7 @@ from .network import Validator
 from .package import PackageHeader, decode_bundle_header
 from .peers import Holder, Peers
 from .receipt import Guarantee
+from .refutation import is_proven_false
 from .report import Position, Report
 from .survey import Survey
 from .transport import Connection
@@ -135,22 +136,26 @@ class _ReportSelector:
         return await _rebuild_header(self._peers, holders, report)
 
     async def _find_sole_match(self, header: PackageHeader) -> Guarantee:
-        """Raises `UnavailableError` unless exactly one report of `header` can be certified."""
+        """Raises `UnavailableError` unless one unrefuted report of `header` can be certified."""
         pending_indices = self._survey.get_pending_indices(header.anchor_slot)
         if len(pending_indices) > self._peers.network.parameters.max_faulty_count:
             raise UnavailableError(f"{len(pending_indices)} validators did not finish the survey")
-        match = None
+        matches = []
         for position in self._survey.list_candidates(pending_indices):
             if position.anchor_slot != header.anchor_slot:
                 continue
             guarantee = await self._fetch_guarantee(position)
             if guarantee.report.matches_package(header):
-                if match:
-                    raise UnavailableError(f"guarantors of core {header.core} signed two reports")
-                match = guarantee
-        if match is None:
+                matches.append(guarantee)
+        if len(matches) > 1:
+            matches = [
+                each for each in matches if not await is_proven_false(self._peers, each.report)
+            ]
+            if len(matches) != 1:
+                raise UnavailableError(f"guarantors of core {header.core} signed two reports")
+        if not matches:
             raise UnavailableError("no report that over a third of the validators hold matches it")
-        return match
+        return matches[0]
 
     async def _fetch_guarantee(self, position: Position) -> Guarantee:
         if position not in self._guarantees:

@@ -102,6 +102,7 @@ impl Guarantor {
             chain.clone(),
             endpoint.clone(),
             recovery.clone(),
+            handles.refiner.clone(),
             supervisor.clone(),
             settings,
         ));

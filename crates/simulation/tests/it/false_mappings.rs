@@ -249,3 +249,35 @@ fn builder_checks_its_report_after_the_parents_have_been_deleted() {
         check_no_false_receipt(cluster, &child).await;
     });
 }
+
+/// Looks up a package with a correct report and one with a false mapping. It is the end of a chain
+/// of `ancestor_count` imports by hash.
+fn check_lookup_beside_false_mapping(ancestor_count: usize) {
+    run(async |cluster| {
+        let mut parent = certify_small(cluster, 1).await;
+        for _ in 1..ancestor_count {
+            let work = build_work(cluster, 100).import(parent.hash(), 0);
+            parent = cluster.prepare(1, work);
+            certify(cluster, &parent).await;
+        }
+        let false_exports = prepare_small(cluster, 1).exports.clone();
+        let child = cluster.prepare(0, PackageBuilder::compute(1).import(parent.hash(), 0));
+        certify(cluster, &child).await;
+        let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
+        certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        let found =
+            cluster.create_client().find_guarantee(GuaranteeKey::Package(child.hash())).await;
+        assert_eq!(*found.unwrap().report(), child.report);
+    });
+}
+
+#[test]
+fn dispute_over_a_mapping_is_resolved_by_refining_the_ancestors() {
+    check_lookup_beside_false_mapping(8);
+}
+
+#[test]
+#[should_panic(expected = "Disputed")]
+fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
+    check_lookup_beside_false_mapping(9);
+}

@@ -39,7 +39,7 @@ fn false_missing_and_surplus_mappings_are_refused() {
 }
 
 #[test]
-fn disputed_package_no_longer_resolves_but_its_root_does() {
+fn disputed_package_resolves_to_its_correct_report() {
     run(async |cluster| {
         let exporter = certify_small(cluster, 0).await;
         // Only a certified report from the package's own core disputes it.
@@ -50,14 +50,33 @@ fn disputed_package_no_longer_resolves_but_its_root_does() {
             peer.distribute(Route::Push, &[forgery]).await.len() >= cluster.parameters().quorum()
         );
 
+        let by_hash = cluster.prepare(1, PackageBuilder::compute(1).import(exporter.hash(), 0));
+        certify(cluster, &by_hash).await;
+        let key = GuaranteeKey::Package(exporter.hash());
+        let found =
+            cluster.create_client().find_guarantee(key).await.expect("one report is correct");
+        assert_eq!(*found.report(), exporter.report);
+        let root = SegmentTreeRoot::from(exporter.exports.root());
+        let by_root = cluster.prepare(1, PackageBuilder::compute(1).import(root, 0));
+        certify(cluster, &by_root).await;
+    });
+}
+
+#[test]
+fn package_with_only_false_reports_stays_disputed() {
+    run(async |cluster| {
+        let exporter = prepare_small(cluster, 0);
+        let (pair, slot) = (cluster.get_pair(0), exporter.signed.anchor_slot);
+        let forgeries =
+            [(); 2].map(|()| cluster.forge(&exporter, RepeatedKey::PackageHash, pair, slot));
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        peer.distribute(Route::Push, &forgeries).await;
+
         let (client, lead) = (cluster.create_client(), cluster.get_guarantors(1)[0]);
         let by_hash = cluster.sign(1, PackageBuilder::compute(1).import(exporter.hash(), 0));
         expect_refusal(Reason::Disputed, submit_to(&client, lead, &by_hash)).await;
         let lookup = client.find_guarantee(GuaranteeKey::Package(exporter.hash())).await;
         assert!(matches!(lookup, Err(Error::Disputed(_))), "{lookup:?}");
-        let root = SegmentTreeRoot::from(exporter.exports.root());
-        let by_root = cluster.prepare(1, PackageBuilder::compute(1).import(root, 0));
-        certify(cluster, &by_root).await;
     });
 }
 

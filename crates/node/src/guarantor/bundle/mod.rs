@@ -38,6 +38,7 @@ use std::{
 use coreguard_network::Endpoint;
 use coreguard_protocol::ValIndex;
 use coreguard_recovery::Recovery;
+use coreguard_refine::Refiner;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -61,6 +62,7 @@ pub struct BundleTransfer {
     chain: Arc<Chain>,
     endpoint: Endpoint,
     recovery: Recovery,
+    refiner: Arc<dyn Refiner>,
     supervisor: Supervisor,
     import_path: ImportPath,
     /// `package_memory_mib`, for bundles that arrive and for their computation.
@@ -90,6 +92,7 @@ impl BundleTransfer {
         chain: Arc<Chain>,
         endpoint: Endpoint,
         recovery: Recovery,
+        refiner: Arc<dyn Refiner>,
         supervisor: Supervisor,
         settings: &Settings,
     ) -> Self {
@@ -100,6 +103,7 @@ impl BundleTransfer {
             chain,
             endpoint,
             recovery,
+            refiner,
             supervisor,
             import_path: settings.import_path,
             memory: MemoryBudget::new(memory_bytes, share_bytes),

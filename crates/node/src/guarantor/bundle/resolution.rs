@@ -75,13 +75,18 @@ async fn find_retained_guarantees(
         return Ok(Vec::new());
     }
     let found = transfer.recovery.find_guarantees(keys, TrafficClass::Critical).await;
+    let mut found = found.map_err(|_| Reason::NotSynced)?;
+    for (key, guarantees) in keys.iter().zip(&mut found) {
+        if matches!(key, GuaranteeKey::Package(_)) && guarantees.len() > 1 {
+            let correct = transfer.recovery.resolve_dispute(guarantees, &transfer.refiner).await;
+            *guarantees = vec![correct.ok_or(Reason::Disputed)?];
+        }
+    }
     let slot = transfer.chain.get_current_slot();
-    (keys.iter().zip(found.map_err(|_| Reason::NotSynced)?))
-        .map(|(key, mut guarantees)| {
-            match (key, guarantees.len()) {
-                (_, 0) => return Err(Reason::UnknownRoot),
-                (GuaranteeKey::Package(_), 2..) => return Err(Reason::Disputed),
-                _ => {}
+    (found.into_iter())
+        .map(|mut guarantees| {
+            if guarantees.is_empty() {
+                return Err(Reason::UnknownRoot);
             }
             guarantees.retain(|guarantee| !guarantee.is_expired(transfer.chain.parameters(), slot));
             if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }

@@ -1,0 +1,158 @@
+//! Decides between several reports of one package, which only refine can tell apart.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    Package, VerifiedBundle, VerifiedGuarantee, WorkReportHash, messages::GuaranteeKey,
+};
+use coreguard_refine::{BuilderAuthorizer, Refiner, compute_report};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{FutureExt, future::BoxFuture};
+use tokio::time::timeout;
+
+use crate::{
+    Error, FetchOptions, Recovery, Source, conflicts::race_candidates, guarantees::CONFLICT_TIMEOUT,
+};
+
+/// Guarantors can dispute a chain of any length, and each of its packages costs a refine.
+const MAX_ANCESTOR_COUNT: usize = 8;
+const MAX_VERDICT_COUNT: usize = 1_024;
+
+/// Whether refine reproduced each of the latest disputed reports. Its lock admits one fetch and refine
+/// at a time, since no quota covers that work.
+pub(crate) type Verdicts = Arc<tokio::sync::Mutex<VecDeque<(WorkReportHash, bool)>>>;
+
+impl Recovery {
+    /// Returns the correct one of `guarantees`, which a lookup has found for one package hash.
+    ///
+    /// Refine must reproduce it, and either refute all others or prove its mappings. The result is
+    /// `None` if that is not so, or could not be checked.
+    pub fn resolve_dispute<'a>(
+        &'a self,
+        guarantees: &'a [VerifiedGuarantee],
+        refiner: &'a Arc<dyn Refiner>,
+    ) -> BoxFuture<'a, Option<VerifiedGuarantee>> {
+        let select = async move {
+            let (mut unrefuted, mut remaining_count) = (Vec::new(), MAX_ANCESTOR_COUNT);
+            for guarantee in guarantees {
+                match self.check_reproduced(guarantee, guarantees, refiner).await {
+                    Some(true) if guarantee.report().sr_lookup.is_empty() => {
+                        return Some(guarantee);
+                    }
+                    Some(false) => {}
+                    verdict => unrefuted.push((guarantee, verdict)),
+                }
+            }
+            for &(guarantee, verdict) in &unrefuted {
+                if verdict == Some(true)
+                    && (unrefuted.len() == 1
+                        || self.prove_mappings(guarantee, refiner, &mut remaining_count).await)
+                {
+                    return Some(guarantee);
+                }
+            }
+            None
+        };
+        async move { timeout(4 * CONFLICT_TIMEOUT, select).await.ok()?.cloned() }.boxed()
+    }
+
+    /// Returns whether the schedule lists the builder and the programs of `package`. A guarantee's slot
+    /// is not signed, so the roster of any slot in the signing window counts.
+    pub fn is_authorized(&self, package: &Package) -> bool {
+        let contents = package.contents();
+        let window = self.parameters().get_signing_window(package.anchor_slot());
+        let mut epochs = window.filter_map(|slot| self.inner.chain.get_epoch_at(slot));
+        BuilderAuthorizer::parse(contents).is_ok_and(|authorizer| {
+            epochs.any(|epoch| authorizer.check_roster(epoch.roster(), contents).is_ok())
+        })
+    }
+
+    /// Returns whether refine reproduces every mapped root of `guarantee`, and theirs in turn. A sole
+    /// report of an ancestor proves nothing, since the correct one may never have been certified.
+    fn prove_mappings<'a>(
+        &'a self,
+        guarantee: &'a VerifiedGuarantee,
+        refiner: &'a Arc<dyn Refiner>,
+        remaining_count: &'a mut usize,
+    ) -> BoxFuture<'a, bool> {
+        Box::pin(async move {
+            'mappings: for &(hash, root) in guarantee.report().sr_lookup.iter() {
+                let keys = [GuaranteeKey::Package(hash)];
+                let found = self.find_guarantees(&keys, TrafficClass::Reads).await;
+                let parents = found.unwrap_or_default().concat();
+                for parent in &parents {
+                    if parent.segments_root() != root || *remaining_count == 0 {
+                        continue;
+                    }
+                    *remaining_count -= 1;
+                    if self.check_reproduced(parent, &parents, refiner).await == Some(true)
+                        && self.prove_mappings(parent, refiner, remaining_count).await
+                    {
+                        continue 'mappings;
+                    }
+                }
+                return false;
+            }
+            true
+        })
+    }
+
+    /// Returns whether refine gives the report of `guarantee` under its own mappings, or `None` if
+    /// that is unknown. One refine decides all of `candidates` that have those mappings.
+    async fn check_reproduced(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        candidates: &[VerifiedGuarantee],
+        refiner: &Arc<dyn Refiner>,
+    ) -> Option<bool> {
+        let mut verdicts = self.inner.verdicts.clone().lock_owned().await;
+        let report_hash = guarantee.report_hash();
+        if let Some(&(_, verdict)) = verdicts.iter().find(|(hash, _)| *hash == report_hash) {
+            return Some(verdict);
+        }
+        let mut group = candidates.to_vec();
+        group.retain(|other| other.report().sr_lookup == guarantee.report().sr_lookup);
+        let fetch = |other| self.fetch_valid_bundle(other).boxed();
+        let bundle = match race_candidates(group.clone(), fetch).await {
+            Ok(bundle) if self.is_authorized(bundle.package()) => Some(bundle),
+            Err(Error::InvalidEncoding { .. }) => None,
+            Ok(_) | Err(_) => return None,
+        };
+        let (refiner, code) = (refiner.clone(), self.parameters().code());
+        // The job owns the lock, so a cancelled caller neither frees it nor loses the result.
+        run_blocking(Pool::Long, move || {
+            let computed = bundle.map(|bundle| compute_report(&*refiner, code, &bundle));
+            let correct_hash = computed.transpose().ok()?.map(|computed| computed.report.hash());
+            for hash in group.iter().map(VerifiedGuarantee::report_hash) {
+                verdicts.push_front((hash, correct_hash == Some(hash)));
+            }
+            verdicts.truncate(MAX_VERDICT_COUNT);
+            Some(correct_hash == Some(report_hash))
+        })
+        .await
+    }
+
+    /// Fails with [`Error::InvalidEncoding`] if the shards encode anything but a valid bundle of the
+    /// report's package and mappings.
+    async fn fetch_valid_bundle(
+        &self,
+        guarantee: VerifiedGuarantee,
+    ) -> Result<VerifiedBundle, Error> {
+        let options = FetchOptions {
+            source: Source::Any,
+            class: TrafficClass::Reads,
+            timeout: CONFLICT_TIMEOUT,
+        };
+        let encoded = self.fetch_bundle(&guarantee, options).await?;
+        let package_hash = guarantee.package_hash();
+        let verify = move || {
+            let package = Package::decode_from_bundle(&encoded).ok();
+            let package = package.filter(|package| package.hash() == package_hash)?;
+            VerifiedBundle::verify(package, guarantee.report().sr_lookup.clone(), encoded).ok()
+        };
+        run_blocking(Pool::Long, verify)
+            .await
+            .ok_or(Error::InvalidEncoding { package: package_hash })
+    }
+}
