@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import select
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
@@ -13,7 +14,7 @@ from harness import Deployment, assert_idle_until, run_cli, start_cli, start_dev
 
 from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
-from coreguard.listing import Listing, _request_held, _request_page
+from coreguard.listing import HolderCount, Listing, _request_held, _request_page
 from coreguard.order import sort_by_imports
 from coreguard.report import Position
 from coreguard.search import fetch_header
@@ -413,3 +414,45 @@ async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_delet
             # A survey finds the origin until its whole section is deleted.
             with patch("coreguard.order._is_exported_earlier", AsyncMock(return_value=False)):
                 assert await sort_by_imports(client._peers, guarantees[::-1]) == guarantees
+
+
+async def test_unconfirmed_report_of_another_core_leaves_the_cursor(devnet, client, receipt):
+    async def count_unknown(_, positions):
+        return {position: HolderCount(4, 6) for position in positions}
+
+    position = receipt.report.position
+    cursor = Cursor.create(devnet.network, [0], from_slot=position.anchor_slot + 1)
+    with (
+        patch("coreguard.follower.count_holders", count_unknown),
+        patch("coreguard.follower.Follower._drop_excluded"),
+    ):
+        follower = client.follow_packages(cursor.mark_undecided(position))
+        await assert_idle_until(follower, lambda cursor: position not in cursor.undecided)
+
+
+async def test_report_that_expires_long_after_its_last_denial_is_an_error(devnet, client):
+    await devnet.wait_for_slot(2)
+    cursor = Cursor.create(devnet.network, [0], from_slot=1, builder=bytes(32))
+    follower = client.follow_packages(cursor.mark_undecided(Position(0, b"\1" * 32)))
+    with patch("coreguard.follower.Follower._drop_excluded"):
+        await assert_idle_until(follower, lambda _: bool(follower._uncertified))
+    end_slot = devnet.network.parameters.get_retention_end_slot(0)
+    with (
+        patch("coreguard.follower.fetch_confirmed_slot", return_value=end_slot),
+        pytest.raises(ExpiredCursorError, match="slot 0"),
+    ):
+        await read_hashes(follower, 1)
+
+
+async def test_sigterm_on_a_full_pipe_leaves_no_partial_line_of_the_cli(devnet, client, tmp_path):
+    await submit_blocks(devnet, client, [2, 2, 2], "long lines")
+    # Each line has about 44 KB, so a pipe of 64 KiB takes a part of the second.
+    finished = frozenset(Position(1 << 30, index.to_bytes(32)) for index in range(600))
+    (path := tmp_path / "cursor").write_text(
+        str(replace(Cursor.create(devnet.network, [2]), finished=finished))
+    )
+    with start_cli("follow", "--json", network=devnet.network_path, core=2, cursor=path) as process:
+        assert select.select([process.stdout], [], [], 60)[0]
+        process.terminate()
+        process.wait(60)
+        assert process.stdout.read()[-2:] == "}\n"

@@ -20,6 +20,10 @@ use crate::{cursor_file::CursorFile, process::Cleanup};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long an exit waits for a reader that reads nothing. Supervisors often kill after 10 s.
 const READER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write of up to `PIPE_BUF` bytes to a pipe is atomic.
+const MAX_ATOMIC_LEN: usize = 4_096;
+/// A pipe of the default size takes this many bytes, however writes have fragmented its pages.
+const MIN_PIPE_CAPACITY: u64 = 28 << 10;
 
 /// A cursor file, and the cursors that wait for the reader of standard output.
 pub struct Delivery {
@@ -34,6 +38,22 @@ impl Delivery {
     pub fn new(file: CursorFile) -> Result<Self> {
         let is_pipe = FileType::from_raw_mode(fstat(io::stdout())?.st_mode) == FileType::Fifo;
         Ok(Self { file, is_pipe, written_len: 0, pending: VecDeque::new() })
+    }
+
+    /// Waits until the pipe can take `line_len` bytes at once, or is empty. An exit during a blocked
+    /// write would leave a part of the line.
+    pub async fn wait_for_capacity(&mut self, line_len: usize) -> Result<()> {
+        let mut delay = Duration::from_millis(1);
+        while self.is_pipe && line_len > MAX_ATOMIC_LEN && !is_stdout_closed()? {
+            let unread_len = ioctl_fionread(io::stdout())?;
+            if unread_len == 0 || unread_len + line_len as u64 <= MIN_PIPE_CAPACITY {
+                break;
+            }
+            tokio::time::sleep(delay).await;
+            delay = POLL_INTERVAL.min(2 * delay);
+            self.save_delivered()?;
+        }
+        Ok(())
     }
 
     /// Adds the `cursor` that follows `line_len` more bytes of output.

@@ -23,8 +23,18 @@ const MAX_FOLLOWED_CORES: usize = 16;
 #[serde(untagged, deny_unknown_fields)]
 #[serde(expecting = "expected {cores, from_slot?, builder?} or {cursor}")]
 pub enum FollowParam {
-    New { cores: BTreeSet<CoreIndex>, from_slot: Option<Slot>, builder: Option<PackageHashParam> },
-    Resumed { cursor: String },
+    New {
+        cores: BTreeSet<CoreIndex>,
+        from_slot: Option<Slot>,
+        builder: Option<PackageHashParam>,
+        #[serde(default)]
+        include_idle_cursors: bool,
+    },
+    Resumed {
+        cursor: String,
+        #[serde(default)]
+        include_idle_cursors: bool,
+    },
 }
 
 /// A certified package, and the cursor that resumes after it.
@@ -36,14 +46,23 @@ pub struct FollowedPackage {
     is_disputed: bool,
 }
 
+/// A cursor that replaces the last package's, which expires with that package.
+#[derive(Serialize)]
+struct IdleCursor {
+    cursor: String,
+}
+
 impl Backend {
-    /// Sends each certified package that `start` selects, until the subscriber leaves.
+    /// Sends each certified package that `start` selects, until the subscriber leaves. With
+    /// `include_idle_cursors`, it also sends a cursor that has moved without a package.
     pub async fn send_packages(
         &self,
         call: &Call,
         pending: PendingSubscriptionSink,
         start: FollowParam,
     ) -> SubscriptionResult {
+        let (FollowParam::New { include_idle_cursors, .. }
+        | FollowParam::Resumed { include_idle_cursors, .. }) = start;
         let (mut follower, _reservation) = match self.create_follower(call, start).await {
             Ok(created) => created,
             Err(error) => {
@@ -54,7 +73,13 @@ impl Backend {
         let sink = pending.accept().await?;
         run_until_closed(&sink, async {
             loop {
-                let guarantee = follower.next_package().await?;
+                let Some(guarantee) = follower.advance_cursor().await? else {
+                    if include_idle_cursors {
+                        send_item(&sink, &IdleCursor { cursor: follower.cursor().to_string() })
+                            .await?;
+                    }
+                    continue;
+                };
                 let guarantee =
                     GuaranteeView::fetch(self.get_client().await?, &guarantee, Some(true)).await;
                 let cursor = follower.cursor().to_string();
@@ -75,8 +100,8 @@ impl Backend {
     ) -> Result<(Follower, Reservation), Error> {
         let (reservation, client) = (call.reserve_follower()?, self.get_client().await?);
         let cursor = match start {
-            FollowParam::Resumed { cursor } => cursor.parse().map_err(Error::InvalidStart)?,
-            FollowParam::New { cores, from_slot, builder } => {
+            FollowParam::Resumed { cursor, .. } => cursor.parse().map_err(Error::InvalidStart)?,
+            FollowParam::New { cores, from_slot, builder, .. } => {
                 let filter = PackageFilter { cores, builder: builder.map(|key| key.0.0.into()) };
                 Cursor::new(client.network(), filter, from_slot.unwrap_or(0))
             }

@@ -32,10 +32,15 @@ from .seals import (
 _logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECS = 0.1
+_IDENTIFICATION_TIMEOUT_SECS = 2.0
 # Liars can list reports that do not exist. The boundary waits rather than record more of them.
 _MAX_UNDECIDED_COUNT = 4096
 # Guarantors get this fraction of the retention to return with the shards of an uncertified report.
 _ABANDONED_RETENTION_DIVISOR = 8
+# Repair can certify a report at any time, so a denial holds for its expiry only if it is at most
+# this many slots and this long before. That covers the last passes, even with timeouts.
+_MAX_DENIAL_AGE_SLOTS = 16
+_MAX_PASS_DURATION_MS = 30_000
 
 
 class Follower:
@@ -52,9 +57,9 @@ class Follower:
         self._cursor = cursor
         self._returned = ReturnedPackages(peers, cursor)
         self._is_disputed = False
-        # Undecided positions whose shards two thirds lacked at the last check. Their expiry skips
-        # no package.
-        self._uncertified: set[Position] = set()
+        # Undecided positions whose shards two thirds lacked at the last check, with its slot.
+        self._uncertified: dict[Position, int] = {}
+        self._last_identified_position = Position(0)
         # A new cursor has no claim to the packages before this slot, which expire while it starts.
         self._first_required_slot = 0
         # The first anchor slot that the last pass found unsettled, or with an unconfirmed package.
@@ -191,11 +196,17 @@ class Follower:
 
     def _find_expired_slot(self, slot: int) -> int | None:
         """Returns an anchor slot that has expired in `slot`, and may have had another package."""
-        slots = [each.anchor_slot for each in self._cursor.undecided - self._uncertified]
+        get_end_slot = self._parameters.get_retention_end_slot
+        max_age_slots = _MAX_DENIAL_AGE_SLOTS + _MAX_PASS_DURATION_MS // self._parameters.slot_ms
+        slots = [
+            each.anchor_slot
+            for each in self._cursor.undecided
+            if each not in self._uncertified
+            or self._uncertified[each] + max_age_slots < get_end_slot(each.anchor_slot)
+        ]
         slots = [each for each in slots if each >= self._first_required_slot]
         if (required_slot := self._cursor.get_required_slot()) is not None:
             slots.append(max(required_slot, self._first_required_slot))
-        get_end_slot = self._parameters.get_retention_end_slot
         return min((each for each in slots if get_end_slot(each) <= slot), default=None)
 
     async def _drop_excluded(self, confirmed_slot: int) -> None:
@@ -215,13 +226,29 @@ class Follower:
         # abandoned report stays in the cursor, and ends a follower that is stopped when it expires.
         delay_slots = parameters.retention_slots // _ABANDONED_RETENTION_DIVISOR
         if confirmed_slot >= get_settled_slot(parameters, start) + delay_slots and all(
-            each.anchor_slot != start for each in self._cursor.undecided - self._uncertified
+            each.anchor_slot != start for each in self._cursor.undecided - self._uncertified.keys()
         ):
             scope = scope[:1]
         closed = await fetch_closed_slots(self._peers, cores, scope)
         self._next_revisited_slot = max(closed.end_slot, start + 1)
         for position in self._cursor.undecided - closed.positions:
             if start <= position.anchor_slot < closed.end_slot:
+                self._cursor = self._cursor.mark_done(position)
+
+    async def _drop_unselected(self, positions: Sequence[Position]) -> None:
+        """Drops a report that the cursor does not select: seals list unsure ones of any core.
+
+        Liars can invent `positions`, so each call looks up only the next one.
+        """
+        if not positions:
+            return
+        later = (each for each in positions if each > self._last_identified_position)
+        position = self._last_identified_position = min(later, default=min(positions))
+        with suppress(UnavailableError, TimeoutError):
+            validators = await self._peers.fetch_current_validators()
+            async with asyncio.timeout(_IDENTIFICATION_TIMEOUT_SECS):
+                guarantee = await fetch_guarantee(self._peers, validators, position.report_hash)
+            if not self._is_selected(guarantee.report):
                 self._cursor = self._cursor.mark_done(position)
 
     async def _resolve_undecided(self, confirmed_slot: int) -> AsyncIterator[Guarantee]:
@@ -231,24 +258,27 @@ class Follower:
             await self._drop_excluded(confirmed_slot)
         counts = await count_holders(peers, sorted(self._cursor.undecided))
         # Validators deny what has expired meanwhile, so the earlier result stands for that.
-        confirmed_slot += parameters.get_current_slot() - start_slot
-        reliable_slot = skip_expiring_slots(parameters, range(0), confirmed_slot).start
+        end_slot = confirmed_slot + parameters.get_current_slot() - start_slot
+        reliable_slot = skip_expiring_slots(parameters, range(0), end_slot).start
         self._uncertified = {
-            position
+            position: slot
+            for position, slot in self._uncertified.items()
+            if position in counts and position.anchor_slot < reliable_slot
+        } | {
+            position: confirmed_slot
             for position, count in counts.items()
-            if (
-                position in self._uncertified
-                if position.anchor_slot < reliable_slot
-                else count.decide_certified(parameters) is False
-            )
+            if position.anchor_slot >= reliable_slot and count.decide_certified(parameters) is False
         }
+        await self._drop_unselected(
+            [p for p, count in counts.items() if count.decide_certified(parameters) is None]
+        )
         for position, count in counts.items():
             # Repair may certify the others at any time during retention.
             if not count.decide_certified(parameters):
                 continue
             validators = await peers.fetch_current_validators()
             guarantee = await fetch_guarantee(peers, validators, position.report_hash)
-            if guarantee.report.core in self._cursor.cores and self._has_builder(guarantee.report):
+            if self._is_selected(guarantee.report):
                 guarantees.append(guarantee)
             else:
                 self._cursor = self._cursor.mark_done(position)
@@ -286,6 +316,9 @@ class Follower:
                     self._first_waiting_slot = min(self._first_waiting_slot, slot)
             for guarantee in await self._prepare_slot(certified, repetitions):
                 yield guarantee
+
+    def _is_selected(self, report: Report) -> bool:
+        return report.core in self._cursor.cores and self._has_builder(report)
 
     def _has_builder(self, report: Report) -> bool:
         key = self._cursor.builder

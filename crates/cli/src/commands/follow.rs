@@ -85,6 +85,9 @@ async fn print_packages(
                 }
             }
         };
+        if let Some(delivery) = delivery {
+            delivery.wait_for_capacity(line.len()).await?;
+        }
         if !write_stdout(&line)? {
             return Ok(());
         }

@@ -22,7 +22,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::seals::{SealTally, SlotVotes};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::cursor::{Cursor, PackageFilter};
 use self::{
@@ -49,6 +49,10 @@ const MAX_UNCONFIRMED_FINISHED_COUNT: usize = 4_096;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 /// Guarantors get this fraction of the retention to return with the shards of an uncertified report.
 const ABANDONED_RETENTION_DIVISOR: Slot = 8;
+/// Repair can certify a report at any time, so a denial holds for its expiry only if it is at most
+/// this many slots and this long before. That covers the last polls, even with timeouts.
+const MAX_DENIAL_AGE_SLOTS: Slot = 4 * COMPLETE_POLL_INTERVAL_SLOTS;
+const MAX_POLL_DURATION: Duration = Duration::from_secs(30);
 
 /// The certified packages that a [`Cursor`] selects. See [`Client::follow`].
 pub struct Follower {
@@ -68,8 +72,10 @@ pub struct Follower {
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
     /// Unfinished positions that had no guarantee, or no shards on two thirds of the validators, when
-    /// they were last checked. Their expiry skips no package.
-    uncertified: BTreeSet<ListPosition>,
+    /// they were last checked, with the slot of that check.
+    uncertified: BTreeMap<ListPosition, Slot>,
+    /// Whether a slot that does not close kept the last complete poll from reaching `settled_end`.
+    has_unlisted_slots: bool,
     returned: ReturnedPackages,
     /// Those of the last `certified` packages that have another certified report.
     disputed: BTreeSet<ListPosition>,
@@ -99,7 +105,8 @@ impl Client {
             scanned_end: 0,
             next_revisited_slot: 0,
             clock_lead_slots: 0,
-            uncertified: BTreeSet::new(),
+            uncertified: BTreeMap::new(),
+            has_unlisted_slots: false,
             returned: ReturnedPackages::new(cursor.clone()),
             disputed: BTreeSet::new(),
             is_disputed: false,
@@ -162,7 +169,15 @@ impl Follower {
             if Instant::now() < self.next_complete_poll {
                 sleep(self.poll_interval.max(MIN_POLL_INTERVAL)).await;
                 // The next complete poll reports an error that persists.
-                let _ = self.run_sampled_poll().boxed().await;
+                if !self.has_unlisted_slots {
+                    let _ = self.run_sampled_poll().boxed().await;
+                    continue;
+                }
+                // A sampled poll would return live packages before those of the unlisted slots.
+                let _ = self.run_unconfirmed_poll().boxed().await;
+                if self.certified.get_lowest_position().is_none() {
+                    sleep_until(self.next_complete_poll).await;
+                }
                 continue;
             }
             match self.run_complete_poll().boxed().await {
@@ -203,8 +218,16 @@ impl Follower {
 
     /// Fails if a package that the cursor has not passed may have expired by `slot`.
     fn check_expiry(&self, slot: Slot) -> Result<(), Error> {
-        let oldest_retained = self.client.parameters().get_oldest_retained_anchor(slot);
-        let unconfirmed = self.cursor.undecided.difference(&self.uncertified).next();
+        let parameters = self.client.parameters();
+        let oldest_retained = parameters.get_oldest_retained_anchor(slot);
+        let max_age_slots = MAX_DENIAL_AGE_SLOTS
+            + MAX_POLL_DURATION.div_duration_f64(parameters.slot_duration()) as Slot;
+        let unconfirmed = self.cursor.undecided.iter().find(|position| {
+            self.uncertified.get(position).is_none_or(|checked_slot| {
+                checked_slot.saturating_add(max_age_slots)
+                    < parameters.get_expiry_slot(position.anchor_slot)
+            })
+        });
         let required_slots = unconfirmed.map(|position| position.anchor_slot).into_iter();
         let scanned_end = if self.cursor.has_advanced { 0 } else { self.scanned_end };
         let required_slot = self.cursor.get_required_slot().map(|slot| slot.max(scanned_end));
@@ -240,6 +263,14 @@ impl Follower {
                 .await?;
         }
         let uncertified = BTreeSet::from_iter(self.check_candidates(PollMode::Complete).await?);
+        let elapsed_slots = client.get_current_slot().saturating_sub(slot);
+        let reliable_slot =
+            get_expired_end(client.parameters(), proven_slot.saturating_add(elapsed_slots));
+        for (position, checked_slot) in &mut self.uncertified {
+            if position.anchor_slot >= reliable_slot && uncertified.contains(position) {
+                *checked_slot = proven_slot;
+            }
+        }
         if self.cursor.get_required_slot().is_none() {
             self.scanned_end = get_expired_end(client.parameters(), proven_slot);
         }
@@ -363,10 +394,11 @@ impl Follower {
         // Validators deny what has expired during this poll, so the earlier results stand for that.
         let end_slot = slot.saturating_add(client.get_current_slot().saturating_sub(local_slot));
         let reliable_start = ListPosition::from_slot(get_expired_end(parameters, end_slot));
-        self.uncertified.retain(|position| {
+        self.uncertified.retain(|position, _| {
             *position < reliable_start && position.anchor_slot >= oldest_retained
         });
-        self.uncertified.extend(uncertified.split_off(&reliable_start));
+        self.uncertified
+            .extend(uncertified.range(reliable_start..).map(|&position| (position, slot)));
         self.returned.remove_finished_slots(&self.cursor);
 
         // Whatever is neither certified nor excluded stays among the cursor's exceptions.
@@ -387,6 +419,7 @@ impl Follower {
         self.cursor.advance_to(ListPosition::from_slot(start));
         self.cursor.has_advanced = true;
         (self.listed_end, self.settled_end) = (closed_end, parameters.get_settled_anchor_end(slot));
+        self.has_unlisted_slots = tally.anchor_slots().end < self.settled_end;
         if !is_truncated && (closed_end < tally.anchor_slots().end || closed_end >= live_end) {
             self.next_complete_poll =
                 Instant::now() + parameters.slot_duration() * COMPLETE_POLL_INTERVAL_SLOTS;
@@ -395,7 +428,8 @@ impl Follower {
     }
 
     fn warn_of_waiting_packages(&self) {
-        let mut waiting = (self.cursor.undecided.difference(&self.uncertified))
+        let mut waiting = (self.cursor.undecided.iter())
+            .filter(|position| !self.uncertified.contains_key(position))
             .filter(|position| self.candidates.contains_key(position));
         if let Some(first) = waiting.next() {
             tracing::warn!(
@@ -434,7 +468,7 @@ impl Follower {
             .saturating_add(parameters.retention_slots / ABANDONED_RETENTION_DIVISOR);
         let slot_positions = get_slot_positions(first.anchor_slot);
         let is_abandoned = slot >= abandoned_slot
-            && undecided.range(slot_positions).all(|each| self.uncertified.contains(each));
+            && undecided.range(slot_positions).all(|each| self.uncertified.contains_key(each));
         let end_slot = match is_abandoned {
             true => first.anchor_slot.saturating_add(1),
             false => last.anchor_slot.saturating_add(2),

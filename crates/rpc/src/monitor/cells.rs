@@ -167,8 +167,10 @@ impl Backend {
         let parameters = self.parameters();
         let packages = history.iterate_packages(core, slot);
         let retained_slots = parameters.get_oldest_retained_anchor(status.slot)..=status.slot;
-        let is_complete =
-            slot >= history.first_observed_slot || slot < status.custody.complete_anchor_end;
+        // The heartbeat has not marked a slot that began since its last run.
+        let is_observing = !status.is_syncing && !status.store.is_failing;
+        let is_complete = is_observing && slot >= history.first_observed_slot
+            || slot < status.custody.complete_anchor_end;
         match packages.map(|(_, evidence)| self.derive_package_state(status, slot, evidence)).max()
         {
             Some(state) => CellState::Package(state),

@@ -18,7 +18,7 @@ use coreguard_client::{
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
-    messages::{ListResponse, kind},
+    messages::{ListResponse, Seal, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
@@ -600,5 +600,63 @@ fn false_claims_of_a_repeated_hash_neither_hide_nor_dispute_a_package() {
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
         assert!(!follower.is_disputed());
+    });
+}
+
+#[test]
+fn package_that_is_certified_and_expires_during_a_pause_is_an_error() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 200;
+    run_with(config, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        // These answers are those of a report that repair has yet to certify.
+        (0..4).for_each(|host| deny_shards(cluster, host));
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 80).await, []);
+        (0..4).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        cluster
+            .wait_for_slot(cluster.parameters().get_expiry_slot(package.signed.anchor_slot) + 2)
+            .await;
+        let deadline = Instant::now() + cluster.parameters().slot_duration() * 10;
+        let result = timeout_at(deadline, follower.next_package()).await;
+        assert!(
+            matches!(result, Ok(Err(Error::ExpiredCursor { next_cursor: Some(_), .. }))),
+            "{result:?}"
+        );
+    });
+}
+
+#[test]
+fn live_package_does_not_pass_older_ones_while_no_slot_closes() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 1_000;
+    run_with(config, async |cluster| {
+        cluster.wait_slots(300).await;
+        let older = certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        // Failed polls shrink the scope to 256 slots, which spares this test a long history.
+        for host in 0..3 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_listing = [kind::GET_SEAL, kind::LIST_GUARANTEES].contains(&context.kind);
+                Some(if is_listing && !context.is_initiator { Default::default() } else { message })
+            }));
+        }
+        assert_eq!(collect_hashes(cluster, &mut follower, 40).await, []);
+        // Two validators now answer as if they were refilling.
+        cluster.get_host(2).behavior.lock().rewrite = None;
+        for host in 0..2 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                if context.kind != kind::GET_SEAL || context.is_initiator {
+                    return Some(message);
+                }
+                let mut seal: Seal = codec::decode(&message).unwrap();
+                seal.bounds.closed_end = 0;
+                Some(codec::encode(&seal))
+            }));
+        }
+        let live = certify_small(cluster, 0).await;
+        for package in [older, live] {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
     });
 }
