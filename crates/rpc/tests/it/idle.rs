@@ -28,5 +28,7 @@ async fn syncing_validator_calls_no_cell_empty() {
     while test.get_current_slot() < end_slot {
         let dashboard: Value = client.request("coreguard_dashboard", rpc_params![]).await.unwrap();
         assert!(!dashboard.to_string().contains("\"empty\""), "{dashboard}");
+        // The server admits 100 calls per second.
+        tokio::time::sleep(std::time::Duration::from_millis(15)).await;
     }
 }

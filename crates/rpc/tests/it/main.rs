@@ -5,6 +5,7 @@ mod addresses;
 mod clocks;
 mod fixture;
 mod http;
+mod idle;
 mod jip2;
 mod limits;
 mod methods;
