@@ -21,9 +21,9 @@ const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(2_500);
 /// Lower bounds, so that only a run that cannot fit is refused.
 const MEMORY_PER_NODE: u64 = 8 << 20;
 const MEMORY_PER_CONNECTION: u64 = 32 << 10;
-/// The guarantee, proof and history record that accompany each stored shard, and the padding of its
-/// commit to a 4 KiB block.
-const DISK_OVERHEAD_PER_SHARD: f64 = 4_000.0;
+/// The guarantee, proof and history record that accompany each stored shard, and its share of a
+/// commit's padding. `full-count.toml` uses about 1,600 bytes per shard, with the shard itself.
+const DISK_OVERHEAD_PER_SHARD: f64 = 1_400.0;
 const DESCRIPTORS_PER_NODE: u64 = 3;
 
 /// The CPUs that this process may use, and how validators share them.
