@@ -8,7 +8,7 @@ use jam_types::*;
 
 static OPERATION: u8 = 0;
 
-struct JumpTable;
+pub struct JumpTable;
 declare_service!(JumpTable);
 
 impl Service for JumpTable {
