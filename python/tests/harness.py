@@ -9,7 +9,7 @@ import signal
 import socket
 import subprocess
 from collections.abc import Callable
-from contextlib import ExitStack, asynccontextmanager, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -57,23 +57,38 @@ def start_devnet(**options):
         yield Deployment(Path(directory))
 
 
+def reserve_port() -> int:
+    """Returns a port that no other test gets until this process ends. It is below the ephemeral
+    range, from which any client could take it while its validator is stopped."""
+    for port in random.SystemRandom().sample(range(2_000, 10_000), 100):
+        with (
+            suppress(OSError),
+            socket.socket(socket.AF_UNIX) as lock,
+            socket.socket(type=socket.SOCK_DGRAM) as udp_socket,
+            socket.socket() as tcp_socket,
+        ):
+            lock.bind(f"\0coreguard-test-port-{port}")
+            udp_socket.bind(("127.0.0.1", port))
+            tcp_socket.bind(("127.0.0.1", port))
+            lock.detach()
+            return port
+    raise RuntimeError("found no free port from 2000 to 9999")
+
+
 def write_desired_state(directory, validator_count):
     """Generates the builder's and validators' keys and configurations, and returns the TOML."""
     builder = run_cli("keygen", output=directory / "builder.key")["ed25519"]
     text = f'[[rollups]]\nbuilder = "{builder}"\ncores = [0, 1]\n'
-    with ExitStack() as sockets:
-        for index in range(validator_count):
-            udp_socket = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-            udp_socket.bind(("127.0.0.1", 0))
-            node_directory = directory / f"validator-{index}"
-            node_directory.mkdir()
-            (node_directory / "config.toml").write_text(
-                'network_file = "../network.json"\nkey_file = "validator.key"\n'
-                'data_directory = "data"\n'
-            )
-            keys = run_cli("keygen", output=node_directory / "validator.key")
-            text += f'[[validators]]\naddress = "127.0.0.1:{udp_socket.getsockname()[1]}"\n'
-            text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
+    for index in range(validator_count):
+        node_directory = directory / f"validator-{index}"
+        node_directory.mkdir()
+        (node_directory / "config.toml").write_text(
+            'network_file = "../network.json"\nkey_file = "validator.key"\n'
+            'data_directory = "data"\n'
+        )
+        keys = run_cli("keygen", output=node_directory / "validator.key")
+        text += f'[[validators]]\naddress = "127.0.0.1:{reserve_port()}"\n'
+        text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
     (directory / "desired-state.toml").write_text(text)
     return text
 

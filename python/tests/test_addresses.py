@@ -1,13 +1,12 @@
 """Validators that have moved, and announce their addresses."""
 
 import asyncio
-import socket
 from contextlib import closing
 from dataclasses import replace
 from typing import Any
 
 import pytest
-from harness import Deployment, generate_data, start_devnet
+from harness import Deployment, generate_data, reserve_port, start_devnet
 
 from coreguard import Client, InvalidDataError, UnavailableError
 from coreguard.addresses import Announcement, Dialer
@@ -17,9 +16,7 @@ from coreguard.transport import SILENCE_TIMEOUT_SECS, get_alternative_name
 
 def move_validator(devnet: Deployment, index: int, host: str) -> str:
     """Configures the stopped validator `index` for another port, and returns its new address."""
-    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.bind(("127.0.0.1", 0))
-        _, port = udp_socket.getsockname()
+    port = reserve_port()
     path = devnet.directory / f"validator-{index}/config.toml"
     lines = [line for line in path.read_text().splitlines() if "listen_address" not in line]
     settings = f'[settings]\npublic_address = "{host}:{port}"'
