@@ -6,6 +6,6 @@ An independent tester of the public ports found it, with `interfaces/slow_bundle
 
 **Fix.** All steps of a read share one `Deadline`, which each step postpones to 30 s after its last progress.
 
-**Test.** `exports_are_read_after_a_bundle_that_outlasts_the_timeout`. A first form with two concurrent reads failed with `Overloaded`, correctly: the second waited 120 s for the client's own memory.
+**Test.** `exports_are_read_after_a_bundle_that_outlasts_the_timeout`, which fails with `Unavailable` if `gather` does not postpone the deadline. A first form with two concurrent reads failed with `Overloaded`, correctly: the second waited 120 s for the client's own memory.
 
 **Cost.** One allocation per read.

@@ -6,6 +6,6 @@ An independent tester of the transport found it, with `transport/stream_timeout_
 
 **Fix.** A read only marks the connection, and the driver evicts it afterwards.
 
-**Test.** `stream_that_exceeds_the_reassembly_limit_at_its_timeout_ends_only_its_connection`.
+**Test.** `stream_that_exceeds_the_reassembly_limit_at_its_timeout_ends_only_its_connection`. With the eviction back in `try_read`, it fails with the driver's panic.
 
 **Cost and limits.** None. The driver does not catch panics, because all connections share its state, so another panic there would still stop the node.

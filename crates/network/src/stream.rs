@@ -306,14 +306,11 @@ impl ReceiveHalf {
                     self.partial.is_empty().then_some(None).ok_or(Error::UnexpectedEnd),
                 );
             }
-            if self.is_charging {
-                self.engine.lock().charge_request(self.key, read_len);
-            }
             if chunks[0].len() == len {
+                self.charge_request(len);
                 return Poll::Ready(Ok(chunks.pop()));
             }
-            // An announced length is not charged, so it must not cause an allocation.
-            self.partial.reserve(if self.is_charging { read_len } else { missing_len });
+            self.grow_partial(self.partial.len() + read_len, len);
             // Dropping a chunk is an atomic operation, which would wait for each copy's stores.
             chunks.iter().for_each(|chunk| self.partial.extend_from_slice(chunk));
         }
@@ -322,6 +319,26 @@ impl ReceiveHalf {
             false => self.partial.split_to(len),
         };
         Poll::Ready(Ok(Some(data.freeze())))
+    }
+
+    /// Makes `partial` hold `min_len` bytes of a read of `len` bytes, and charges what that allocates.
+    fn grow_partial(&mut self, min_len: usize, len: usize) {
+        let old_capacity = self.partial.capacity();
+        if !self.is_charging {
+            self.partial.reserve(len - self.partial.len());
+        } else if old_capacity < min_len {
+            // Announcing a length costs a peer nothing, so it must not use up the buffer limit.
+            let capacity = (2 * old_capacity).clamp(min_len, len);
+            self.charge_request(capacity - old_capacity);
+            let old = std::mem::replace(&mut self.partial, BytesMut::with_capacity(capacity));
+            self.partial.extend_from_slice(&old);
+        }
+    }
+
+    fn charge_request(&self, len: usize) {
+        if self.is_charging {
+            self.engine.lock().charge_request(self.key, len);
+        }
     }
 }
 

@@ -1,17 +1,26 @@
 //! What a validator says about slots without a package.
 
 use coreguard_protocol::Parameters;
-use jsonrpsee::{core::client::{ClientT, SubscriptionClientT}, rpc_params};
+use jsonrpsee::{
+    core::client::{ClientT, SubscriptionClientT},
+    rpc_params,
+};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cursor_of_an_idle_core_reaches_the_subscriber() {
-    let test = TestNetwork::start(Parameters { slot_ms: 500, rotation_slots: 10, ..build_parameters() }).await;
+    let test =
+        TestNetwork::start(Parameters { slot_ms: 500, rotation_slots: 10, ..build_parameters() })
+            .await;
     let client = connect_websocket(&test.servers[0]).await;
     let params = rpc_params![json!({ "cores": [0], "include_idle_cursors": true })];
-    let subscribe = client.subscribe::<Value, _>("coreguard_subscribePackages", params, "coreguard_unsubscribePackages");
+    let subscribe = client.subscribe::<Value, _>(
+        "coreguard_subscribePackages",
+        params,
+        "coreguard_unsubscribePackages",
+    );
     let (mut items, start_slot) = (subscribe.await.unwrap(), test.get_current_slot());
     wait_until(async || {
         let item = items.next().await.unwrap().unwrap();
@@ -23,7 +32,11 @@ async fn cursor_of_an_idle_core_reaches_the_subscriber() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn syncing_validator_calls_no_cell_empty() {
-    let test = TestNetwork::start_first(Parameters { slot_ms: 500, rotation_slots: 10, ..build_parameters() }, 1).await;
+    let test = TestNetwork::start_first(
+        Parameters { slot_ms: 500, rotation_slots: 10, ..build_parameters() },
+        1,
+    )
+    .await;
     let (client, end_slot) = (connect_http(&test.servers[0]), test.get_current_slot() + 6);
     while test.get_current_slot() < end_slot {
         let dashboard: Value = client.request("coreguard_dashboard", rpc_params![]).await.unwrap();

@@ -379,14 +379,16 @@ fn flood_gets_the_rest_of_the_rate_and_does_not_harm_another_builder() {
 fn backlog_of_large_packages_leaves_the_link_to_the_newest_one() {
     // The old package arrives last with seed 1, and first with seed 2.
     for seed in [1, 2] {
-        // An old package that can still catch up may take the CPU first, so this one needs none.
-        check_large_backlog(seed, 3, Duration::ZERO);
-        check_large_backlog(seed, 5, LIGHT_REFINE_TIME);
+        // An old package that can still catch up may take the CPU first.
+        check_large_backlog(seed, 3, Duration::ZERO, Duration::ZERO);
+        check_large_backlog(seed, 3, LIGHT_REFINE_TIME, LIGHT_REFINE_TIME);
+        check_large_backlog(seed, 5, LIGHT_REFINE_TIME, Duration::ZERO);
     }
 }
 
-/// Submits four packages of `refine_time` that are `age_slots` old, together with a new one.
-fn check_large_backlog(seed: u64, age_slots: u32, refine_time: Duration) {
+/// Submits four packages of `refine_time` that are `age_slots` old, together with a new one, which
+/// may wait `max_cpu_delay` for the CPU.
+fn check_large_backlog(seed: u64, age_slots: u32, refine_time: Duration, max_cpu_delay: Duration) {
     run_with(build_seeded_config(seed), async |cluster| {
         let (builder, len) = (Builder::new(cluster, get_builder_key(), 0), 6_000_000);
         let backlog = [(); 4].map(|()| builder.prepare(cluster, len, refine_time));
@@ -407,7 +409,7 @@ fn check_large_backlog(seed: u64, age_slots: u32, refine_time: Duration) {
             join_all(clients.iter().zip(backlog.iter().chain([&newest])).map(submit)).await;
         let latency = results[4].unwrap();
         let backlog_time = get_transfer_time(backlog.len() * len, cluster.link.mbit as u32);
-        assert!(latency < baseline + backlog_time, "{latency:?}, {baseline:?}");
+        assert!(latency < baseline + backlog_time + max_cpu_delay, "{latency:?}, {baseline:?}");
         assert_eq!(results[..4].iter().flatten().count(), 1);
     });
 }

@@ -253,3 +253,36 @@ fn exports_are_read_after_a_bundle_that_outlasts_the_timeout() {
         tokio::join!(reader.fetch_bundle(&guarantee, Source::Shards), restore_link).0.unwrap();
     });
 }
+
+#[test]
+fn importer_follows_its_exporter_after_its_package_could_not_be_fetched() {
+    run(async |cluster| {
+        let exporter = certify_small(cluster, 1).await;
+        let root = exporter.report.package_spec.exports_root;
+        // Without its import, both its core and its report hash would put it first.
+        let importer = loop {
+            let work = build_work(cluster, 10).import(root, 0);
+            let package = cluster.prepare(0, work);
+            if package.report.hash() < exporter.report.hash() {
+                break package;
+            }
+        };
+        certify(cluster, &importer).await;
+        for host in cluster.list_hosts() {
+            cluster.stall_replies(
+                host,
+                &[kind::GET_PACKAGE, kind::GET_BUNDLE, kind::GET_BUNDLE_SHARD],
+            );
+        }
+        let filter = PackageFilter { cores: [0, 1].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = cluster.create_client().follow(cursor).unwrap();
+        let mut hashes = collect_hashes(cluster, &mut follower, 50).await;
+        assert!(!hashes.contains(&importer.hash()));
+        cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
+        while hashes.len() < 2 {
+            hashes.push(follower.next_package().await.unwrap().package_hash());
+        }
+        assert_eq!(hashes, [exporter.hash(), importer.hash()]);
+    });
+}

@@ -2,6 +2,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod heap;
+mod memory;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
